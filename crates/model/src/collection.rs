@@ -1,0 +1,145 @@
+//! Collection parameters, payload index schemas and aliases.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{JsonPath, Payload, VectorName};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Distance {
+    /// The dot product of vectors that the coordinator has normalized.
+    Cosine,
+    Dot,
+    Euclid,
+    Manhattan,
+}
+
+impl Distance {
+    /// Whether a higher score is a better match.
+    pub fn is_similarity(self) -> bool {
+        matches!(self, Self::Cosine | Self::Dot)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VectorParams {
+    pub dimension: usize,
+    pub distance: Distance,
+}
+
+/// Fixed when the collection is created.
+pub type VectorSchema = BTreeMap<VectorName, VectorParams>;
+
+/// Parameters that only tune Qdrant's engine. They are stored and returned, and have no effect.
+/// `liveshard-api` defines the keys.
+pub type TuningParams = Payload;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CreateCollection {
+    pub vectors: VectorSchema,
+    /// Defaults to the node count.
+    pub shard_count: Option<u32>,
+    /// Defaults to 3.
+    pub replication_factor: Option<u32>,
+    pub tuning: TuningParams,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UpdateCollection {
+    pub replication_factor: Option<u32>,
+    /// A JSON merge patch (RFC 7386) of `CollectionConfig::tuning`.
+    pub tuning_patch: TuningParams,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CollectionConfig {
+    pub vectors: VectorSchema,
+    pub shard_count: u32,
+    /// May exceed the node count; shards gain replicas as nodes join.
+    pub replication_factor: u32,
+    pub payload_schema: PayloadSchema,
+    pub tuning: TuningParams,
+}
+
+pub type PayloadSchema = BTreeMap<JsonPath, FieldSchema>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FieldSchema {
+    pub field_type: FieldType,
+    pub tuning: TuningParams,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FieldType {
+    Keyword,
+    Integer,
+    Float,
+    Bool,
+    Datetime,
+    Uuid,
+    Text(TextParams),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TextParams {
+    pub tokenizer: Tokenizer,
+    pub lowercase: bool,
+    pub min_token_length: Option<usize>,
+    pub max_token_length: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tokenizer {
+    Word,
+    Whitespace,
+    Prefix,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CollectionInfo {
+    pub status: CollectionStatus,
+    pub config: CollectionConfig,
+    /// `None` if a shard could not be read.
+    pub statistics: Option<Statistics>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CollectionStatus {
+    Green,
+    /// Indexing is pending.
+    Yellow,
+    /// A shard cannot be read.
+    Red,
+}
+
+/// Totals over one replica of each shard.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Statistics {
+    pub point_count: u64,
+    pub vector_counts: BTreeMap<VectorName, u64>,
+    pub indexed_vector_count: u64,
+    pub segment_count: u64,
+    /// The number of points that have a value in each payload index.
+    pub indexed_point_counts: BTreeMap<JsonPath, u64>,
+    pub is_indexing: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alias {
+    pub alias_name: String,
+    pub collection_name: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AliasOperation {
+    /// Creates the alias, or rebinds it if it exists.
+    Create(Alias),
+    Delete {
+        alias_name: String,
+    },
+    Rename {
+        old_alias_name: String,
+        new_alias_name: String,
+    },
+}

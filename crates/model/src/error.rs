@@ -1,0 +1,41 @@
+//! The error that reaches clients.
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Each variant tells the caller what to do. The text names the cause and the values involved.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Error {
+    /// The request is malformed or contradicts the collection. Nothing changed; correct it.
+    #[error("{0}")]
+    InvalidInput(String),
+    /// A parameter lies outside its stated range. Nothing changed; correct it.
+    #[error("{0}")]
+    OutOfRange(String),
+    /// The request uses a Qdrant feature that liveshard lacks. Nothing changed.
+    #[error("{0}")]
+    Unsupported(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    AlreadyExists(String),
+    /// A bounded queue is full. Retry after a delay.
+    #[error("{0}")]
+    Overloaded(String),
+    /// A quorum is unreachable. Retry later or through another node.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A write was proposed and not confirmed before its deadline. It may still take effect.
+    #[error("{0}")]
+    UnknownOutcome(String),
+    /// A disk error, a corrupt file or a defect.
+    #[error("{0}")]
+    Internal(String),
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        Self::Internal(error.to_string())
+    }
+}

@@ -1,0 +1,127 @@
+//! Points: an id, named dense vectors and a payload.
+
+use std::{collections::BTreeMap, fmt, ops::Deref, sync::Arc};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use uuid::Uuid;
+
+use crate::Payload;
+
+/// The derived order is the scroll order: integers before UUIDs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum PointId {
+    Integer(u64),
+    Uuid(Uuid),
+}
+
+impl PointId {
+    /// The position of the id in the hash space that shards divide into contiguous ranges.
+    /// Stored data depends on this function, so its values must never change.
+    pub fn compute_hash(self) -> u64 {
+        match self {
+            Self::Integer(value) => mix_bits(value),
+            Self::Uuid(uuid) => {
+                let (high, low) = uuid.as_u64_pair();
+                mix_bits(mix_bits(high) ^ low)
+            }
+        }
+    }
+}
+
+/// One step of the SplitMix64 generator.
+fn mix_bits(value: u64) -> u64 {
+    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+impl fmt::Display for PointId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Integer(value) => value.fmt(formatter),
+            Self::Uuid(uuid) => uuid.fmt(formatter),
+        }
+    }
+}
+
+/// A dense vector that is cheap to clone. It is serialized as one little-endian byte string.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Vector(Arc<[f32]>);
+
+const _: () = assert!(
+    cfg!(target_endian = "little"),
+    "stored formats are little-endian"
+);
+
+impl Deref for Vector {
+    type Target = [f32];
+
+    fn deref(&self) -> &[f32] {
+        &self.0
+    }
+}
+
+impl From<Vec<f32>> for Vector {
+    fn from(components: Vec<f32>) -> Self {
+        Self(components.into())
+    }
+}
+
+impl From<&[f32]> for Vector {
+    fn from(components: &[f32]) -> Self {
+        Self(components.into())
+    }
+}
+
+impl FromIterator<f32> for Vector {
+    fn from_iter<I: IntoIterator<Item = f32>>(components: I) -> Self {
+        Self(components.into_iter().collect())
+    }
+}
+
+impl Serialize for Vector {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(bytemuck::cast_slice(&self.0))
+    }
+}
+
+impl<'de> Deserialize<'de> for Vector {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        match bytes.as_chunks() {
+            (chunks, []) => Ok(chunks.iter().copied().map(f32::from_le_bytes).collect()),
+            _ => Err(de::Error::invalid_length(bytes.len(), &"a multiple of 4")),
+        }
+    }
+}
+
+/// The unnamed vector has the name `""`.
+pub type VectorName = String;
+
+/// A point may omit any vector of its collection.
+pub type NamedVectors = BTreeMap<VectorName, Vector>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Point {
+    pub id: PointId,
+    pub vectors: NamedVectors,
+    pub payload: Payload,
+}
+
+/// One version of a stored point. A part that the request did not select is `None`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    pub id: PointId,
+    /// The index, in its shard's log, of the last entry that changed the point.
+    pub version: u64,
+    pub payload: Option<Payload>,
+    pub vectors: Option<NamedVectors>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScoredRecord {
+    /// The exact similarity or distance, as clients see it.
+    pub score: f32,
+    pub record: Record,
+}

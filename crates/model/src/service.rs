@@ -1,0 +1,66 @@
+//! The interface between the protocol servers and a node.
+
+use async_trait::async_trait;
+
+use crate::*;
+
+/// Every operation that a client can request. `name` is a collection name or an alias.
+///
+/// The implementation validates each request completely, whichever protocol carried it. A write
+/// returns once it is durable on a majority, and every read is linearizable.
+#[async_trait]
+pub trait Service: Send + Sync + 'static {
+    /// Whether the node can answer requests.
+    fn is_ready(&self) -> bool;
+
+    async fn list_collections(&self) -> Result<Vec<String>>;
+    async fn create_collection(&self, name: &str, request: CreateCollection) -> Result<()>;
+    async fn update_collection(&self, name: &str, request: UpdateCollection) -> Result<()>;
+    /// Returns whether the collection existed.
+    async fn delete_collection(&self, name: &str) -> Result<bool>;
+    async fn get_collection_config(&self, name: &str) -> Result<CollectionConfig>;
+    async fn get_collection_info(&self, name: &str) -> Result<CollectionInfo>;
+    /// Creates or replaces the payload index of `key`, or deletes it if `schema` is `None`.
+    async fn set_payload_index(
+        &self,
+        name: &str,
+        key: JsonPath,
+        schema: Option<FieldSchema>,
+    ) -> Result<()>;
+
+    async fn list_aliases(&self) -> Result<Vec<Alias>>;
+    /// Applies all `operations` or none.
+    async fn update_aliases(&self, operations: Vec<AliasOperation>) -> Result<()>;
+
+    /// Returns the highest log index that the write received, which clients see as `operation_id`.
+    async fn write_points(&self, name: &str, request: WriteRequest) -> Result<u64>;
+    /// Keeps the order of `ids`, and drops duplicate and unknown ids.
+    async fn retrieve_points(
+        &self,
+        name: &str,
+        ids: Vec<PointId>,
+        projection: Projection,
+    ) -> Result<Vec<Record>>;
+    async fn scroll_points(&self, name: &str, request: ScrollRequest) -> Result<ScrollPage>;
+    async fn count_points(&self, name: &str, filter: Filter) -> Result<u64>;
+    /// Returns one result list per request, best match first.
+    async fn query_points(
+        &self,
+        name: &str,
+        requests: Vec<QueryRequest>,
+    ) -> Result<Vec<Vec<ScoredRecord>>>;
+
+    async fn get_cluster_info(&self) -> Result<ClusterInfo>;
+    async fn get_collection_cluster_info(&self, name: &str) -> Result<CollectionClusterInfo>;
+    /// Returns once the operation is committed; its transfer continues in the background.
+    async fn change_shard(
+        &self,
+        name: &str,
+        shard_id: ShardId,
+        operation: ShardOperation,
+    ) -> Result<()>;
+    /// A draining node receives no replicas, and the controller moves its replicas away.
+    async fn set_node_draining(&self, node_id: NodeId, is_draining: bool) -> Result<()>;
+    /// Without `force`, fails while the node holds replicas.
+    async fn remove_node(&self, node_id: NodeId, force: bool) -> Result<()>;
+}
