@@ -1,0 +1,13 @@
+//! Copy-on-write containers indexed by row.
+//!
+//! A replica publishes an immutable view after every write. These containers make that cheap:
+//! `clone` copies one pointer, and the next change copies one path of a shallow tree.
+
+mod row_set;
+mod shared_array;
+
+pub use row_set::RowSet;
+pub use shared_array::SharedArray;
+
+/// The number of a point within one replica. Rows are dense, and are reused after deletion.
+pub type Row = u32;

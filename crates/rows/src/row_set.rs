@@ -1,0 +1,119 @@
+//! A copy-on-write bitset of rows.
+
+use crate::{Row, SharedArray};
+
+/// A set of rows. Clones share unchanged 1 KiB leaves.
+#[derive(Clone, Debug, Default)]
+pub struct RowSet {
+    words: SharedArray<u64, 128>,
+    row_count: usize,
+}
+
+impl RowSet {
+    pub fn len(&self) -> usize {
+        self.row_count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.row_count == 0
+    }
+
+    #[inline]
+    pub fn contains(&self, row: Row) -> bool {
+        self.words
+            .get(row / 64)
+            .is_some_and(|word| word >> (row % 64) & 1 == 1)
+    }
+
+    /// Returns whether `row` was absent.
+    pub fn insert(&mut self, row: Row) -> bool {
+        let is_absent = !self.contains(row);
+        if is_absent {
+            *self.words.get_mut(row / 64) |= 1 << (row % 64);
+            self.row_count += 1;
+        }
+        is_absent
+    }
+
+    /// Returns whether `row` was present.
+    pub fn remove(&mut self, row: Row) -> bool {
+        let is_present = self.contains(row);
+        if is_present {
+            *self.words.get_mut(row / 64) &= !(1 << (row % 64));
+            self.row_count -= 1;
+        }
+        is_present
+    }
+
+    /// Bit `row % 64` of word `row / 64` is set for each row of the set.
+    pub fn as_words(&self) -> &SharedArray<u64, 128> {
+        &self.words
+    }
+
+    /// The rows in ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = Row> {
+        self.words
+            .iterate_leaves()
+            .flat_map(|(first_index, leaf)| (first_index..).zip(leaf.iter().copied()))
+            .flat_map(|(word_index, mut word)| {
+                (0..word.count_ones()).map(move |_| {
+                    let row = word_index * 64 + word.trailing_zeros();
+                    word &= word - 1;
+                    row
+                })
+            })
+            // Emptied leaves stay allocated. This skips those after the last row.
+            .take(self.row_count)
+    }
+}
+
+impl Extend<Row> for RowSet {
+    fn extend<I: IntoIterator<Item = Row>>(&mut self, rows: I) {
+        for row in rows {
+            self.insert(row);
+        }
+    }
+}
+
+impl FromIterator<Row> for RowSet {
+    fn from_iter<I: IntoIterator<Item = Row>>(rows: I) -> Self {
+        let mut row_set = Self::default();
+        row_set.extend(rows);
+        row_set
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn clones_match_reference_after_later_changes(
+            changes in prop::collection::vec(
+                (prop_oneof![0..200u32, 0..3_000_000u32, any::<u32>()], any::<bool>()),
+                0..60,
+            )
+        ) {
+            let mut row_set = RowSet::default();
+            let mut expected = BTreeSet::new();
+            let mut snapshots = Vec::new();
+            for (row, is_insertion) in changes {
+                if is_insertion {
+                    prop_assert_eq!(row_set.insert(row), expected.insert(row));
+                } else {
+                    prop_assert_eq!(row_set.remove(row), expected.remove(&row));
+                }
+                snapshots.push((row_set.clone(), expected.clone()));
+            }
+            for (row_set, expected) in snapshots {
+                prop_assert_eq!(row_set.len(), expected.len());
+                prop_assert!(row_set.iter().eq(expected));
+            }
+        }
+    }
+}
