@@ -1,0 +1,144 @@
+//! The data directory of a node.
+
+use std::{io, ops::Range, path::Path, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum OpenMode {
+    #[default]
+    Read,
+    /// Reads and writes an existing file.
+    Write,
+    /// Reads and writes a new, empty file. An existing file of that name is unlinked first, so its
+    /// other hard links and open handles keep their content.
+    Create,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum IoPriority {
+    /// A client may be waiting. Bulk I/O slows down when these requests do.
+    #[default]
+    Foreground,
+    /// Reserved for requests that [`crate::BulkIo`] has admitted.
+    Bulk,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OpenOptions {
+    pub mode: OpenMode,
+    /// Bypasses the page cache. Writes must then be whole blocks from an [`crate::AlignedBuffer`]
+    /// at block offsets. Reads need no alignment.
+    pub is_direct: bool,
+    pub priority: IoPriority,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DirectoryEntry {
+    pub name: String,
+    pub is_directory: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+}
+
+/// Paths are relative to the data directory, which is the empty path.
+///
+/// A change of a directory (create, rename, link, remove) is certain to survive a power loss only
+/// after [`Disk::sync_directory`], and file content only after [`File::sync_data`]. An operation
+/// whose future is dropped may still take effect.
+#[async_trait]
+pub trait Disk: Send + Sync {
+    async fn open_file_with(&self, path: &Path, options: OpenOptions) -> io::Result<Arc<dyn File>>;
+
+    /// Durably creates `path` and its missing ancestors. An existing directory is not an error.
+    async fn create_directory(&self, path: &Path) -> io::Result<()>;
+
+    /// Returns the entries of `path`, sorted by name.
+    async fn list_directory(&self, path: &Path) -> io::Result<Vec<DirectoryEntry>>;
+
+    /// Atomically renames a file or a directory, replacing a file or empty directory at `target`.
+    async fn rename_path(&self, source: &Path, target: &Path) -> io::Result<()>;
+
+    /// Fails with [`io::ErrorKind::AlreadyExists`] if `target` exists.
+    async fn create_hard_link(&self, source: &Path, target: &Path) -> io::Result<()>;
+
+    /// Unlinks a small file. Use [`crate::Reclaimer`] for large ones.
+    async fn remove_file(&self, path: &Path) -> io::Result<()>;
+
+    /// Removes an empty directory.
+    async fn remove_directory(&self, path: &Path) -> io::Result<()>;
+
+    async fn sync_directory(&self, path: &Path) -> io::Result<()>;
+
+    async fn has_path(&self, path: &Path) -> io::Result<bool>;
+
+    async fn get_space(&self) -> io::Result<DiskSpace>;
+
+    /// Opens `path` for foreground reads through the page cache.
+    async fn open_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.open_file_with(path, OpenOptions::default()).await
+    }
+
+    /// Opens `path` with [`OpenMode::Create`] for foreground I/O through the page cache.
+    async fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        let options = OpenOptions {
+            mode: OpenMode::Create,
+            ..OpenOptions::default()
+        };
+        self.open_file_with(path, options).await
+    }
+
+    /// Reads a whole file at foreground priority.
+    async fn read_file(&self, path: &Path) -> io::Result<Bytes> {
+        let file = self.open_file(path).await?;
+        file.read_at(0, file.get_len().await? as usize).await
+    }
+
+    /// Syncs the directory that contains `path`.
+    async fn sync_parent_directory(&self, path: &Path) -> io::Result<()> {
+        self.sync_directory(path.parent().expect("path is not the data directory"))
+            .await
+    }
+
+    /// Durably replaces the small file `path`: after a crash it has the old or the new content,
+    /// and `<path>.tmp` may remain. Calls for the same `path` must not overlap.
+    async fn write_atomically(&self, path: &Path, content: Bytes) -> io::Result<()> {
+        let temporary_path = path.with_added_extension("tmp");
+        let file = self.create_file(&temporary_path).await?;
+        file.write_at(0, content).await?;
+        file.sync_data().await?;
+        self.rename_path(&temporary_path, path).await?;
+        self.sync_parent_directory(path).await
+    }
+}
+
+/// An open file. It stays usable after it is renamed, unlinked or reclaimed.
+#[async_trait]
+pub trait File: Send + Sync {
+    /// Reads exactly `length` bytes, or fails with [`io::ErrorKind::UnexpectedEof`]. Cached data is
+    /// read on the calling thread, and the call never blocks that thread on the device.
+    async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
+
+    /// Returns the content of each byte range, in order. Cache misses are read in parallel.
+    async fn read_batch(&self, ranges: &[Range<u64>]) -> io::Result<Vec<Bytes>>;
+
+    /// Writes all of `data`, extending the file if necessary.
+    async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()>;
+
+    /// Makes the length and all completed writes durable. After an error their state is unknown,
+    /// and a retry proves nothing.
+    async fn sync_data(&self) -> io::Result<()>;
+
+    async fn set_len(&self, length: u64) -> io::Result<()>;
+
+    async fn get_len(&self) -> io::Result<u64>;
+
+    /// Returns whether this handle is the only reference to the content: the file has no name and
+    /// no other open handle.
+    async fn is_last_reference(&self) -> io::Result<bool>;
+}

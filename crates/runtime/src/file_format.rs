@@ -1,0 +1,91 @@
+//! Small files that hold one postcard value.
+//!
+//! Layout: magic (8 bytes), format version (u32), value, CRC-32 of all preceding bytes (u32).
+//! Integers are little-endian.
+
+use std::{io, path::Path};
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::Runtime;
+
+/// The type and the format version of a stored file.
+#[derive(Clone, Copy, Debug)]
+pub struct FileFormat {
+    pub magic: [u8; 8],
+    pub version: u32,
+}
+
+impl FileFormat {
+    pub fn encode_value<T: Serialize>(&self, value: &T) -> Bytes {
+        let header = [&self.magic[..], &self.version.to_le_bytes()].concat();
+        let mut content = postcard::to_io(value, header).expect("value supports postcard");
+        content.extend(crc32fast::hash(&content).to_le_bytes());
+        content.into()
+    }
+
+    /// Fails with [`io::ErrorKind::InvalidData`] if the magic, checksum or version is wrong.
+    pub fn decode_value<T: DeserializeOwned>(&self, content: &[u8]) -> io::Result<T> {
+        self.verify_content(content)
+            .and_then(|body| postcard::from_bytes(body).map_err(|error| error.to_string()))
+            .map_err(|message| io::Error::new(io::ErrorKind::InvalidData, message))
+    }
+
+    /// Replaces `path` atomically and durably. Calls for the same `path` must not overlap.
+    pub async fn write_file<T: Serialize>(
+        &self,
+        runtime: &Runtime,
+        path: &Path,
+        value: &T,
+    ) -> io::Result<()> {
+        runtime
+            .get_disk()
+            .write_atomically(path, self.encode_value(value))
+            .await
+    }
+
+    /// Returns `None` if `path` does not exist.
+    pub async fn read_file<T: DeserializeOwned>(
+        &self,
+        runtime: &Runtime,
+        path: &Path,
+    ) -> io::Result<Option<T>> {
+        let content = runtime.get_disk().read_file(path).await;
+        match content.and_then(|content| self.decode_value(&content)) {
+            Ok(value) => Ok(Some(value)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(io::Error::new(
+                error.kind(),
+                format!("{}: {error}", path.display()),
+            )),
+        }
+    }
+
+    fn verify_content<'a>(&self, content: &'a [u8]) -> Result<&'a [u8], String> {
+        let describe_truncation = || format!("content is truncated to {} bytes", content.len());
+        let (covered, checksum) = content.split_last_chunk().ok_or_else(describe_truncation)?;
+        let (magic, rest) = covered
+            .split_first_chunk::<8>()
+            .ok_or_else(describe_truncation)?;
+        let (version, body) = rest.split_first_chunk().ok_or_else(describe_truncation)?;
+        if *magic != self.magic {
+            let (actual, expected) = (magic.escape_ascii(), self.magic.escape_ascii());
+            return Err(format!("magic is \"{actual}\", expected \"{expected}\""));
+        }
+        let (actual, expected) = (crc32fast::hash(covered), u32::from_le_bytes(*checksum));
+        if actual != expected {
+            return Err(format!(
+                "checksum is {actual:#010x}, expected {expected:#010x}"
+            ));
+        }
+        let version = u32::from_le_bytes(*version);
+        if version != self.version {
+            return Err(format!(
+                "format version is {version}, expected {}",
+                self.version
+            ));
+        }
+        Ok(body)
+    }
+}

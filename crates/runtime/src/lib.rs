@@ -1,0 +1,26 @@
+//! The interfaces through which a node uses tasks, threads, disk, network, randomness and the wall
+//! clock. Monotonic time comes from `tokio::time`.
+//!
+//! [`Runtime::from_host`] implements them on Linux. `liveshard-simulator` implements them
+//! deterministically, so the same server code runs in both.
+
+mod aligned_buffer;
+mod bulk_io;
+mod disk;
+mod failpoints;
+mod file_format;
+mod host;
+mod network;
+mod reclaimer;
+mod runtime;
+mod task;
+
+pub use aligned_buffer::{AlignedBuffer, BLOCK_BYTES};
+pub use bulk_io::{BulkClass, BulkIo, BulkReader, BulkWriter, CachePolicy};
+pub use disk::{DirectoryEntry, Disk, DiskSpace, File, IoPriority, OpenMode, OpenOptions};
+pub use failpoints::{Failpoint, Failpoints};
+pub use file_format::FileFormat;
+pub use network::{Connection, Listener, Network, ReadHalf, WriteHalf};
+pub use reclaimer::Reclaimer;
+pub use runtime::{Executor, Platform, Pool, Runtime};
+pub use task::Task;

@@ -1,0 +1,161 @@
+//! The per-node handle to every source of nondeterminism.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use futures::{channel::oneshot, future::BoxFuture};
+use tokio::task::AbortHandle;
+
+use crate::{BulkIo, Disk, Failpoints, Network, Reclaimer, Task};
+
+/// The threads that poll a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Executor {
+    /// Client requests and replication.
+    Foreground,
+    /// One dedicated thread, so that heartbeats never queue behind other tasks.
+    Control,
+    /// Low-priority threads for transfers and file maintenance.
+    Bulk,
+}
+
+/// The threads that run CPU-bound closures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    /// Work that a client waits for.
+    Query,
+    /// Low-priority threads for index builds, merges and training.
+    Background,
+}
+
+/// The process-level services behind a [`Runtime`], whose methods document the semantics.
+pub trait Platform: Send + Sync {
+    fn spawn_future(&self, executor: Executor, future: BoxFuture<'static, ()>) -> AbortHandle;
+    fn submit_job(&self, pool: Pool, job: Box<dyn FnOnce() + Send>);
+    fn get_thread_count(&self, pool: Pool) -> usize;
+    fn generate_random_u64(&self) -> u64;
+    fn get_unix_time(&self) -> Duration;
+    fn stop_node(&self, reason: &str) -> !;
+}
+
+/// The environment of one node. Clones are cheap and share all state.
+#[derive(Clone)]
+pub struct Runtime(Arc<Services>);
+
+struct Services {
+    platform: Arc<dyn Platform>,
+    disk: Arc<dyn Disk>,
+    network: Arc<dyn Network>,
+    failpoints: Failpoints,
+    bulk_io: BulkIo,
+    reclaimer: Reclaimer,
+}
+
+impl Runtime {
+    pub fn new(
+        platform: Arc<dyn Platform>,
+        disk: Arc<dyn Disk>,
+        network: Arc<dyn Network>,
+        failpoints: Failpoints,
+    ) -> Self {
+        let bulk_io = BulkIo::new(disk.clone());
+        let reclaimer = Reclaimer::new(platform.clone(), disk.clone(), bulk_io.clone());
+        Self(Arc::new(Services {
+            platform,
+            disk,
+            network,
+            failpoints,
+            bulk_io,
+            reclaimer,
+        }))
+    }
+
+    /// Spawns `future` on [`Executor::Foreground`].
+    pub fn spawn_task<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        self.spawn_task_on(Executor::Foreground, future)
+    }
+
+    /// Spawns `future` on `executor`. A panic in it stops the process.
+    pub fn spawn_task_on<T: Send + 'static>(
+        &self,
+        executor: Executor,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (sender, receiver) = oneshot::channel();
+        let future = futures::FutureExt::map(future, |output| drop(sender.send(output)));
+        Task::new(
+            receiver,
+            self.0.platform.spawn_future(executor, Box::pin(future)),
+        )
+    }
+
+    /// Runs the CPU-bound `job` on `pool`. The job is skipped if the returned future is dropped
+    /// before a thread starts it. The simulator runs it inline.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        pool: Pool,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = oneshot::channel();
+        let job = move || {
+            if !sender.is_canceled() {
+                drop(sender.send(job()));
+            }
+        };
+        self.0.platform.submit_job(pool, Box::new(job));
+        receiver.await.expect("a pool runs every submitted job")
+    }
+
+    /// Returns how many jobs `pool` runs in parallel.
+    pub fn get_thread_count(&self, pool: Pool) -> usize {
+        self.0.platform.get_thread_count(pool)
+    }
+
+    /// Returns a value from a cryptographic generator, or from the seed in a simulation.
+    pub fn generate_random_u64(&self) -> u64 {
+        self.0.platform.generate_random_u64()
+    }
+
+    /// Returns the wall-clock time since the Unix epoch. It is not monotonic.
+    pub fn get_unix_time(&self) -> Duration {
+        self.0.platform.get_unix_time()
+    }
+
+    /// Waits while a test holds the failpoint `name`. Costs one atomic load if none is armed.
+    pub async fn pass_failpoint(&self, name: &str) {
+        self.0.failpoints.pass_failpoint(name).await;
+    }
+
+    /// Terminates the node at once, as in a crash, after an error such as a failed fsync.
+    pub fn stop_node(&self, reason: impl fmt::Display) -> ! {
+        self.0.platform.stop_node(&reason.to_string())
+    }
+
+    pub fn get_disk(&self) -> &Arc<dyn Disk> {
+        &self.0.disk
+    }
+
+    pub fn get_network(&self) -> &Arc<dyn Network> {
+        &self.0.network
+    }
+
+    pub fn get_failpoints(&self) -> &Failpoints {
+        &self.0.failpoints
+    }
+
+    pub fn get_bulk_io(&self) -> &BulkIo {
+        &self.0.bulk_io
+    }
+
+    pub fn get_reclaimer(&self) -> &Reclaimer {
+        &self.0.reclaimer
+    }
+}
+
+impl fmt::Debug for Runtime {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Runtime").finish_non_exhaustive()
+    }
+}

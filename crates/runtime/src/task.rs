@@ -1,0 +1,61 @@
+//! The handle of a spawned task.
+
+use std::{
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+
+use futures::channel::oneshot;
+use tokio::task::AbortHandle;
+
+/// Resolves to the output of a spawned task. Dropping the handle aborts the task.
+///
+/// If the task's node stops first, the handle stays pending. Code that outlives the node, such as
+/// a test, uses [`Task::try_join`] instead.
+#[must_use = "dropping a Task aborts it; call detach to keep it running"]
+#[derive(Debug)]
+pub struct Task<T> {
+    output: oneshot::Receiver<T>,
+    abort_handle: Option<AbortHandle>,
+}
+
+impl<T> Task<T> {
+    pub(crate) fn new(output: oneshot::Receiver<T>, abort_handle: AbortHandle) -> Self {
+        Self {
+            output,
+            abort_handle: Some(abort_handle),
+        }
+    }
+
+    /// Lets the task run until it returns or its node stops.
+    pub fn detach(mut self) {
+        self.abort_handle = None;
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.abort_handle
+            .as_ref()
+            .is_some_and(AbortHandle::is_finished)
+    }
+
+    /// Returns the output, or `None` if the task's node stopped first.
+    pub async fn try_join(mut self) -> Option<T> {
+        (&mut self.output).await.ok()
+    }
+}
+
+impl<T> Future for Task<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        ready!(Pin::new(&mut self.output).poll(context)).map_or(Poll::Pending, Poll::Ready)
+    }
+}
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        if let Some(abort_handle) = &self.abort_handle {
+            abort_handle.abort();
+        }
+    }
+}
