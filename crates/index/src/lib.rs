@@ -207,3 +207,23 @@ pub fn find_candidates(
 ) -> Vec<Candidate> {
     todo!()
 }
+
+/// A filter that is evaluated only for the rows whose codes score well.
+#[derive(Clone, Copy)]
+pub struct LazyFilter<'a> {
+    /// Takes a shard index and one of that shard's `allowed_rows`.
+    pub is_match: &'a dyn Fn(usize, Row) -> bool,
+    /// The estimated cost of computing all matches instead.
+    pub materialization_cost_ns: u64,
+}
+
+/// Like `find_candidates`, for the allowed rows that also match `filter`. Returns `None` once it
+/// would be cheaper to compute all matches and pass them to `find_candidates`.
+pub fn find_candidates_lazily(
+    codebook: &Codebook,
+    request: &CandidateRequest,
+    shards: &[ShardPostings],
+    filter: LazyFilter,
+) -> Option<Vec<Candidate>> {
+    todo!()
+}
