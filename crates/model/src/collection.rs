@@ -1,6 +1,6 @@
 //! Collection parameters, payload index schemas and aliases.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::AddAssign};
 
 use serde::{Deserialize, Serialize};
 
@@ -123,6 +123,29 @@ pub struct Statistics {
     /// The number of points that have a value in each payload index.
     pub indexed_point_counts: BTreeMap<JsonPath, u64>,
     pub is_indexing: bool,
+}
+
+impl AddAssign for Statistics {
+    fn add_assign(&mut self, other: Self) {
+        self.point_count += other.point_count;
+        self.indexed_vector_count += other.indexed_vector_count;
+        self.segment_count += other.segment_count;
+        self.is_indexing |= other.is_indexing;
+        for (name, count) in other.vector_counts {
+            *self.vector_counts.entry(name).or_default() += count;
+        }
+        for (key, count) in other.indexed_point_counts {
+            *self.indexed_point_counts.entry(key).or_default() += count;
+        }
+    }
+}
+
+impl std::iter::Sum for Statistics {
+    fn sum<I: Iterator<Item = Self>>(addends: I) -> Self {
+        let mut total = Self::default();
+        addends.for_each(|addend| total += addend);
+        total
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,11 @@
 //! Paths into a payload, such as `a.b`, `a[].b` and `a[1]`.
 
+use std::{fmt, str::FromStr};
+
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::{Error, JsonObject, Result, limits};
 
 /// Starts with a `PathStep::Key`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -13,4 +18,112 @@ pub enum PathStep {
     Key(String),
     Index(usize),
     EveryElement,
+}
+
+impl JsonPath {
+    /// Returns the values at this path, in document order. An array at the end of the path is one
+    /// value, and a key step does not enter an array.
+    pub fn find_values<'a>(&self, object: &'a JsonObject) -> Vec<&'a Value> {
+        let mut values = Vec::new();
+        if let [PathStep::Key(key), steps @ ..] = self.steps.as_slice()
+            && let Some(value) = object.get(key)
+        {
+            collect_values(value, steps, &mut values);
+        }
+        values
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        limits::PATH_STEP_COUNT.check_value(self.steps.len())?;
+        if !matches!(self.steps[0], PathStep::Key(_)) {
+            return Err(Error::InvalidInput(format!(
+                "JSON path `{self}` must start with a key"
+            )));
+        }
+        Ok(())
+    }
+}
+
+fn collect_values<'a>(value: &'a Value, steps: &[PathStep], values: &mut Vec<&'a Value>) {
+    let Some((step, steps)) = steps.split_first() else {
+        return values.push(value);
+    };
+    let children = match step {
+        PathStep::Key(key) => value.get(key).map(std::slice::from_ref),
+        PathStep::Index(index) => value.get(index).map(std::slice::from_ref),
+        PathStep::EveryElement => value.as_array().map(Vec::as_slice),
+    };
+    for child in children.unwrap_or_default() {
+        collect_values(child, steps, values);
+    }
+}
+
+fn is_unquoted_key_character(character: char) -> bool {
+    character.is_alphanumeric() || matches!(character, '_' | '-')
+}
+
+/// Returns the key at the start of `text` and the text after it.
+fn split_key(text: &str) -> Option<(&str, &str)> {
+    if let Some(quoted) = text.strip_prefix('"') {
+        return quoted.split_once('"');
+    }
+    let remainder = text.trim_start_matches(is_unquoted_key_character);
+    (remainder.len() < text.len()).then(|| text.split_at(text.len() - remainder.len()))
+}
+
+fn parse_steps(mut text: &str) -> Option<Vec<PathStep>> {
+    let mut steps = Vec::new();
+    loop {
+        let key;
+        (key, text) = split_key(text)?;
+        steps.push(PathStep::Key(key.to_owned()));
+        while let Some(subscript) = text.strip_prefix('[') {
+            let index;
+            (index, text) = subscript.split_once(']')?;
+            steps.push(match index {
+                "" => PathStep::EveryElement,
+                _ => PathStep::Index(index.parse().ok()?),
+            });
+        }
+        if text.is_empty() {
+            return Some(steps);
+        }
+        text = text.strip_prefix('.')?;
+    }
+}
+
+impl FromStr for JsonPath {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        limits::PATH_BYTE_COUNT.check_value(text.len())?;
+        let steps = parse_steps(text).ok_or_else(|| {
+            Error::InvalidInput(format!(
+                "invalid JSON path `{text}`: expected a form such as `a.b`, `a[].b` or `a[1]`, with \
+                 double quotes around a key that has characters other than letters, digits, `_` and `-`"
+            ))
+        })?;
+        let path = Self { steps };
+        path.validate()?;
+        Ok(path)
+    }
+}
+
+impl fmt::Display for JsonPath {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (step_index, step) in self.steps.iter().enumerate() {
+            let separator = if step_index == 0 { "" } else { "." };
+            match step {
+                PathStep::Key(key)
+                    if !key.is_empty() && key.chars().all(is_unquoted_key_character) =>
+                {
+                    write!(formatter, "{separator}{key}")?
+                }
+                PathStep::Key(key) => write!(formatter, "{separator}\"{key}\"")?,
+                PathStep::Index(index) => write!(formatter, "[{index}]")?,
+                PathStep::EveryElement => formatter.write_str("[]")?,
+            }
+        }
+        Ok(())
+    }
 }

@@ -5,22 +5,32 @@
 
 mod cluster;
 mod collection;
+mod datetime;
 mod error;
 mod filter;
+mod filter_evaluation;
 mod ids;
 mod json_path;
+pub mod limits;
 mod payload;
+mod payload_projection;
+mod payload_update;
 mod point;
 mod request;
 mod service;
+mod tokenizer;
+mod validation;
 
 pub use cluster::*;
 pub use collection::*;
+pub use datetime::*;
 pub use error::*;
 pub use filter::*;
+pub use filter_evaluation::*;
 pub use ids::*;
 pub use json_path::*;
 pub use payload::*;
 pub use point::*;
 pub use request::*;
 pub use service::*;
+pub use validation::*;

@@ -1,0 +1,197 @@
+//! The reference evaluation of filters. Payload indexes must agree with it on every point.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Number, Value};
+
+use crate::{
+    Condition, FieldType, Filter, JsonObject, JsonPath, MatchValue, PathStep, PayloadSchema,
+    PointId, Predicate, Range, parse_datetime,
+};
+
+/// Every integer up to this magnitude is exactly representable as an `f64`.
+pub const MAX_EXACT_FLOAT_INTEGER: u64 = 1 << 53;
+
+/// Returns the `MatchValue::Integer` operand that matches `number`. `2.0` equals `2`, because
+/// some clients cannot distinguish them.
+pub fn convert_to_integer(number: &Number) -> Option<i64> {
+    number.as_i64().or_else(|| {
+        let float = number.as_f64()?;
+        (float.fract() == 0.0 && float.abs() <= MAX_EXACT_FLOAT_INTEGER as f64)
+            .then_some(float as i64)
+    })
+}
+
+/// Returns what predicates test in the result of `JsonPath::find_values`: the elements of each
+/// array, nothing for a null, and every other value itself. Inner arrays are not flattened.
+pub fn flatten_values<'a>(values: &[&'a Value]) -> impl Iterator<Item = &'a Value> {
+    values.iter().flat_map(|&value| match value {
+        Value::Null => &[],
+        Value::Array(elements) => elements.as_slice(),
+        _ => std::slice::from_ref(value),
+    })
+}
+
+impl Filter {
+    /// Whether the filter has no clause, and so matches every point.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// `has_vector` tells whether the point has the vector with the given name.
+    pub fn matches_point(
+        &self,
+        id: PointId,
+        payload: &JsonObject,
+        has_vector: &dyn Fn(&str) -> bool,
+    ) -> bool {
+        let is_match = |condition: &Condition| condition.matches_point(id, payload, has_vector);
+        self.must.iter().all(is_match)
+            && (self.should.is_empty() || self.should.iter().any(is_match))
+            && !self.must_not.iter().any(is_match)
+            && self.min_should.as_ref().is_none_or(|clause| {
+                let matches = clause
+                    .conditions
+                    .iter()
+                    .filter(|condition| is_match(condition));
+                matches.count() >= clause.min_count
+            })
+    }
+
+    /// Sets the `params` of every `Predicate::MatchText` to those of its field's text index.
+    pub fn bind_text_params(&mut self, schema: &PayloadSchema) {
+        self.bind_text_params_under(&[], schema);
+    }
+
+    fn bind_text_params_under(&mut self, prefix: &[PathStep], schema: &PayloadSchema) {
+        for condition in self.iterate_conditions_mut() {
+            match condition {
+                Condition::Field {
+                    key,
+                    predicate: Predicate::MatchText { params, .. },
+                } => {
+                    let path = JsonPath {
+                        steps: [prefix, &key.steps].concat(),
+                    };
+                    *params = match schema.get(&path).map(|field| field.field_type) {
+                        Some(FieldType::Text(params)) => Some(params),
+                        _ => None,
+                    };
+                }
+                Condition::Nested { key, filter } => {
+                    filter.bind_text_params_under(&extend_nested_prefix(prefix, key), schema);
+                }
+                Condition::Filter(filter) => filter.bind_text_params_under(prefix, schema),
+                Condition::Field { .. } | Condition::HasId(_) | Condition::HasVector(_) => {}
+            }
+        }
+    }
+
+    pub(crate) fn iterate_conditions_mut(&mut self) -> impl Iterator<Item = &mut Condition> {
+        [&mut self.must, &mut self.should, &mut self.must_not]
+            .into_iter()
+            .chain(
+                self.min_should
+                    .as_mut()
+                    .map(|clause| &mut clause.conditions),
+            )
+            .flatten()
+    }
+}
+
+/// Returns the steps from the payload's root to the elements that a `Condition::Nested` on `key`
+/// tests, where `prefix` is that of the enclosing nested condition, or empty.
+pub fn extend_nested_prefix(prefix: &[PathStep], key: &JsonPath) -> Vec<PathStep> {
+    let steps = key
+        .steps
+        .strip_suffix(&[PathStep::EveryElement])
+        .unwrap_or(&key.steps);
+    [prefix, steps, &[PathStep::EveryElement]].concat()
+}
+
+impl Condition {
+    fn matches_point(
+        &self,
+        id: PointId,
+        payload: &JsonObject,
+        has_vector: &dyn Fn(&str) -> bool,
+    ) -> bool {
+        match self {
+            Self::Field { key, predicate } => predicate.matches_values(&key.find_values(payload)),
+            Self::HasId(ids) => ids.contains(&id),
+            Self::HasVector(name) => has_vector(name),
+            Self::Nested { key, filter } => {
+                let steps = extend_nested_prefix(&[], key);
+                JsonPath { steps }
+                    .find_values(payload)
+                    .into_iter()
+                    .filter_map(Value::as_object)
+                    .any(|element| filter.matches_point(id, element, has_vector))
+            }
+            Self::Filter(filter) => filter.matches_point(id, payload, has_vector),
+        }
+    }
+}
+
+impl Predicate {
+    fn matches_values(&self, values: &[&Value]) -> bool {
+        let mut elements = flatten_values(values);
+        match self {
+            Self::MatchAny(operands) => elements.any(|element| contains_value(operands, element)),
+            Self::MatchExcept(operands) => {
+                elements.any(|element| !element.is_null() && !contains_value(operands, element))
+            }
+            Self::MatchText { text, params: None } => elements
+                .filter_map(Value::as_str)
+                .any(|string| string.contains(text)),
+            Self::MatchText {
+                text,
+                params: Some(params),
+            } => {
+                let mut missing_tokens = params.tokenize_query(text);
+                if missing_tokens.is_empty() {
+                    return false;
+                }
+                for string in elements.filter_map(Value::as_str) {
+                    params.visit_document_tokens(string, |token| {
+                        missing_tokens.remove(token);
+                    });
+                }
+                missing_tokens.is_empty()
+            }
+            Self::Range(range) => elements
+                .filter_map(Value::as_f64)
+                .any(|number| range.contains_value(number)),
+            Self::DatetimeRange(range) => elements
+                .filter_map(|element| parse_datetime(element.as_str()?))
+                .any(|timestamp_us| range.contains_value(timestamp_us)),
+            Self::ValuesCount(range) => range.contains_value(elements.count() as u64),
+            Self::IsEmpty => elements.next().is_none(),
+            Self::IsNull => values.iter().any(|value| value.is_null()),
+        }
+    }
+}
+
+fn contains_value(operands: &BTreeSet<MatchValue>, value: &Value) -> bool {
+    let operand = match value {
+        Value::Bool(boolean) => Some(MatchValue::Bool(*boolean)),
+        Value::Number(number) => convert_to_integer(number).map(MatchValue::Integer),
+        Value::String(string) => Some(MatchValue::Keyword(string.clone())),
+        Value::Null | Value::Array(_) | Value::Object(_) => None,
+    };
+    operand.is_some_and(|operand| operands.contains(&operand))
+}
+
+impl<T: Copy + PartialOrd> Range<T> {
+    pub fn contains_value(&self, value: T) -> bool {
+        self.meets_lower_bounds(value) && self.meets_upper_bounds(value)
+    }
+
+    pub fn meets_lower_bounds(&self, value: T) -> bool {
+        self.gt.is_none_or(|bound| value > bound) && self.gte.is_none_or(|bound| value >= bound)
+    }
+
+    pub fn meets_upper_bounds(&self, value: T) -> bool {
+        self.lt.is_none_or(|bound| value < bound) && self.lte.is_none_or(|bound| value <= bound)
+    }
+}

@@ -1,0 +1,69 @@
+//! The accepted range of every bounded request parameter.
+
+use crate::{Error, Result};
+
+/// An inclusive range, with the name that error messages give to the parameter.
+#[derive(Clone, Copy, Debug)]
+pub struct Limit {
+    pub name: &'static str,
+    pub min: usize,
+    pub max: usize,
+}
+
+impl Limit {
+    const fn new(name: &'static str, min: usize, max: usize) -> Self {
+        Self { name, min, max }
+    }
+
+    /// Fails with `Error::OutOfRange` if `value` is outside the range.
+    pub fn check_value(self, value: usize) -> Result<()> {
+        let Self { name, min, max } = self;
+        if (min..=max).contains(&value) {
+            return Ok(());
+        }
+        Err(Error::OutOfRange(format!(
+            "{name} must be from {min} to {max}, got {value}"
+        )))
+    }
+}
+
+pub const NAME_LENGTH: Limit = Limit::new("the length of a collection or alias name", 1, 255);
+pub const VECTOR_NAME_LENGTH: Limit = Limit::new("the length of a vector name", 0, 255);
+pub const VECTOR_NAME_COUNT: Limit = Limit::new("the number of named vectors", 0, 64);
+pub const DIMENSION: Limit = Limit::new("the vector size", 1, 65_536);
+/// Keeps every dot product and squared distance finite in `f32`. Cosine vectors are exempt.
+pub const MAX_VECTOR_NORM: f64 = 1e18;
+pub const SHARD_COUNT: Limit = Limit::new("shard_number", 1, 4_096);
+pub const REPLICATION_FACTOR: Limit = Limit::new("replication_factor", 1, 64);
+pub const PAYLOAD_INDEX_COUNT: Limit = Limit::new("the number of payload indexes", 0, 256);
+/// Every node holds the tuning parameters in its shard map.
+pub const TUNING_BYTE_COUNT: Limit =
+    Limit::new("the size of tuning parameters in bytes", 0, 1 << 20);
+
+pub const BATCH_POINT_COUNT: Limit = Limit::new("the number of points in a request", 0, 1_000_000);
+pub const BATCH_QUERY_COUNT: Limit = Limit::new("the number of queries in a batch", 0, 10_000);
+pub const RESULT_COUNT: Limit = Limit::new("limit", 1, 1_000_000);
+pub const RESULT_OFFSET: Limit = Limit::new("offset", 0, 1_000_000);
+pub const BATCH_RESULT_COUNT: Limit =
+    Limit::new("the sum of limit and offset over a batch", 0, 10_000_000);
+
+pub const FILTER_DEPTH: Limit = Limit::new("the nesting depth of a filter", 0, 32);
+pub const FILTER_CONDITION_COUNT: Limit =
+    Limit::new("the number of conditions in a filter", 0, 65_536);
+pub const FILTER_OPERAND_COUNT: Limit = Limit::new(
+    "the number of ids and match values in a filter",
+    0,
+    1_000_000,
+);
+pub const MATCH_TEXT_BYTE_COUNT: Limit = Limit::new("the size of match.text in bytes", 0, 65_536);
+
+pub const PATH_BYTE_COUNT: Limit = Limit::new("the size of a JSON path in bytes", 0, 4_096);
+pub const PATH_STEP_COUNT: Limit = Limit::new("the number of steps in a JSON path", 1, 32);
+pub const PATH_COUNT: Limit = Limit::new("the number of payload keys in a request", 0, 10_000);
+/// Applies to a payload in a request. The top-level object has depth 1.
+pub const PAYLOAD_DEPTH: Limit = Limit::new("the nesting depth of a payload", 0, 64);
+pub const PAYLOAD_BYTE_COUNT: Limit = Limit::new("the size of a payload in bytes", 0, 32 << 20);
+
+// An update writes a request payload at the end of a path and never moves stored values, so this
+// sum bounds the depth of every stored payload. `serde_json` parses a depth of up to 127.
+const _: () = assert!(PATH_STEP_COUNT.max + PAYLOAD_DEPTH.max < 128);

@@ -1,0 +1,60 @@
+//! Tokenization for `match.text` on a field with a text index. Lengths count characters.
+
+use std::{borrow::Cow, collections::BTreeSet};
+
+use crate::{TextParams, Tokenizer};
+
+/// Bounds the prefixes of one word, whose total size is quadratic in the length of the longest.
+const MAX_PREFIX_LENGTH: usize = 255;
+
+impl TextParams {
+    /// Calls `visit_token` for each token of a stored string. Tokens may repeat.
+    pub fn visit_document_tokens(&self, text: &str, mut visit_token: impl FnMut(&str)) {
+        for word in self.split_words(text) {
+            if self.tokenizer == Tokenizer::Prefix {
+                self.iterate_prefixes(&word).for_each(&mut visit_token);
+            } else if self.is_length_accepted(word.chars().count()) {
+                visit_token(&word);
+            }
+        }
+    }
+
+    /// Returns the tokens that a field must contain to match the query `text`.
+    pub fn tokenize_query(&self, text: &str) -> BTreeSet<String> {
+        self.split_words(text)
+            .filter_map(|word| match self.tokenizer {
+                Tokenizer::Prefix => self.iterate_prefixes(&word).last().map(str::to_owned),
+                Tokenizer::Word | Tokenizer::Whitespace => self
+                    .is_length_accepted(word.chars().count())
+                    .then(|| word.into_owned()),
+            })
+            .collect()
+    }
+
+    fn split_words(self, text: &str) -> impl Iterator<Item = Cow<'_, str>> {
+        text.split(move |character: char| match self.tokenizer {
+            Tokenizer::Whitespace => character.is_whitespace(),
+            Tokenizer::Word | Tokenizer::Prefix => !character.is_alphanumeric(),
+        })
+        .filter(|word| !word.is_empty())
+        .map(move |word| {
+            if self.lowercase {
+                word.to_lowercase().into()
+            } else {
+                word.into()
+            }
+        })
+    }
+
+    fn iterate_prefixes(self, word: &str) -> impl Iterator<Item = &str> {
+        (1..=MAX_PREFIX_LENGTH)
+            .zip(word.char_indices())
+            .filter(move |(length, _)| self.is_length_accepted(*length))
+            .map(|(_, (offset, character))| &word[..offset + character.len_utf8()])
+    }
+
+    fn is_length_accepted(self, length: usize) -> bool {
+        self.min_token_length.is_none_or(|min| length >= min)
+            && self.max_token_length.is_none_or(|max| length <= max)
+    }
+}

@@ -1,0 +1,331 @@
+//! Validation of requests. A `prepare_*` method also rewrites its request into the form that
+//! shards expect: it normalizes cosine vectors and binds text parameters.
+
+use crate::*;
+
+/// Validates the name of a new collection or alias.
+pub fn validate_name(name: &str) -> Result<()> {
+    limits::NAME_LENGTH.check_value(name.chars().count())?;
+    let is_forbidden =
+        |character: &char| character.is_control() || r#"<>:"/\|?*"#.contains(*character);
+    if let Some(character) = name.chars().find(is_forbidden) {
+        return Err(Error::OutOfRange(format!(
+            "collection or alias name {name:?} must not contain {character:?}"
+        )));
+    }
+    if matches!(name, "." | "..") {
+        return Err(Error::OutOfRange(format!(
+            "collection or alias name {name:?} is not usable as a URL path segment"
+        )));
+    }
+    Ok(())
+}
+
+impl AliasOperation {
+    /// Validates the name that the operation creates, if any.
+    pub fn validate(&self) -> Result<()> {
+        match self {
+            Self::Create(alias) => validate_name(&alias.alias_name),
+            Self::Rename { new_alias_name, .. } => validate_name(new_alias_name),
+            Self::Delete { .. } => Ok(()),
+        }
+    }
+}
+
+impl CreateCollection {
+    pub fn validate(&self) -> Result<()> {
+        limits::VECTOR_NAME_COUNT.check_value(self.vectors.len())?;
+        for (name, params) in &self.vectors {
+            limits::VECTOR_NAME_LENGTH.check_value(name.chars().count())?;
+            limits::DIMENSION.check_value(params.dimension)?;
+        }
+        if let Some(shard_count) = self.shard_count {
+            limits::SHARD_COUNT.check_value(shard_count as usize)?;
+        }
+        validate_replication_factor(self.replication_factor)?;
+        validate_payload(&self.tuning, limits::TUNING_BYTE_COUNT)
+    }
+}
+
+impl UpdateCollection {
+    pub fn validate(&self) -> Result<()> {
+        validate_replication_factor(self.replication_factor)?;
+        validate_payload(&self.tuning_patch, limits::TUNING_BYTE_COUNT)
+    }
+}
+
+#[derive(Default)]
+struct FilterSize {
+    condition_count: usize,
+    operand_count: usize,
+}
+
+impl CollectionConfig {
+    /// Fails with `Error::InvalidInput` if the collection has no vector called `name`.
+    pub fn get_vector_params(&self, name: &str) -> Result<VectorParams> {
+        self.vectors.get(name).copied().ok_or_else(|| {
+            Error::InvalidInput(format!(
+                "unknown vector name {name:?}: expected one of {:?}",
+                self.vectors.keys()
+            ))
+        })
+    }
+
+    /// Validates the creation or replacement of the payload index of `key`.
+    pub fn validate_payload_index(&self, key: &JsonPath, schema: &FieldSchema) -> Result<()> {
+        key.validate()?;
+        let added_count = usize::from(!self.payload_schema.contains_key(key));
+        limits::PAYLOAD_INDEX_COUNT.check_value(self.payload_schema.len() + added_count)?;
+        if let FieldType::Text(params) = schema.field_type
+            && let Some(max_length) = params.max_token_length
+            && let min_length = params.min_token_length.unwrap_or(1)
+            && max_length < min_length
+        {
+            return Err(Error::OutOfRange(format!(
+                "max_token_length must be at least min_token_length ({min_length}), got {max_length}"
+            )));
+        }
+        validate_payload(&schema.tuning, limits::TUNING_BYTE_COUNT)
+    }
+
+    pub fn prepare_write(&self, request: &mut WriteRequest) -> Result<()> {
+        match request {
+            WriteRequest::Upsert(points) => {
+                validate_write_size(points.len())?;
+                points
+                    .iter_mut()
+                    .try_for_each(|point| self.prepare_point(point))
+            }
+            WriteRequest::Change { selector, change } => {
+                match selector {
+                    PointSelector::Ids(ids) => validate_write_size(ids.len())?,
+                    PointSelector::Filter(filter) => self.prepare_filter(filter)?,
+                }
+                match change {
+                    PointChange::Delete => Ok(()),
+                    PointChange::UpdatePayload(update) => validate_payload_update(update),
+                }
+            }
+        }
+    }
+
+    pub fn validate_retrieve(&self, ids: &[PointId], projection: &Projection) -> Result<()> {
+        limits::BATCH_POINT_COUNT.check_value(ids.len())?;
+        self.validate_projection(projection)
+    }
+
+    pub fn prepare_scroll(&self, request: &mut ScrollRequest) -> Result<()> {
+        limits::RESULT_COUNT.check_value(request.limit)?;
+        self.validate_projection(&request.projection)?;
+        self.prepare_filter(&mut request.filter)
+    }
+
+    pub fn prepare_queries(&self, requests: &mut [QueryRequest]) -> Result<()> {
+        limits::BATCH_QUERY_COUNT.check_value(requests.len())?;
+        requests
+            .iter_mut()
+            .try_for_each(|request| self.prepare_query(request))?;
+        let result_counts = requests
+            .iter()
+            .map(|request| request.limit + request.offset);
+        limits::BATCH_RESULT_COUNT.check_value(result_counts.sum())
+    }
+
+    pub fn prepare_filter(&self, filter: &mut Filter) -> Result<()> {
+        validate_filter(filter, 1, &mut FilterSize::default())?;
+        filter.bind_text_params(&self.payload_schema);
+        Ok(())
+    }
+
+    fn prepare_query(&self, request: &mut QueryRequest) -> Result<()> {
+        limits::RESULT_COUNT.check_value(request.limit)?;
+        limits::RESULT_OFFSET.check_value(request.offset)?;
+        if request.score_threshold.is_some_and(f32::is_nan) {
+            return Err(Error::InvalidInput(
+                "score_threshold must be a number, got NaN".into(),
+            ));
+        }
+        match &mut request.target {
+            QueryTarget::Vector(vector) => {
+                self.prepare_vector(&request.vector_name, vector, format_args!("the query"))?
+            }
+            QueryTarget::Point(_) => {
+                self.get_vector_params(&request.vector_name)?;
+            }
+            QueryTarget::IdOrder => {}
+        }
+        self.validate_projection(&request.projection)?;
+        self.prepare_filter(&mut request.filter)
+    }
+
+    fn prepare_point(&self, point: &mut Point) -> Result<()> {
+        for (name, vector) in &mut point.vectors {
+            self.prepare_vector(name, vector, format_args!("point {}", point.id))?;
+        }
+        validate_payload(&point.payload, limits::PAYLOAD_BYTE_COUNT)
+    }
+
+    fn prepare_vector(
+        &self,
+        name: &str,
+        vector: &mut Vector,
+        owner: std::fmt::Arguments<'_>,
+    ) -> Result<()> {
+        let params = self.get_vector_params(name)?;
+        if vector.len() != params.dimension {
+            return Err(Error::InvalidInput(format!(
+                "wrong dimension of vector {name:?} of {owner}: expected dim: {}, got {}",
+                params.dimension,
+                vector.len()
+            )));
+        }
+        let norm = compute_norm(vector);
+        if !norm.is_finite()
+            && let Some(index) = vector.iter().position(|component| !component.is_finite())
+        {
+            return Err(Error::InvalidInput(format!(
+                "component {index} of vector {name:?} of {owner} must be a finite float32, got {}",
+                vector[index]
+            )));
+        }
+        if params.distance != Distance::Cosine {
+            if norm > limits::MAX_VECTOR_NORM {
+                return Err(Error::InvalidInput(format!(
+                    "the Euclidean norm of vector {name:?} of {owner} must be at most {:e}, got {norm:e}",
+                    limits::MAX_VECTOR_NORM
+                )));
+            }
+        } else if norm != 0.0 && (norm - 1.0).abs() > f64::from(f32::EPSILON) {
+            // The tolerance makes normalization idempotent: a vector that is read and written
+            // back keeps its bits.
+            let scale = norm.recip();
+            *vector = vector
+                .iter()
+                .map(|&component| (f64::from(component) * scale) as f32)
+                .collect();
+        }
+        Ok(())
+    }
+
+    fn validate_projection(&self, projection: &Projection) -> Result<()> {
+        if let VectorSelector::Include(names) = &projection.vectors {
+            for name in names {
+                self.get_vector_params(name)?;
+            }
+        }
+        match &projection.payload {
+            PayloadSelector::Include(paths) | PayloadSelector::Exclude(paths) => {
+                validate_paths(paths)
+            }
+            PayloadSelector::None | PayloadSelector::All => Ok(()),
+        }
+    }
+}
+
+/// The square of a finite `f32` neither overflows nor underflows an `f64`. The independent sums
+/// allow vectorization.
+fn compute_norm(vector: &[f32]) -> f64 {
+    let mut sums = [0.0; 8];
+    for chunk in vector.chunks(sums.len()) {
+        for (sum, &component) in sums.iter_mut().zip(chunk) {
+            *sum += f64::from(component) * f64::from(component);
+        }
+    }
+    sums.iter().sum::<f64>().sqrt()
+}
+
+fn validate_replication_factor(factor: Option<u32>) -> Result<()> {
+    factor.map_or(Ok(()), |factor| {
+        limits::REPLICATION_FACTOR.check_value(factor as usize)
+    })
+}
+
+fn validate_write_size(point_count: usize) -> Result<()> {
+    if point_count == 0 {
+        return Err(Error::InvalidInput(
+            "empty update request: points must have at least 1 element".into(),
+        ));
+    }
+    limits::BATCH_POINT_COUNT.check_value(point_count)
+}
+
+fn validate_filter(filter: &mut Filter, depth: usize, size: &mut FilterSize) -> Result<()> {
+    limits::FILTER_DEPTH.check_value(depth)?;
+    for condition in filter.iterate_conditions_mut() {
+        size.condition_count += 1;
+        match condition {
+            Condition::Field { key, predicate } => {
+                key.validate()?;
+                match &*predicate {
+                    Predicate::MatchAny(operands) | Predicate::MatchExcept(operands) => {
+                        size.operand_count += operands.len();
+                    }
+                    Predicate::MatchText { text, .. } => {
+                        limits::MATCH_TEXT_BYTE_COUNT.check_value(text.len())?
+                    }
+                    Predicate::Range(Range { gt, gte, lt, lte })
+                        if [gt, gte, lt, lte]
+                            .iter()
+                            .any(|bound| bound.is_some_and(f64::is_nan)) =>
+                    {
+                        return Err(Error::InvalidInput(format!(
+                            "a range bound of `{key}` must be a number, got NaN"
+                        )));
+                    }
+                    _ => {}
+                }
+            }
+            Condition::HasId(ids) => size.operand_count += ids.len(),
+            Condition::HasVector(_) => {}
+            Condition::Nested { key, filter } => {
+                key.validate()?;
+                validate_filter(filter, depth + 1, size)?;
+            }
+            Condition::Filter(filter) => validate_filter(filter, depth + 1, size)?,
+        }
+    }
+    limits::FILTER_CONDITION_COUNT.check_value(size.condition_count)?;
+    limits::FILTER_OPERAND_COUNT.check_value(size.operand_count)
+}
+
+fn validate_paths(paths: &[JsonPath]) -> Result<()> {
+    limits::PATH_COUNT.check_value(paths.len())?;
+    paths.iter().try_for_each(JsonPath::validate)
+}
+
+fn validate_payload_update(update: &PayloadUpdate) -> Result<()> {
+    match update {
+        PayloadUpdate::Merge { payload, key } => {
+            validate_paths(key.as_slice())?;
+            validate_payload(payload, limits::PAYLOAD_BYTE_COUNT)
+        }
+        PayloadUpdate::Replace(payload) => validate_payload(payload, limits::PAYLOAD_BYTE_COUNT),
+        PayloadUpdate::DeleteKeys(keys) => validate_paths(keys),
+    }
+}
+
+fn validate_payload(payload: &Payload, size_limit: limits::Limit) -> Result<()> {
+    size_limit.check_value(payload.as_bytes().len())?;
+    limits::PAYLOAD_DEPTH.check_value(measure_depth(payload.as_bytes()))
+}
+
+/// Works on the text, because a payload of unknown depth may exceed the parser's recursion limit.
+fn measure_depth(json: &[u8]) -> usize {
+    let (mut depth, mut max_depth, mut is_in_string) = (0, 0, false);
+    let mut bytes = json.iter();
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => {
+                bytes.next();
+            }
+            b'"' => is_in_string = !is_in_string,
+            b'{' | b'[' if !is_in_string => {
+                depth += 1;
+                max_depth = max_depth.max(depth);
+            }
+            b'}' | b']' if !is_in_string => depth -= 1,
+            _ => {}
+        }
+    }
+    max_depth
+}
