@@ -1,0 +1,244 @@
+//! The index of one payload field over all rows of a replica.
+
+use std::sync::Arc;
+
+use liveshard_model::{Error, FieldType, Result};
+use liveshard_rows::{Row, RowSet, SharedArray};
+
+use crate::{
+    field_values::{FieldValues, Key, RowFlags, Term},
+    pair_tree::PairTree,
+};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// Markers in `FieldIndex::column`.
+const NO_KEY: Key = 0;
+const MULTIPLE_KEYS: Key = 1;
+
+/// A column, which tests one row, and posting lists, which count and enumerate the rows of a key
+/// range. `clone` is O(1), and clones share unchanged memory.
+#[derive(Clone, Debug)]
+pub struct FieldIndex {
+    field_type: FieldType,
+    column: SharedArray<Key, 256>,
+    /// The sorted keys of the rows marked `MULTIPLE_KEYS`.
+    key_lists: SharedArray<Option<Arc<[Key]>>, 64>,
+    pub(crate) postings: PairTree<Row>,
+    /// The one fingerprint of each key in `postings`, for string types. A term whose key is held
+    /// by another string is not indexed, so keys alone identify the indexed strings.
+    fingerprints: PairTree<u64>,
+    /// One set per field of `RowFlags`.
+    pub(crate) populated_rows: RowSet,
+    pub(crate) null_rows: RowSet,
+    pub(crate) partial_rows: RowSet,
+}
+
+impl FieldIndex {
+    pub fn new(field_type: FieldType) -> Self {
+        Self {
+            field_type,
+            column: SharedArray::default(),
+            key_lists: SharedArray::default(),
+            postings: PairTree::default(),
+            fingerprints: PairTree::default(),
+            populated_rows: RowSet::default(),
+            null_rows: RowSet::default(),
+            partial_rows: RowSet::default(),
+        }
+    }
+
+    pub fn get_field_type(&self) -> FieldType {
+        self.field_type
+    }
+
+    /// The number of rows that have a value in the field.
+    pub fn get_row_count(&self) -> usize {
+        self.populated_rows.len()
+    }
+
+    /// Returns values that reproduce the row through `set_row_values`.
+    pub fn get_row_values(&self, row: Row) -> FieldValues {
+        let terms = self.get_keys(row).iter().map(|&key| Term {
+            key,
+            fingerprint: self.fingerprints.find_value(key).unwrap_or_default(),
+        });
+        FieldValues {
+            terms: terms.collect(),
+            flags: self.get_flags(row),
+        }
+    }
+
+    /// Replaces the values of `row`. `FieldValues::default()` removes the row. Setting the
+    /// current values copies no shared memory.
+    pub fn set_row_values(&mut self, row: Row, values: &FieldValues) {
+        let old_keys = self.get_keys(row).to_vec();
+        let mut keys = Vec::with_capacity(values.terms.len());
+        let mut flags = values.flags;
+        for &term in &values.terms {
+            if !self.register_term(term) {
+                flags.is_partial = true;
+                continue;
+            }
+            keys.push(term.key);
+            if old_keys.binary_search(&term.key).is_err() {
+                self.postings.insert_pair(term.key, row);
+            }
+        }
+        for &key in old_keys
+            .iter()
+            .filter(|key| keys.binary_search(key).is_err())
+        {
+            self.postings.remove_pair(key, row);
+            if let Some(fingerprint) = self.fingerprints.find_value(key)
+                && self.postings.find_value(key).is_none()
+            {
+                self.fingerprints.remove_pair(key, fingerprint);
+            }
+        }
+        self.set_columns(row, &keys, flags);
+    }
+
+    /// The result has a format version. The containing file must provide a magic and checksums.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let header = (self.field_type, &self.postings, &self.fingerprints);
+        let null_only_rows = self
+            .null_rows
+            .iter()
+            .filter(|&row| !self.populated_rows.contains(row));
+        let mut rows = self.populated_rows.iter().chain(null_only_rows);
+        postcard::to_extend(&header, vec![FORMAT_VERSION])
+            .and_then(|bytes| {
+                rows.try_fold(bytes, |bytes, row| {
+                    postcard::to_extend(&(row, self.get_keys(row), self.get_flags(row)), bytes)
+                })
+            })
+            .expect("a field index is serializable")
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let [FORMAT_VERSION, body @ ..] = bytes else {
+            return Err(Error::Internal(format!(
+                "unsupported payload index format version: expected {FORMAT_VERSION}, got {:?}",
+                bytes.first()
+            )));
+        };
+        Self::decode_body(body)
+            .map_err(|error| Error::Internal(format!("invalid payload index data: {error}")))
+    }
+
+    fn decode_body(body: &[u8]) -> postcard::Result<Self> {
+        let ((field_type, postings, fingerprints), mut remainder) =
+            postcard::take_from_bytes(body)?;
+        let mut index = Self {
+            postings,
+            fingerprints,
+            ..Self::new(field_type)
+        };
+        while !remainder.is_empty() {
+            let (row, keys, flags): (Row, Vec<Key>, RowFlags);
+            ((row, keys, flags), remainder) = postcard::take_from_bytes(remainder)?;
+            index.set_columns(row, &keys, flags);
+        }
+        Ok(index)
+    }
+
+    /// Returns the sorted keys of `row`.
+    #[inline]
+    pub(crate) fn get_keys(&self, row: Row) -> &[Key] {
+        match self.column.get(row) {
+            None | Some(&NO_KEY) => &[],
+            Some(&MULTIPLE_KEYS) => self
+                .key_lists
+                .get(row)
+                .and_then(Option::as_deref)
+                .expect("a row marked MULTIPLE_KEYS has a key list"),
+            Some(key) => std::slice::from_ref(key),
+        }
+    }
+
+    /// Whether the key of `term` stands for another string in this index.
+    pub(crate) fn has_collision(&self, term: Term) -> bool {
+        self.fingerprints
+            .find_value(term.key)
+            .is_some_and(|fingerprint| fingerprint != term.fingerprint)
+    }
+
+    /// Returns whether `term` can be indexed under its key.
+    fn register_term(&mut self, term: Term) -> bool {
+        if !matches!(
+            self.field_type,
+            FieldType::Keyword | FieldType::Uuid | FieldType::Text(_)
+        ) {
+            return true;
+        }
+        let registered = self.fingerprints.find_value(term.key);
+        if registered.is_none() {
+            self.fingerprints.insert_pair(term.key, term.fingerprint);
+        }
+        registered.is_none_or(|fingerprint| fingerprint == term.fingerprint)
+    }
+
+    fn get_flags(&self, row: Row) -> RowFlags {
+        RowFlags {
+            is_populated: self.populated_rows.contains(row),
+            is_null: self.null_rows.contains(row),
+            is_partial: self.partial_rows.contains(row),
+        }
+    }
+
+    fn set_columns(&mut self, row: Row, keys: &[Key], flags: RowFlags) {
+        let old_keys = self.get_keys(row);
+        if old_keys != keys {
+            if old_keys.len() > 1 || keys.len() > 1 {
+                *self.key_lists.get_mut(row) = (keys.len() > 1).then(|| keys.into());
+            }
+            *self.column.get_mut(row) = match keys {
+                [] => NO_KEY,
+                [key] => *key,
+                _ => MULTIPLE_KEYS,
+            };
+        }
+        for (rows, is_member) in [
+            (&mut self.populated_rows, flags.is_populated),
+            (&mut self.null_rows, flags.is_null),
+            (&mut self.partial_rows, flags.is_partial),
+        ] {
+            if is_member {
+                rows.insert(row);
+            } else {
+                rows.remove(row);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn colliding_string_is_not_indexed_until_its_key_is_released() {
+        let [first, second] = [1, 2].map(|fingerprint| FieldValues {
+            terms: vec![Term {
+                key: 7,
+                fingerprint,
+            }],
+            flags: RowFlags {
+                is_populated: true,
+                ..RowFlags::default()
+            },
+        });
+        let mut index = FieldIndex::new(FieldType::Keyword);
+        index.set_row_values(0, &first);
+        index.set_row_values(1, &second);
+        assert!(index.has_collision(second.terms[0]));
+        assert!(index.get_keys(1).is_empty());
+        assert!(index.partial_rows.iter().eq([1]));
+
+        index.set_row_values(0, &FieldValues::default());
+        index.set_row_values(1, &second);
+        assert_eq!(index.get_row_values(1), second);
+        assert!(index.has_collision(first.terms[0]));
+    }
+}

@@ -1,0 +1,125 @@
+//! The encoding of payload values as 64-bit keys. Stored indexes depend on it.
+
+use liveshard_model::{
+    FieldType, JsonObject, JsonPath, MAX_EXACT_FLOAT_INTEGER, convert_to_integer, flatten_values,
+    parse_datetime,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+/// Keys of numbers and datetimes preserve order. Keys of strings are hashes.
+pub(crate) type Key = u64;
+
+/// Columns use lower keys as markers, so the two lowest `i64` values are not indexed.
+pub(crate) const MIN_KEY: Key = 2;
+
+/// One encoded value. A string is identified by 128 bits of its BLAKE3 hash: `key` and
+/// `fingerprint`. Other values have the fingerprint 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Term {
+    pub key: Key,
+    pub fingerprint: u64,
+}
+
+impl Term {
+    fn from_key(key: Key) -> Self {
+        Self {
+            key,
+            fingerprint: 0,
+        }
+    }
+
+    pub fn from_integer(integer: i64) -> Self {
+        Self::from_key(integer.cast_unsigned() ^ SIGN_BIT)
+    }
+
+    pub fn from_float(float: f64) -> Self {
+        // The addition maps -0.0 to 0.0.
+        let bits = (float + 0.0).to_bits();
+        Self::from_key(if bits & SIGN_BIT == 0 {
+            bits | SIGN_BIT
+        } else {
+            !bits
+        })
+    }
+
+    /// Returns `None` if another integer could round to the same float.
+    pub fn from_integer_as_float(integer: i64) -> Option<Self> {
+        (integer.unsigned_abs() <= MAX_EXACT_FLOAT_INTEGER)
+            .then(|| Self::from_float(integer as f64))
+    }
+
+    pub fn from_string(string: &str) -> Self {
+        let [key, fingerprint, ..]: [u64; 4] =
+            bytemuck::cast(*blake3::hash(string.as_bytes()).as_bytes());
+        Self {
+            key: key.max(MIN_KEY),
+            fingerprint,
+        }
+    }
+}
+
+const SIGN_BIT: u64 = 1 << 63;
+
+/// What an index holds for one row. The default is that of a missing field or a deleted row.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FieldValues {
+    /// Sorted and distinct.
+    pub(crate) terms: Vec<Term>,
+    pub(crate) flags: RowFlags,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RowFlags {
+    /// The negation of `Predicate::IsEmpty`.
+    pub is_populated: bool,
+    /// The result of `Predicate::IsNull`.
+    pub is_null: bool,
+    /// The field has a value that the terms do not represent, such as one of another type.
+    pub is_partial: bool,
+}
+
+/// Encodes the values at `path` in `payload` for an index of type `field_type`.
+pub fn extract_values(path: &JsonPath, field_type: FieldType, payload: &JsonObject) -> FieldValues {
+    let values = path.find_values(payload);
+    let mut terms = Vec::new();
+    let mut flags = RowFlags {
+        is_null: values.iter().any(|value| value.is_null()),
+        ..RowFlags::default()
+    };
+    for element in flatten_values(&values) {
+        flags.is_populated = true;
+        if let (FieldType::Text(params), Value::String(text)) = (field_type, element) {
+            params.visit_document_tokens(text, |token| terms.push(Term::from_string(token)));
+        } else if let Some(term) =
+            encode_value(field_type, element).filter(|term| term.key >= MIN_KEY)
+        {
+            terms.push(term);
+        } else {
+            flags.is_partial |= !element.is_null();
+        }
+    }
+    terms.sort_unstable();
+    terms.dedup();
+    FieldValues { terms, flags }
+}
+
+fn encode_value(field_type: FieldType, value: &Value) -> Option<Term> {
+    match (field_type, value) {
+        (FieldType::Keyword | FieldType::Uuid, Value::String(string)) => {
+            Some(Term::from_string(string))
+        }
+        (FieldType::Datetime, Value::String(string)) => {
+            parse_datetime(string).map(Term::from_integer)
+        }
+        (FieldType::Bool, Value::Bool(boolean)) => Some(Term::from_integer(i64::from(*boolean))),
+        (FieldType::Integer, Value::Number(number)) => {
+            convert_to_integer(number).map(Term::from_integer)
+        }
+        (FieldType::Float, Value::Number(number)) => match number.as_i64() {
+            Some(integer) => Term::from_integer_as_float(integer),
+            None => number.as_f64().map(Term::from_float),
+        },
+        _ => None,
+    }
+}
