@@ -1,0 +1,133 @@
+//! Commands that create and configure collections.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use liveshard_model::{
+    CollectionConfig, CollectionId, ContentHash, Error, NodeId, Payload, Result, ShardId, ShardKey,
+    UpdateCollection, VectorName,
+};
+use serde_json::Value;
+
+use crate::{
+    CodebookInfo, Collection, MAX_REPLICATION_FACTOR, MAX_SHARD_COUNT, Shard, ShardMap,
+    map::allocate_id,
+};
+
+fn check_count(parameter: &str, count: u32, max_count: u32) -> Result<()> {
+    if (1..=max_count).contains(&count) {
+        return Ok(());
+    }
+    Err(Error::OutOfRange(format!(
+        "`{parameter}` must be from 1 to {max_count}, got {count}"
+    )))
+}
+
+pub fn check_config(config: &CollectionConfig) -> Result<()> {
+    check_count("shard_number", config.shard_count, MAX_SHARD_COUNT)?;
+    check_count(
+        "replication_factor",
+        config.replication_factor,
+        MAX_REPLICATION_FACTOR,
+    )
+}
+
+pub fn create_collection(
+    map: &mut ShardMap,
+    name: &str,
+    config: &CollectionConfig,
+    placement: &[Vec<NodeId>],
+) -> Result<()> {
+    if map.resolve_name(name).is_some() {
+        let kind = if map.aliases.contains_key(name) {
+            "Alias"
+        } else {
+            "Collection"
+        };
+        return Err(Error::AlreadyExists(format!(
+            "{kind} `{name}` already exists!"
+        )));
+    }
+    check_config(config)?;
+    if placement.len() != config.shard_count as usize
+        || (placement.iter()).any(|node_ids| node_ids.is_empty() || !node_ids.iter().all_unique())
+    {
+        return Err(Error::InvalidInput(format!(
+            "Expected a placement of {} shards, each on one or more distinct peers",
+            config.shard_count
+        )));
+    }
+    if let Some(node_id) = placement
+        .iter()
+        .flatten()
+        .find(|id| !map.nodes.contains_key(*id))
+    {
+        return Err(Error::Unavailable(format!(
+            "Peer {node_id} was removed while collection `{name}` was being created"
+        )));
+    }
+
+    let id = CollectionId(allocate_id(&mut map.last_ids.collection));
+    let shards = placement.iter().zip(0u32..).map(|(node_ids, index)| {
+        let replicas = node_ids
+            .iter()
+            .map(|&node_id| map.allocate_replica(node_id))
+            .collect_vec();
+        Arc::new(Shard {
+            key: ShardKey {
+                collection_id: id,
+                shard_id: ShardId(index),
+            },
+            first_hash: ((u128::from(index) << 64) / u128::from(config.shard_count)) as u64,
+            founding_replicas: replicas.clone(),
+            replicas,
+            replica_count_override: None,
+            transfer: None,
+        })
+    });
+    let collection = Collection {
+        id,
+        name: name.to_owned(),
+        shards: shards.collect(),
+        created_version: map.version,
+        config: config.clone(),
+        codebooks: Default::default(),
+    };
+    map.collections.insert(id, Arc::new(collection));
+    map.collection_names.insert(name.to_owned(), id);
+    Ok(())
+}
+
+pub fn update_collection(collection: &mut Collection, update: &UpdateCollection) -> Result<()> {
+    let config = &mut collection.config;
+    if let Some(replication_factor) = update.replication_factor {
+        config.replication_factor = replication_factor;
+        for shard in &mut collection.shards {
+            if shard.replica_count_override.is_some() {
+                Arc::make_mut(shard).replica_count_override = None;
+            }
+        }
+    }
+    let mut tuning = Value::Object(config.tuning.to_object());
+    json_patch::merge(&mut tuning, &Value::Object(update.tuning_patch.to_object()));
+    config.tuning = Payload::from_object(tuning.as_object().expect("the patch is an object"));
+    check_config(config)
+}
+
+pub fn set_codebook(
+    collection: &mut Collection,
+    vector_name: &VectorName,
+    expected_hash: Option<ContentHash>,
+    codebook: CodebookInfo,
+) -> Result<()> {
+    let previous = collection.codebooks.insert(vector_name.clone(), codebook);
+    let actual_hash = previous.map(|codebook| codebook.hash);
+    if actual_hash != expected_hash {
+        return Err(Error::AlreadyExists(format!(
+            "Vector `{vector_name}` of collection `{}` has codebook {actual_hash:?}, \
+             expected {expected_hash:?}",
+            collection.name
+        )));
+    }
+    Ok(())
+}

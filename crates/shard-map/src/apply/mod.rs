@@ -1,0 +1,131 @@
+//! The single mutation path of the shard map.
+
+mod collections;
+mod names;
+mod nodes;
+mod transfers;
+
+use std::sync::Arc;
+
+use liveshard_model::{CollectionId, NodeId, Result, ShardKey};
+pub(crate) use names::compute_aliases;
+
+use crate::{Collection, Command, Node, Shard, ShardMap, invariants::check_changed_parts};
+
+/// Returns the next version of `map`, which shares every unchanged node, collection and shard
+/// with it. A rejected command produces no version.
+pub fn apply_command(map: &ShardMap, command: &Command) -> Result<ShardMap> {
+    let mut next_map = map.clone();
+    next_map.version.0 += 1;
+    dispatch_command(&mut next_map, command)?;
+    if let Err(violation) = check_changed_parts(&next_map, Some(map)) {
+        panic!(
+            "{violation} after {command:?} on map version {}",
+            map.version
+        );
+    }
+    Ok(next_map)
+}
+
+fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
+    match command {
+        Command::JoinNode(join) => nodes::join_node(map, join),
+        Command::SetNodeLocation { node_id, location } => {
+            nodes::set_location(map, *node_id, location)
+        }
+        Command::SetNodeDraining {
+            node_id,
+            is_draining,
+        } => nodes::set_draining(map, *node_id, *is_draining),
+        Command::SetNodeCounted {
+            node_id,
+            is_counted,
+        } => nodes::set_counted(map, *node_id, *is_counted),
+        Command::RemoveNode { node_id, force } => nodes::remove_node(map, *node_id, *force),
+        Command::StartVoterChange { node_ids } => nodes::start_voter_change(map, node_ids),
+        Command::FinishVoterChange {
+            change_id,
+            is_completed,
+        } => nodes::finish_voter_change(map, *change_id, *is_completed),
+        Command::CreateCollection {
+            name,
+            config,
+            placement,
+        } => collections::create_collection(map, name, config, placement),
+        Command::UpdateCollection {
+            collection_id,
+            update,
+        } => collections::update_collection(edit_collection(map, *collection_id)?, update),
+        Command::SetPayloadIndex {
+            collection_id,
+            key,
+            schema,
+        } => {
+            let payload_schema = &mut edit_collection(map, *collection_id)?.config.payload_schema;
+            match schema {
+                Some(schema) => payload_schema.insert(key.clone(), schema.clone()),
+                None => payload_schema.remove(key),
+            };
+            Ok(())
+        }
+        Command::SetCodebook {
+            collection_id,
+            vector_name,
+            expected_hash,
+            codebook,
+        } => {
+            let collection = edit_collection(map, *collection_id)?;
+            collections::set_codebook(collection, vector_name, *expected_hash, *codebook)
+        }
+        Command::BeginRebind { names } => names::begin_rebind(map, names),
+        Command::AbortRebind { rebind_version } => {
+            names::end_rebind(map, Some(*rebind_version), &[])
+        }
+        Command::DeleteCollection {
+            collection_id,
+            rebind_version,
+        } => names::delete_collection(map, *collection_id, *rebind_version),
+        Command::UpdateAliases {
+            operations,
+            rebind_version,
+        } => names::update_aliases(map, operations, *rebind_version),
+        Command::QueueTransfer(request) => transfers::queue_transfer(map, request),
+        Command::StartTransfer {
+            request,
+            expected_node_ids,
+            queued_id,
+        } => transfers::start_transfer(map, request, expected_node_ids, *queued_id),
+        Command::AdvanceTransfer {
+            shard_key,
+            transfer_id,
+            event,
+        } => transfers::advance_transfer(map, *shard_key, *transfer_id, event),
+    }
+}
+
+fn edit_node(map: &mut ShardMap, node_id: NodeId) -> Result<&mut Node> {
+    map.require_node(node_id)?;
+    Ok(Arc::make_mut(&mut map.nodes[&node_id]))
+}
+
+fn edit_collection(map: &mut ShardMap, collection_id: CollectionId) -> Result<&mut Collection> {
+    map.require_collection(collection_id)?;
+    Ok(Arc::make_mut(&mut map.collections[&collection_id]))
+}
+
+fn edit_shard(map: &mut ShardMap, key: ShardKey) -> Result<&mut Shard> {
+    map.require_shard(key)?;
+    let shards = &mut edit_collection(map, key.collection_id)?.shards;
+    Ok(Arc::make_mut(&mut shards[key.shard_id.0 as usize]))
+}
+
+fn remove_entries<K: Ord + Clone, V: Clone>(
+    entries: &mut imbl::OrdMap<K, V>,
+    is_removed: impl Fn(&V) -> bool,
+) {
+    for (key, value) in &entries.clone() {
+        if is_removed(value) {
+            entries.remove(key);
+        }
+    }
+}

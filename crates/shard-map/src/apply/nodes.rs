@@ -1,0 +1,136 @@
+//! Commands that change the members of the cluster and of the metadata group.
+
+use itertools::Itertools;
+use liveshard_model::{Error, NodeId, Result, TransferId};
+
+use super::{edit_node, remove_entries};
+use crate::{JoinNode, NodeLocation, NodeState, ShardMap, VoterChange, map::allocate_id};
+
+pub fn join_node(map: &mut ShardMap, join: &JoinNode) -> Result<()> {
+    if map.find_node_by_token(join.join_token).is_some() {
+        return Ok(());
+    }
+    let address = &join.location.peer_address;
+    let address_owner = (map.nodes.values())
+        .filter(|node| node.location.peer_address == *address)
+        .max_by_key(|node| node.location_version)
+        .cloned();
+    if let Some(owner) = address_owner {
+        if owner.location_version > join.observed_version {
+            return Err(Error::Unavailable(format!(
+                "Peer {} registered the address {address} in map version {}, after the version {} \
+                 that the joining node observed",
+                owner.id, owner.location_version, join.observed_version
+            )));
+        }
+        map.nodes.remove(&owner.id);
+    }
+    if let Some(predecessor_id) = join.predecessor_id {
+        map.nodes.remove(&predecessor_id);
+    }
+    map.insert_node(join.join_token, join.location.clone());
+    Ok(())
+}
+
+pub fn set_location(map: &mut ShardMap, node_id: NodeId, location: &NodeLocation) -> Result<()> {
+    let version = map.version;
+    let node = edit_node(map, node_id)?;
+    node.location = location.clone();
+    node.location_version = version;
+    Ok(())
+}
+
+pub fn set_draining(map: &mut ShardMap, node_id: NodeId, is_draining: bool) -> Result<()> {
+    let node = edit_node(map, node_id)?;
+    node.state = match node.state {
+        NodeState::Leaving => {
+            return Err(Error::InvalidInput(format!(
+                "Peer {node_id} is being removed"
+            )));
+        }
+        _ if is_draining => NodeState::Draining,
+        _ => NodeState::Active,
+    };
+    Ok(())
+}
+
+pub fn set_counted(map: &mut ShardMap, node_id: NodeId, is_counted: bool) -> Result<()> {
+    if !is_counted && map.iter_node_members(node_id).next().is_some() {
+        return Err(Error::InvalidInput(format!(
+            "Peer {node_id} counts toward the node majority while it holds replicas"
+        )));
+    }
+    edit_node(map, node_id)?.is_counted_in_majority = is_counted;
+    Ok(())
+}
+
+pub fn remove_node(map: &mut ShardMap, node_id: NodeId, force: bool) -> Result<()> {
+    if !map.nodes.contains_key(&node_id) {
+        return Ok(());
+    }
+    if (map.nodes.values()).all(|node| node.id == node_id || node.state == NodeState::Leaving) {
+        return Err(Error::InvalidInput(format!(
+            "Cannot remove peer {node_id}: it is the last member of the cluster"
+        )));
+    }
+    let replica_count = map.iter_node_members(node_id).count();
+    if replica_count > 0 && !force {
+        return Err(Error::InvalidInput(format!(
+            "Cannot remove peer {node_id}: it holds {replica_count} shard replicas. \
+             Drain the peer, move its shards, or set `force`"
+        )));
+    }
+    edit_node(map, node_id)?.state = NodeState::Leaving;
+    remove_leaving_nodes(map);
+    Ok(())
+}
+
+fn remove_leaving_nodes(map: &mut ShardMap) {
+    remove_entries(&mut map.nodes, |node| {
+        node.state == NodeState::Leaving && map.metadata_group.find_member(node.id).is_none()
+    });
+}
+
+pub fn start_voter_change(map: &mut ShardMap, node_ids: &[NodeId]) -> Result<()> {
+    if let Some(change) = &map.metadata_group.change {
+        return Err(Error::InvalidInput(format!(
+            "Metadata voter change {} is in progress",
+            change.id
+        )));
+    }
+    if node_ids.is_empty() || !node_ids.iter().all_unique() {
+        return Err(Error::InvalidInput(format!(
+            "Expected one or more distinct metadata voters, got {node_ids:?}"
+        )));
+    }
+    let mut new_voters = Vec::new();
+    for &node_id in node_ids {
+        map.require_node(node_id)?;
+        let voter = map.metadata_group.find_member(node_id);
+        new_voters.push(voter.unwrap_or_else(|| map.allocate_replica(node_id)));
+    }
+    map.metadata_group.change = Some(VoterChange {
+        id: TransferId(allocate_id(&mut map.last_ids.transfer)),
+        started_version: map.version,
+        new_voters,
+    });
+    Ok(())
+}
+
+pub fn finish_voter_change(
+    map: &mut ShardMap,
+    change_id: TransferId,
+    is_completed: bool,
+) -> Result<()> {
+    let group = &mut map.metadata_group;
+    let change = (group.change.take_if(|change| change.id == change_id)).ok_or_else(|| {
+        Error::NotFound(format!(
+            "Metadata voter change {change_id} is not in progress"
+        ))
+    })?;
+    if is_completed {
+        group.voters = change.new_voters;
+    }
+    remove_leaving_nodes(map);
+    Ok(())
+}

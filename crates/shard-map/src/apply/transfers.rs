@@ -1,0 +1,156 @@
+//! Commands that queue, start, decide and retire transfers.
+
+use itertools::Itertools;
+use liveshard_model::{Error, NodeId, Result, ShardKey, TransferId};
+
+use super::edit_shard;
+use crate::{
+    NodeState, ShardMap, Transfer, TransferCause, TransferEvent, TransferRequest, TransferStage,
+    map::allocate_id,
+};
+
+const MAX_QUEUED_TRANSFER_COUNT: usize = 4096;
+
+/// Checks `request` against the current replica set of its shard.
+pub fn check_request(map: &ShardMap, request: &TransferRequest) -> Result<()> {
+    let shard = map.require_shard(request.shard_key)?;
+    let shard_id = shard.key.shard_id;
+    let reject = |message| Err(Error::InvalidInput(message));
+    for node_id in request
+        .removed_node_id
+        .into_iter()
+        .chain(request.source_node_id)
+    {
+        if shard.find_replica(node_id).is_none() {
+            return reject(format!("Peer {node_id} has no replica of shard {shard_id}"));
+        }
+    }
+    match (request.added_node_id, request.removed_node_id) {
+        (Some(node_id), _) if map.require_node(node_id)?.state != NodeState::Active => {
+            reject(format!("Peer {node_id} is being drained or removed"))
+        }
+        (Some(node_id), _) if shard.find_replica(node_id).is_some() => reject(format!(
+            "Peer {node_id} already has a replica of shard {shard_id}"
+        )),
+        (None, Some(node_id)) if shard.replicas.len() == 1 => reject(format!(
+            "Peer {node_id} has the only replica of shard {shard_id}"
+        )),
+        (None, None) => reject(format!(
+            "The transfer changes no replica of shard {shard_id}"
+        )),
+        _ => Ok(()),
+    }
+}
+
+pub fn queue_transfer(map: &mut ShardMap, request: &TransferRequest) -> Result<()> {
+    check_request(map, request)?;
+    if map.queued_transfers.len() >= MAX_QUEUED_TRANSFER_COUNT {
+        return Err(Error::Overloaded(format!(
+            "The transfer queue is at its limit of {MAX_QUEUED_TRANSFER_COUNT} requests"
+        )));
+    }
+    let changed_node_ids = [request.added_node_id, request.removed_node_id];
+    for (other_id, other) in map.iter_undecided_transfers(request.shard_key) {
+        let mut other_node_ids = other.added_node_id.into_iter().chain(other.removed_node_id);
+        if let Some(node_id) = other_node_ids.find(|&id| changed_node_ids.contains(&Some(id))) {
+            return Err(Error::InvalidInput(format!(
+                "Transfer {other_id} already changes the replica of shard {} on peer {node_id}",
+                request.shard_key.shard_id
+            )));
+        }
+    }
+    let id = TransferId(allocate_id(&mut map.last_ids.transfer));
+    map.queued_transfers.insert(id, *request);
+    Ok(())
+}
+
+pub fn start_transfer(
+    map: &mut ShardMap,
+    request: &TransferRequest,
+    expected_node_ids: &[NodeId],
+    queued_id: Option<TransferId>,
+) -> Result<()> {
+    check_request(map, request)?;
+    let shard_key = request.shard_key;
+    let shard = map.require_shard(shard_key)?.clone();
+    if let Some(transfer) = &shard.transfer {
+        return Err(Error::InvalidInput(format!(
+            "Transfer {} of shard {shard_key} is in progress",
+            transfer.id
+        )));
+    }
+    let node_ids = shard
+        .replicas
+        .iter()
+        .map(|replica| replica.node_id)
+        .collect_vec();
+    if node_ids != expected_node_ids {
+        return Err(Error::InvalidInput(format!(
+            "Shard {shard_key} is on {node_ids:?}, expected {expected_node_ids:?}"
+        )));
+    }
+    let id = match queued_id {
+        None => TransferId(allocate_id(&mut map.last_ids.transfer)),
+        Some(id) if map.queued_transfers.remove(&id).is_some() => id,
+        Some(id) => return Err(Error::NotFound(format!("Transfer {id} is not queued"))),
+    };
+    let transfer = Transfer {
+        id,
+        shard_key,
+        started_version: map.version,
+        old_replicas: shard.replicas.clone(),
+        added: request.added_node_id.map(|id| map.allocate_replica(id)),
+        removed: request
+            .removed_node_id
+            .and_then(|id| shard.find_replica(id)),
+        source_node_id: request.source_node_id,
+        cause: request.cause,
+        stage: TransferStage::Running,
+    };
+    edit_shard(map, shard_key)?.transfer = Some(transfer);
+    Ok(())
+}
+
+pub fn advance_transfer(
+    map: &mut ShardMap,
+    shard_key: ShardKey,
+    transfer_id: TransferId,
+    event: &TransferEvent,
+) -> Result<()> {
+    if matches!(event, TransferEvent::Abort { .. })
+        && map.queued_transfers.remove(&transfer_id).is_some()
+    {
+        return Ok(());
+    }
+    let version = map.version;
+    let replication_factor = map
+        .require_collection(shard_key.collection_id)?
+        .config
+        .replication_factor;
+    let shard = edit_shard(map, shard_key)?;
+    let transfer = (shard
+        .transfer
+        .take_if(|transfer| transfer.id == transfer_id))
+    .ok_or_else(|| Error::NotFound(format!("Shard {shard_key} has no transfer {transfer_id}")))?;
+    let next_stage = transfer.stage.apply_event(event, version).map_err(|_| {
+        Error::InvalidInput(format!(
+            "Transfer {transfer_id} is in stage {:?}, which does not allow {event:?}",
+            transfer.stage
+        ))
+    })?;
+    if *event == TransferEvent::Complete {
+        shard.replicas = transfer.compute_new_replicas();
+        if transfer.cause == TransferCause::Operator {
+            let old_target = shard.replica_count_override.unwrap_or(replication_factor);
+            let replica_count = shard.replicas.len() as u32;
+            let new_target = match (transfer.added, transfer.removed) {
+                (Some(_), None) => old_target.max(replica_count),
+                (None, Some(_)) => old_target.min(replica_count),
+                _ => old_target,
+            };
+            shard.replica_count_override = (new_target != replication_factor).then_some(new_target);
+        }
+    }
+    shard.transfer = next_stage.map(|stage| Transfer { stage, ..transfer });
+    Ok(())
+}

@@ -1,0 +1,115 @@
+//! Collections, their shards and replica sets.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use liveshard_model::{
+    CollectionConfig, CollectionId, ContentHash, MapVersion, NodeId, PointId, ReplicaId, ShardId,
+    ShardKey, VectorName,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Transfer;
+
+pub const DEFAULT_REPLICATION_FACTOR: u32 = 3;
+pub const MAX_REPLICATION_FACTOR: u32 = 128;
+pub const MAX_SHARD_COUNT: u32 = 4096;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Collection {
+    pub id: CollectionId,
+    pub name: String,
+    pub created_version: MapVersion,
+    pub config: CollectionConfig,
+    /// Indexed by `ShardId`, in ascending order of `first_hash`.
+    pub shards: Vec<Arc<Shard>>,
+    /// The current codebook of each vector name that has one.
+    pub codebooks: BTreeMap<VectorName, CodebookInfo>,
+}
+
+impl Collection {
+    pub fn get_shard(&self, shard_id: ShardId) -> Option<&Arc<Shard>> {
+        self.shards.get(shard_id.0 as usize)
+    }
+
+    /// Returns the shard whose hash range contains `point_id`.
+    pub fn route_point(&self, point_id: PointId) -> &Arc<Shard> {
+        let hash = point_id.compute_hash();
+        let next_index = self
+            .shards
+            .partition_point(|shard| shard.first_hash <= hash);
+        &self.shards[next_index - 1]
+    }
+}
+
+/// One member of a Raft group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Replica {
+    pub replica_id: ReplicaId,
+    pub node_id: NodeId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    pub key: ShardKey,
+    /// The shard owns the id hashes from `first_hash` up to the next shard's `first_hash`.
+    pub first_hash: u64,
+    /// The authoritative replicas, on distinct nodes. The first is the preferred leader.
+    ///
+    /// A replica of a replaced or forcibly removed node stays here until it is rebuilt, so its
+    /// `node_id` may be absent from `ShardMap::nodes`.
+    pub replicas: Vec<Replica>,
+    /// The initial Raft configuration. Only these replicas start empty; all others are installed
+    /// by a transfer.
+    pub founding_replicas: Vec<Replica>,
+    /// Replaces `replication_factor` for this shard after an operator adds or drops a replica,
+    /// until `replication_factor` is next set.
+    pub replica_count_override: Option<u32>,
+    /// The membership change in progress.
+    pub transfer: Option<Transfer>,
+}
+
+impl Shard {
+    /// Returns the authoritative replica on `node_id`.
+    pub fn find_replica(&self, node_id: NodeId) -> Option<Replica> {
+        let mut replicas = self.replicas.iter().copied();
+        replicas.find(|replica| replica.node_id == node_id)
+    }
+
+    /// Every replica whose files must be kept: `replicas`, the target of a running transfer, and
+    /// the losing replica of a finishing one. They are on distinct nodes.
+    pub fn iter_members(&self) -> impl Iterator<Item = Replica> + '_ {
+        let changed_replicas = self
+            .transfer
+            .iter()
+            .flat_map(|transfer| [transfer.added, transfer.removed])
+            .flatten()
+            .filter(|replica| !self.replicas.contains(replica));
+        self.replicas.iter().copied().chain(changed_replicas)
+    }
+
+    pub fn find_member(&self, node_id: NodeId) -> Option<Replica> {
+        self.iter_members().find(|member| member.node_id == node_id)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CodebookInfo {
+    pub hash: ContentHash,
+    pub byte_count: u64,
+    /// The number of vectors in the collection when the codebook was trained.
+    pub trained_vector_count: u64,
+    /// The node that trained the codebook and first held its file.
+    pub source_node_id: NodeId,
+}
+
+/// An announced change of the names that resolve to `collection_ids`.
+///
+/// Its initiator makes every shard of these collections reject requests routed by an older map.
+/// Newer maps show the rebind as pending, so no stale map can route by the old binding (G2).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rebind {
+    pub collection_ids: BTreeSet<CollectionId>,
+}

@@ -1,0 +1,121 @@
+//! The entries of the metadata log.
+
+use liveshard_model::{
+    AliasOperation, CollectionConfig, CollectionId, ContentHash, FieldSchema, JsonPath, MapVersion,
+    NodeId, ShardKey, TransferId, UpdateCollection, VectorName,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{CodebookInfo, JoinToken, NodeLocation, TransferEvent, TransferRequest};
+
+/// A change of the shard map. Decisions that depend on liveness or on a heuristic are made before
+/// the command is proposed and travel in it, so that every node computes the same next map.
+///
+/// The variant order is part of the stored format: append new variants.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    JoinNode(JoinNode),
+    SetNodeLocation {
+        node_id: NodeId,
+        location: NodeLocation,
+    },
+    SetNodeDraining {
+        node_id: NodeId,
+        is_draining: bool,
+    },
+    /// Sets `Node::is_counted_in_majority`.
+    SetNodeCounted {
+        node_id: NodeId,
+        is_counted: bool,
+    },
+    /// Without `force`, fails while the node holds replicas. A member of the metadata group
+    /// becomes `NodeState::Leaving` first.
+    RemoveNode {
+        node_id: NodeId,
+        force: bool,
+    },
+    /// Starts a change of the metadata voters to the nodes `node_ids`.
+    StartVoterChange {
+        node_ids: Vec<NodeId>,
+    },
+    /// Records the uniform configuration that the metadata group has committed.
+    FinishVoterChange {
+        change_id: TransferId,
+        is_completed: bool,
+    },
+
+    /// `placement` lists the nodes of each shard, preferred leader first.
+    CreateCollection {
+        name: String,
+        config: CollectionConfig,
+        placement: Vec<Vec<NodeId>>,
+    },
+    UpdateCollection {
+        collection_id: CollectionId,
+        update: UpdateCollection,
+    },
+    /// Creates or replaces the payload index of `key`, or deletes it if `schema` is `None`.
+    SetPayloadIndex {
+        collection_id: CollectionId,
+        key: JsonPath,
+        schema: Option<FieldSchema>,
+    },
+    /// Fails unless the hash of the current codebook is `expected_hash`.
+    SetCodebook {
+        collection_id: CollectionId,
+        vector_name: VectorName,
+        expected_hash: Option<ContentHash>,
+        codebook: CodebookInfo,
+    },
+
+    /// Adds a `Rebind` of the collections that `names` resolve to, keyed by the version of this
+    /// command. Unknown names are ignored.
+    BeginRebind {
+        names: Vec<String>,
+    },
+    AbortRebind {
+        rebind_version: MapVersion,
+    },
+    /// Deletes the collection with its aliases and transfers, and ends the rebind. Fails unless
+    /// the rebind is pending and includes the collection.
+    DeleteCollection {
+        collection_id: CollectionId,
+        rebind_version: MapVersion,
+    },
+    /// Applies all `operations` or none, and ends the rebind. The rebind must include every
+    /// collection that loses an alias; `ShardMap::list_rebound_aliases` gives the names.
+    UpdateAliases {
+        operations: Vec<AliasOperation>,
+        rebind_version: Option<MapVersion>,
+    },
+
+    /// Adds an operator's request to `ShardMap::queued_transfers`.
+    QueueTransfer(TransferRequest),
+    /// Fails if the shard has a transfer, or if its replicas are not on `expected_node_ids`.
+    StartTransfer {
+        request: TransferRequest,
+        expected_node_ids: Vec<NodeId>,
+        /// The entry of `ShardMap::queued_transfers` that this command starts.
+        queued_id: Option<TransferId>,
+    },
+    /// Fails with `Error::NotFound` if the shard has no such transfer, and with
+    /// `Error::InvalidInput` if `event` is illegal in its stage. `Abort` also cancels a queued one.
+    AdvanceTransfer {
+        shard_key: ShardKey,
+        transfer_id: TransferId,
+        event: TransferEvent,
+    },
+}
+
+/// Adds a node incarnation and removes its predecessors: the owner of its address, and
+/// `predecessor_id`. Changes nothing if a node has `join_token`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoinNode {
+    pub join_token: JoinToken,
+    pub location: NodeLocation,
+    /// The former id of a node whose data directory was found to be outdated.
+    pub predecessor_id: Option<NodeId>,
+    /// A version that existed while the joining process held its address. The command fails if
+    /// another node took the address later, so a delayed join cannot remove its own successor.
+    pub observed_version: MapVersion,
+}

@@ -1,0 +1,18 @@
+//! The agreed, immutable, versioned description of a cluster, and the pure functions that change
+//! it. This crate performs no I/O and reads no clock.
+
+mod apply;
+mod collection;
+mod command;
+mod invariants;
+mod map;
+mod node;
+mod transfer;
+
+pub use apply::apply_command;
+pub use collection::*;
+pub use command::*;
+pub use invariants::check_invariants;
+pub use map::*;
+pub use node::*;
+pub use transfer::*;

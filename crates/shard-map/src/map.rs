@@ -1,0 +1,217 @@
+//! The shard map and its lookups.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use liveshard_model::{
+    Alias, AliasOperation, ClusterId, CollectionId, Error, MapVersion, NodeId, ReplicaId, Result,
+    ShardKey, TransferId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Collection, JoinToken, MetadataGroup, Node, NodeLocation, NodeState, Rebind, Replica, Shard,
+    Transfer, TransferRequest, apply,
+};
+
+/// One version of the agreed cluster state. A clone shares all structure with its original, and
+/// `apply_command` is the only way to produce the next version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardMap {
+    pub cluster_id: ClusterId,
+    /// Increases by one with every successful command.
+    pub version: MapVersion,
+    pub nodes: OrdMap<NodeId, Arc<Node>>,
+    pub metadata_group: MetadataGroup,
+    pub collections: OrdMap<CollectionId, Arc<Collection>>,
+    /// The keys of `collection_names` and `aliases` are disjoint.
+    pub collection_names: OrdMap<String, CollectionId>,
+    pub aliases: OrdMap<String, CollectionId>,
+    /// Keyed by the version of their `BeginRebind`.
+    pub pending_rebinds: OrdMap<MapVersion, Rebind>,
+    /// Operators' requests that the controller has not started. Nodes do not act on them.
+    pub queued_transfers: OrdMap<TransferId, TransferRequest>,
+    pub(crate) last_ids: LastIds,
+}
+
+/// The highest allocated id of each kind. Ids start at 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LastIds {
+    pub node: u64,
+    pub collection: u64,
+    pub replica: u64,
+    pub transfer: u64,
+}
+
+pub(crate) fn allocate_id(last_id: &mut u64) -> u64 {
+    *last_id += 1;
+    *last_id
+}
+
+impl ShardMap {
+    /// Returns version 1, in which the founding node is the only member and metadata voter.
+    pub fn new(cluster_id: ClusterId, join_token: JoinToken, location: NodeLocation) -> Self {
+        let mut map = Self {
+            cluster_id,
+            version: MapVersion(1),
+            nodes: OrdMap::new(),
+            metadata_group: MetadataGroup {
+                voters: Vec::new(),
+                change: None,
+            },
+            collections: OrdMap::new(),
+            collection_names: OrdMap::new(),
+            aliases: OrdMap::new(),
+            pending_rebinds: OrdMap::new(),
+            queued_transfers: OrdMap::new(),
+            last_ids: LastIds::default(),
+        };
+        let node_id = map.insert_node(join_token, location);
+        map.metadata_group.voters = vec![map.allocate_replica(node_id)];
+        map
+    }
+
+    /// Returns the collection that has `name` as its name or as an alias.
+    pub fn resolve_name(&self, name: &str) -> Option<&Arc<Collection>> {
+        let collection_id = self.collection_names.get(name);
+        self.collections
+            .get(collection_id.or_else(|| self.aliases.get(name))?)
+    }
+
+    /// Whether a name that resolves to `collection_id` may have been rebound in a newer version.
+    /// If so, a coordinator needs a linearizable map read before it routes by that name.
+    pub fn is_rebind_pending(&self, collection_id: CollectionId) -> bool {
+        !self.pending_rebinds.is_empty()
+            && (self.pending_rebinds.values())
+                .any(|rebind| rebind.collection_ids.contains(&collection_id))
+    }
+
+    pub fn list_aliases(&self) -> Vec<Alias> {
+        let aliases = self.aliases.iter().map(|(name, collection_id)| Alias {
+            alias_name: name.clone(),
+            collection_name: self.collections[collection_id].name.clone(),
+        });
+        aliases.collect()
+    }
+
+    /// Validates `operations` and returns the existing aliases that they delete or rebind. If
+    /// there are none, `Command::UpdateAliases` needs no rebind.
+    pub fn list_rebound_aliases(&self, operations: &[AliasOperation]) -> Result<Vec<String>> {
+        let new_aliases = apply::compute_aliases(self, operations)?;
+        let rebound_aliases = (self.aliases.iter())
+            .filter(|(name, collection_id)| new_aliases.get(*name) != Some(collection_id));
+        Ok(rebound_aliases.map(|(name, _)| name.clone()).collect())
+    }
+
+    pub fn get_shard(&self, key: ShardKey) -> Option<&Arc<Shard>> {
+        self.collections
+            .get(&key.collection_id)?
+            .get_shard(key.shard_id)
+    }
+
+    pub fn iter_shards(&self) -> impl Iterator<Item = &Arc<Shard>> {
+        (self.collections.values()).flat_map(|collection| &collection.shards)
+    }
+
+    /// The running and finishing transfers.
+    pub fn iter_transfers(&self) -> impl Iterator<Item = &Transfer> {
+        self.iter_shards().flat_map(|shard| &shard.transfer)
+    }
+
+    /// The running transfer of a shard, then its queued ones.
+    pub fn iter_undecided_transfers(
+        &self,
+        shard_key: ShardKey,
+    ) -> impl Iterator<Item = (TransferId, TransferRequest)> {
+        let running = (self.get_shard(shard_key))
+            .and_then(|shard| shard.transfer.as_ref())
+            .filter(|transfer| transfer.is_running())
+            .map(|transfer| (transfer.id, transfer.to_request()));
+        let queued = (self.queued_transfers.iter())
+            .filter(move |(_, request)| request.shard_key == shard_key)
+            .map(|(id, request)| (*id, *request));
+        running.into_iter().chain(queued)
+    }
+
+    /// The shard members on `node_id`, as `Shard::iter_members` defines them. A member is
+    /// authoritative only if `Shard::replicas` contains it.
+    pub fn iter_node_members(
+        &self,
+        node_id: NodeId,
+    ) -> impl Iterator<Item = (&Arc<Collection>, &Arc<Shard>, Replica)> {
+        self.collections.values().flat_map(move |collection| {
+            (collection.shards.iter())
+                .filter_map(move |shard| Some((collection, shard, shard.find_member(node_id)?)))
+        })
+    }
+
+    /// Whether this map is newer than the one that created `replica_id` and no longer contains
+    /// it. Only then may the replica's files be deleted.
+    pub fn is_replica_retired(&self, replica_id: ReplicaId) -> bool {
+        let mut members = (self.iter_shards().flat_map(|shard| shard.iter_members()))
+            .chain(self.metadata_group.iter_members());
+        replica_id.0 <= self.last_ids.replica
+            && members.all(|member| member.replica_id != replica_id)
+    }
+
+    /// Whether this map is newer than the one that created `transfer_id` and no longer contains it.
+    pub fn is_transfer_retired(&self, transfer_id: TransferId) -> bool {
+        transfer_id.0 <= self.last_ids.transfer
+            && !self.queued_transfers.contains_key(&transfer_id)
+            && self
+                .iter_transfers()
+                .all(|transfer| transfer.id != transfer_id)
+    }
+
+    /// Whether `node_id` was a member and has been removed or replaced.
+    pub fn is_node_removed(&self, node_id: NodeId) -> bool {
+        node_id.0 <= self.last_ids.node && !self.nodes.contains_key(&node_id)
+    }
+
+    pub fn find_node_by_token(&self, join_token: JoinToken) -> Option<&Arc<Node>> {
+        self.nodes
+            .values()
+            .find(|node| node.join_token == join_token)
+    }
+
+    pub(crate) fn require_node(&self, node_id: NodeId) -> Result<&Arc<Node>> {
+        (self.nodes.get(&node_id))
+            .ok_or_else(|| Error::InvalidInput(format!("Peer {node_id} does not exist")))
+    }
+
+    pub(crate) fn require_shard(&self, key: ShardKey) -> Result<&Arc<Shard>> {
+        let collection = self.require_collection(key.collection_id)?;
+        collection.get_shard(key.shard_id).ok_or_else(|| {
+            Error::InvalidInput(format!(
+                "Shard {} does not exist: collection `{}` has {} shards",
+                key.shard_id, collection.name, collection.config.shard_count
+            ))
+        })
+    }
+
+    pub(crate) fn require_collection(&self, id: CollectionId) -> Result<&Arc<Collection>> {
+        (self.collections.get(&id))
+            .ok_or_else(|| Error::NotFound(format!("Collection with id {id} has been deleted")))
+    }
+
+    pub(crate) fn insert_node(&mut self, join_token: JoinToken, location: NodeLocation) -> NodeId {
+        let id = NodeId(allocate_id(&mut self.last_ids.node));
+        let node = Node {
+            id,
+            join_token,
+            location,
+            location_version: self.version,
+            state: NodeState::Active,
+            is_counted_in_majority: true,
+        };
+        self.nodes.insert(id, Arc::new(node));
+        id
+    }
+
+    pub(crate) fn allocate_replica(&mut self, node_id: NodeId) -> Replica {
+        Replica {
+            replica_id: ReplicaId(allocate_id(&mut self.last_ids.replica)),
+            node_id,
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Membership changes of shards.
+
+use liveshard_model::{MapVersion, NodeId, ShardKey, TransferId};
+use serde::{Deserialize, Serialize};
+
+use crate::Replica;
+
+/// A voter change that has not started: a move or rebuild names both nodes, a new replica only
+/// `added_node_id`, and a drop only `removed_node_id`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferRequest {
+    pub shard_key: ShardKey,
+    pub added_node_id: Option<NodeId>,
+    pub removed_node_id: Option<NodeId>,
+    pub source_node_id: Option<NodeId>,
+    pub cause: TransferCause,
+}
+
+/// In descending order of scheduling priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum TransferCause {
+    /// A replica is on a dead, replaced or removed node.
+    Rebuild,
+    /// The replica count differs from `replication_factor`.
+    ReplicationFactor,
+    Operator,
+    Drain,
+}
+
+/// One voter change of one shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    pub id: TransferId,
+    pub shard_key: ShardKey,
+    /// The version that started the transfer and created `added`.
+    pub started_version: MapVersion,
+    /// The replica set at `started_version`.
+    pub old_replicas: Vec<Replica>,
+    pub added: Option<Replica>,
+    pub removed: Option<Replica>,
+    /// The preferred source of `added`. Any other replica is a valid source too.
+    pub source_node_id: Option<NodeId>,
+    pub cause: TransferCause,
+    pub stage: TransferStage,
+}
+
+impl Transfer {
+    /// Returns the replica set that results if the transfer completes. `added` takes the position
+    /// of `removed`, which keeps preferred leaders spread.
+    pub fn compute_new_replicas(&self) -> Vec<Replica> {
+        let old_replicas = self.old_replicas.iter().copied();
+        match self.removed {
+            None => old_replicas.chain(self.added).collect(),
+            Some(removed) => old_replicas
+                .filter_map(|old| {
+                    if old == removed {
+                        self.added
+                    } else {
+                        Some(old)
+                    }
+                })
+                .collect(),
+        }
+    }
+
+    pub fn to_request(&self) -> TransferRequest {
+        TransferRequest {
+            shard_key: self.shard_key,
+            added_node_id: self.added.map(|replica| replica.node_id),
+            removed_node_id: self.removed.map(|replica| replica.node_id),
+            source_node_id: self.source_node_id,
+            cause: self.cause,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.stage == TransferStage::Running
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferStage {
+    /// Staging, catch-up and the joint configuration. `Shard::replicas` is the old set.
+    Running,
+    /// `Shard::replicas` is the decided set. The shard's leader commits it as a uniform
+    /// configuration that records `decided_version`; then the transfer is retired.
+    Finishing {
+        outcome: TransferOutcome,
+        decided_version: MapVersion,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferOutcome {
+    Completed,
+    Aborted { reason: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferEvent {
+    /// The joint configuration is committed, and the added replica has durably applied it.
+    Complete,
+    Abort {
+        reason: String,
+    },
+    /// The uniform configuration is committed. The losing replica may be deleted.
+    Retire,
+}
+
+/// The event is not legal in the current stage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IllegalTransition;
+
+impl TransferStage {
+    /// Returns the stage after `event` commits as `version`, or `None` if it retires the transfer.
+    pub fn apply_event(
+        &self,
+        event: &TransferEvent,
+        version: MapVersion,
+    ) -> Result<Option<Self>, IllegalTransition> {
+        let outcome = match (self, event.clone()) {
+            (Self::Running, TransferEvent::Complete) => TransferOutcome::Completed,
+            (Self::Running, TransferEvent::Abort { reason }) => TransferOutcome::Aborted { reason },
+            (Self::Finishing { .. }, TransferEvent::Retire) => return Ok(None),
+            _ => return Err(IllegalTransition),
+        };
+        Ok(Some(Self::Finishing {
+            outcome,
+            decided_version: version,
+        }))
+    }
+}
