@@ -1,0 +1,76 @@
+//! Failure detection. A heartbeat is a round trip, so a one-way partition fails it on both sides.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use liveshard_model::MapVersion;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+
+use crate::{Rpc, TrafficClass, outbound::OutboundConnection, peer::Peer, transport::Shared};
+
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A heartbeat's timeout elapses in steps. A pause of this process consumes only one step, so it
+/// does not make the peers look silent.
+const TIMEOUT_STEP: Duration = Duration::from_millis(50);
+const SILENCE_STEP_COUNT: u32 = 6;
+/// The first heartbeat on a connection also waits for name resolution and two handshakes.
+const CONNECT_STEP_COUNT: u32 = 20;
+const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+
+/// Values that a node reports in every heartbeat and every heartbeat response.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gauges {
+    /// The version of the node's published shard map.
+    pub map_version: MapVersion,
+    /// The durable sequence of the node's WAL.
+    pub wal_sequence: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Heartbeat(pub Gauges);
+
+impl Rpc for Heartbeat {
+    const NAME: &'static str = "transport.heartbeat";
+    const CLASS: TrafficClass = TrafficClass::Control;
+    type Response = Gauges;
+}
+
+/// Maintains the status of `peer` until the peer is removed.
+pub(crate) async fn monitor_peer(shared: Arc<Shared>, peer: Arc<Peer>) {
+    // A connection that closes after it has worked is reopened once before the peer counts as down.
+    // A reset is thus harmless, while the refused reconnect after a crash is detected at once.
+    let mut may_reconnect = false;
+    loop {
+        let connection = peer.get_heartbeat_connection(&shared);
+        let is_reachable = peer.state.lock().status.is_reachable;
+        let step_count = if is_reachable {
+            SILENCE_STEP_COUNT
+        } else {
+            CONNECT_STEP_COUNT
+        };
+        let send_time = Instant::now();
+        if let Some(gauges) = exchange_heartbeat(&shared, &connection, step_count).await {
+            peer.record_heartbeat(&shared, send_time, gauges);
+            may_reconnect = true;
+            let _ = timeout(HEARTBEAT_INTERVAL, connection.closed.cancelled()).await;
+        } else if !(std::mem::take(&mut may_reconnect) && connection.closed.is_cancelled()) {
+            peer.mark_down(&shared);
+            let _ = timeout(RECONNECT_DELAY, peer.reconnect_requested.notified()).await;
+        }
+    }
+}
+
+async fn exchange_heartbeat(
+    shared: &Shared,
+    connection: &OutboundConnection,
+    step_count: u32,
+) -> Option<Gauges> {
+    let heartbeat = Heartbeat(*shared.gauges.lock());
+    let mut call = pin!(connection.call(&heartbeat));
+    for _ in 0..step_count {
+        if let Ok(response) = timeout(TIMEOUT_STEP, &mut call).await {
+            return response.ok();
+        }
+    }
+    None
+}

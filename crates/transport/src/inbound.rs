@@ -1,0 +1,186 @@
+//! Accepts connections and runs the handlers of their frames.
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use liveshard_model::NodeId;
+use liveshard_runtime::{Connection, Executor, Listener, Task};
+use parking_lot::Mutex;
+use tokio::{
+    io::AsyncWriteExt,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    RpcError, TrafficClass,
+    frame::{FrameReader, FrameSender, Header, create_send_queue, encode_error_response},
+    handshake::{HANDSHAKE_TIMEOUT, Hello, HelloReply, read_handshake, write_handshake},
+    transport::Shared,
+};
+
+/// The limit on running handlers per connection.
+const MAX_RUNNING_REQUESTS: usize = 8192;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) struct Acceptor {
+    pub shared: Arc<Shared>,
+    pub listener: Box<dyn Listener>,
+}
+
+impl Acceptor {
+    pub(crate) async fn accept_connections(mut self) {
+        loop {
+            match self.listener.accept().await {
+                Ok(connection) => {
+                    let shared = self.shared.clone();
+                    let admission = async move {
+                        if let Err(error) = admit_connection(shared, connection).await {
+                            tracing::debug!(%error, "peer handshake failed");
+                        }
+                    };
+                    self.shared
+                        .runtime
+                        .spawn_task_on(Executor::Control, admission)
+                        .detach();
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a peer connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+}
+
+/// The acceptor is dropped only when its node stops.
+impl Drop for Acceptor {
+    fn drop(&mut self) {
+        self.shared.handlers.remove_all();
+    }
+}
+
+async fn admit_connection(
+    shared: Arc<Shared>,
+    mut connection: Box<dyn Connection>,
+) -> io::Result<()> {
+    let hello = timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut connection)).await??;
+    let reply: HelloReply = match &hello {
+        Hello::Member { to, .. } if shared.identity.get() != Some(to) => Err(format!(
+            "this is not node {} of cluster {}",
+            to.node_id, to.cluster_id
+        )),
+        _ => Ok(()),
+    };
+    write_handshake(&mut connection, &reply).await?;
+    reply.map_err(io::Error::other)?;
+    let Hello::Member { from, class, .. } = hello else {
+        return serve_join_call(&shared, connection).await;
+    };
+    if let Some(peer) = shared.get_peer(from) {
+        peer.reconnect_requested.notify_one();
+    }
+    let task = shared.runtime.spawn_task_on(
+        class.get_executor(),
+        serve_member(shared.clone(), connection, from, class),
+    );
+    // A peer has one connection per class, so this closes a predecessor that was left half open.
+    let predecessor = shared
+        .inbound_connections
+        .lock()
+        .insert((from, class), task);
+    drop(predecessor);
+    Ok(())
+}
+
+async fn serve_join_call(shared: &Shared, connection: Box<dyn Connection>) -> io::Result<()> {
+    let (read_half, mut write_half) = connection.into_halves()?;
+    let mut reader = FrameReader::new(read_half);
+    let (header, body) = timeout(HANDSHAKE_TIMEOUT, reader.read_frame()).await??;
+    let Header::Request { method_id, call_id } = header else {
+        return Err(io::Error::other(format!(
+            "expected a request, received {header:?}"
+        )));
+    };
+    let handler = shared.handlers.join_requests.get_handler(method_id);
+    let frame = match handler.and_then(|handler| handler((), call_id, &body)) {
+        Ok(response) => response.await,
+        Err(error) => encode_error_response(call_id, error),
+    };
+    write_half.write_all(&frame).await
+}
+
+async fn serve_member(
+    shared: Arc<Shared>,
+    connection: Box<dyn Connection>,
+    from: NodeId,
+    class: TrafficClass,
+) {
+    let result = async {
+        let (read_half, write_half) = connection.into_halves()?;
+        let (sender, writer) = create_send_queue();
+        tokio::select! {
+            biased;
+            result = writer.write_frames(write_half) => result,
+            result = dispatch_frames(&shared, FrameReader::new(read_half), sender, from, class) => result,
+        }
+    }
+    .await;
+    tracing::debug!(peer = %from, ?class, ?result, "inbound peer connection closed");
+}
+
+async fn dispatch_frames(
+    shared: &Shared,
+    mut reader: FrameReader,
+    sender: FrameSender,
+    from: NodeId,
+    class: TrafficClass,
+) -> io::Result<()> {
+    // Handlers hold weak references, so closing the connection aborts them all.
+    let running = Arc::new(Mutex::new(BTreeMap::<u64, Task<()>>::new()));
+    loop {
+        let (header, body) = reader.read_frame().await?;
+        match header {
+            Header::Message { method_id } => {
+                // Closing the connection tells the sender that a message was lost.
+                let handler = shared.handlers.messages.get_handler(method_id);
+                handler
+                    .and_then(|handler| handler(from, &body))
+                    .map_err(io::Error::other)?;
+            }
+            Header::Request { method_id, call_id } => {
+                let handler = if sender.is_full() || running.lock().len() >= MAX_RUNNING_REQUESTS {
+                    Err(RpcError::Overloaded)
+                } else {
+                    shared.handlers.requests.get_handler(method_id)
+                };
+                let response = match handler.and_then(|handler| handler(from, call_id, &body)) {
+                    Ok(response) => response,
+                    Err(error) => {
+                        sender.queue_frame(encode_error_response(call_id, error));
+                        continue;
+                    }
+                };
+                let (sender, weak_running) = (sender.clone(), Arc::downgrade(&running));
+                // The lock spans the spawn, so the task cannot remove its entry before it exists.
+                let mut tasks = running.lock();
+                let task = shared
+                    .runtime
+                    .spawn_task_on(class.get_executor(), async move {
+                        sender.queue_frame(response.await);
+                        let task = weak_running
+                            .upgrade()
+                            .and_then(|running| running.lock().remove(&call_id));
+                        if let Some(task) = task {
+                            task.detach();
+                        }
+                    });
+                tasks.insert(call_id, task);
+            }
+            Header::Cancel { call_id } => drop(running.lock().remove(&call_id)),
+            Header::Response { .. } => {
+                return Err(io::Error::other(
+                    "received a response on an inbound connection",
+                ));
+            }
+        }
+    }
+}

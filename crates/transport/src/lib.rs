@@ -1,0 +1,21 @@
+//! Communication between nodes: typed calls, one-way messages and failure detection.
+//!
+//! A node opens one connection per peer and [`TrafficClass`], so bulk data never delays a query,
+//! and neither delays a heartbeat. Responses return on the connection of their request. The
+//! handshake names the cluster and both node ids, so a frame never reaches another cluster or a
+//! new incarnation at the same address.
+
+mod frame;
+mod handlers;
+mod handshake;
+mod heartbeat;
+mod inbound;
+mod outbound;
+mod peer;
+mod protocol;
+mod transport;
+
+pub use heartbeat::{Gauges, HEARTBEAT_INTERVAL};
+pub use peer::PeerStatus;
+pub use protocol::{MAX_FRAME_BYTES, Message, Rpc, RpcError, TrafficClass};
+pub use transport::Transport;

@@ -1,0 +1,141 @@
+//! The calling side of one connection.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use bytes::Bytes;
+use liveshard_runtime::Connection;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Message, Rpc, RpcError,
+    frame::{
+        FrameReader, FrameSender, FrameWriter, Header, create_send_queue, decode_body, encode_frame,
+    },
+    protocol::compute_method_id,
+};
+
+/// Accepts frames from its creation on; they are sent once the socket is connected.
+pub(crate) struct OutboundConnection {
+    sender: FrameSender,
+    calls: Mutex<Calls>,
+    pub closed: CancellationToken,
+}
+
+#[derive(Default)]
+struct Calls {
+    last_call_id: u64,
+    pending: BTreeMap<u64, oneshot::Sender<Result<Bytes, RpcError>>>,
+    is_closed: bool,
+}
+
+impl OutboundConnection {
+    pub(crate) fn new() -> (Arc<Self>, FrameWriter) {
+        let (sender, writer) = create_send_queue();
+        let connection = Self {
+            sender,
+            calls: Mutex::default(),
+            closed: CancellationToken::new(),
+        };
+        (Arc::new(connection), writer)
+    }
+
+    pub(crate) fn send_message<M: Message>(&self, message: &M) -> Result<(), RpcError> {
+        if self.sender.is_full() {
+            return Err(RpcError::Overloaded);
+        }
+        let method_id = compute_method_id(M::NAME);
+        self.sender
+            .queue_frame(encode_frame(&(Header::Message { method_id }, message))?);
+        Ok(())
+    }
+
+    pub(crate) async fn call<R: Rpc>(&self, request: &R) -> Result<R::Response, RpcError> {
+        if self.sender.is_full() {
+            return Err(RpcError::Overloaded);
+        }
+        let (response_sender, response) = oneshot::channel();
+        let call_id = {
+            let mut calls = self.calls.lock();
+            if calls.is_closed {
+                return Err(RpcError::Unreachable);
+            }
+            calls.last_call_id += 1;
+            let call_id = calls.last_call_id;
+            calls.pending.insert(call_id, response_sender);
+            call_id
+        };
+        let _cancel_on_drop = PendingCall {
+            connection: self,
+            call_id,
+        };
+        let method_id = compute_method_id(R::NAME);
+        self.sender.queue_frame(encode_frame(&(
+            Header::Request { method_id, call_id },
+            request,
+        ))?);
+        decode_body(&response.await.map_err(|_| RpcError::Disconnected)??)
+    }
+
+    /// Sends the queued frames and delivers responses until the socket fails.
+    pub(crate) async fn drive_socket(
+        &self,
+        socket: Box<dyn Connection>,
+        writer: FrameWriter,
+    ) -> io::Result<()> {
+        let (read_half, write_half) = socket.into_halves()?;
+        tokio::select! {
+            biased;
+            result = writer.write_frames(write_half) => result,
+            result = self.deliver_responses(FrameReader::new(read_half)) => result,
+        }
+    }
+
+    async fn deliver_responses(&self, mut reader: FrameReader) -> io::Result<()> {
+        loop {
+            let (header, body) = reader.read_frame().await?;
+            let Header::Response { call_id, status } = header else {
+                return Err(io::Error::other(format!(
+                    "expected a response, received {header:?}"
+                )));
+            };
+            let caller = self.calls.lock().pending.remove(&call_id);
+            if let Some(caller) = caller {
+                let _ = caller.send(status.map(|()| body));
+            }
+        }
+    }
+
+    /// Fails all pending calls and ends the task that drives the socket.
+    pub(crate) fn close_connection(&self) {
+        let mut calls = self.calls.lock();
+        calls.is_closed = true;
+        calls.pending.clear();
+        self.closed.cancel();
+    }
+}
+
+/// Cancels the peer's handler if the caller stops waiting.
+struct PendingCall<'a> {
+    connection: &'a OutboundConnection,
+    call_id: u64,
+}
+
+impl Drop for PendingCall<'_> {
+    fn drop(&mut self) {
+        let call_id = self.call_id;
+        if self
+            .connection
+            .calls
+            .lock()
+            .pending
+            .remove(&call_id)
+            .is_some()
+        {
+            let frame =
+                encode_frame(&Header::Cancel { call_id }).expect("a header is serializable");
+            self.connection.sender.queue_frame(frame);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The traits by which other crates declare their calls and messages.
+
+use liveshard_runtime::Executor;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// The limit on one serialized request, response or message.
+pub const MAX_FRAME_BYTES: usize = 512 << 20;
+
+/// Each class has its own connection to a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum TrafficClass {
+    /// Shares a thread with the heartbeats, so its handlers must use little CPU time.
+    Control,
+    Replication,
+    Query,
+    Bulk,
+}
+
+impl TrafficClass {
+    pub(crate) fn get_executor(self) -> Executor {
+        match self {
+            Self::Control => Executor::Control,
+            Self::Replication | Self::Query => Executor::Foreground,
+            Self::Bulk => Executor::Bulk,
+        }
+    }
+}
+
+/// A request that has a response.
+pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Identifies the handler on the wire.
+    const NAME: &'static str;
+    const CLASS: TrafficClass;
+    type Response: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// A one-way message. Messages of one class arrive in order while their connection lasts. They can
+/// be lost, and those of a closed connection can arrive after those of its successor.
+pub trait Message: Serialize + DeserializeOwned + Send + 'static {
+    /// Identifies the handler on the wire.
+    const NAME: &'static str;
+    const CLASS: TrafficClass;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum RpcError {
+    /// The request was not sent.
+    #[error("the peer is unreachable")]
+    Unreachable,
+    /// The handler may have run.
+    #[error("the connection closed before the response arrived")]
+    Disconnected,
+    /// The handler did not run.
+    #[error("the peer's request queue is full")]
+    Overloaded,
+    /// The peer is starting and has not registered the handler yet.
+    #[error("the peer has no handler for the request")]
+    NoHandler,
+    #[error("a peer message of {byte_count} bytes exceeds the limit of {MAX_FRAME_BYTES} bytes")]
+    TooLarge { byte_count: usize },
+    /// A refused handshake or an undecodable frame.
+    #[error("{0}")]
+    Protocol(String),
+}
+
+pub(crate) fn compute_method_id(name: &str) -> u32 {
+    crc32fast::hash(name.as_bytes())
+}

@@ -1,0 +1,288 @@
+//! The handle through which a node's components reach their peers.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, OnceLock},
+};
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use liveshard_model::{ClusterId, MapVersion, NodeId};
+use liveshard_runtime::{Executor, Runtime, Task};
+use parking_lot::Mutex;
+use tokio::{io::AsyncWriteExt, sync::watch};
+
+use crate::{
+    Gauges, Message, PeerStatus, Rpc, RpcError, TrafficClass,
+    frame::{FrameReader, Header, decode_body, decode_response, encode_frame, split_frame},
+    handlers::{Handlers, erase_request_handler},
+    handshake::{Hello, Identity, open_connection},
+    heartbeat::{Heartbeat, monitor_peer},
+    inbound::Acceptor,
+    outbound::OutboundConnection,
+    peer::Peer,
+    protocol::compute_method_id,
+};
+
+/// One per node. Clones are cheap and share all state.
+#[derive(Clone)]
+pub struct Transport(Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub runtime: Runtime,
+    pub identity: OnceLock<Identity>,
+    pub handlers: Handlers,
+    pub gauges: Mutex<Gauges>,
+    pub peer_changes: watch::Sender<()>,
+    pub inbound_connections: Mutex<BTreeMap<(NodeId, TrafficClass), Task<()>>>,
+    peers: ArcSwap<BTreeMap<NodeId, Arc<Peer>>>,
+    /// Has the keys of `peers`. Its lock serializes `set_peers`.
+    monitors: Mutex<BTreeMap<NodeId, Task<()>>>,
+    local_address: String,
+}
+
+impl Shared {
+    pub(crate) fn get_peer(&self, node_id: NodeId) -> Option<Arc<Peer>> {
+        self.peers.load().get(&node_id).cloned()
+    }
+
+    pub(crate) fn get_identity(&self) -> Identity {
+        *self
+            .identity
+            .get()
+            .expect("set_identity precedes all member traffic")
+    }
+}
+
+impl Transport {
+    /// Listens on `listen_address` until the node stops. Until `set_identity`, only
+    /// `call_address` and the join handlers work.
+    pub async fn start(runtime: Runtime, listen_address: &str) -> io::Result<Self> {
+        let network = runtime.get_network().clone();
+        let address = listen_address.to_owned();
+        let listen = async move { network.listen(&address).await };
+        let listener = runtime.spawn_task_on(Executor::Control, listen).await?;
+        let shared = Arc::new(Shared {
+            runtime: runtime.clone(),
+            identity: OnceLock::new(),
+            handlers: Handlers::default(),
+            gauges: Mutex::default(),
+            peer_changes: watch::Sender::new(()),
+            inbound_connections: Mutex::default(),
+            peers: ArcSwap::default(),
+            monitors: Mutex::default(),
+            local_address: listener.get_local_address(),
+        });
+        let transport = Self(shared.clone());
+        let acceptor = Acceptor {
+            shared: shared.clone(),
+            listener,
+        };
+        transport.register_handler(move |from, Heartbeat(gauges)| {
+            if let Some(peer) = shared.get_peer(from) {
+                peer.state.lock().status.gauges = gauges;
+            }
+            std::future::ready(*shared.gauges.lock())
+        });
+        runtime
+            .spawn_task_on(Executor::Control, acceptor.accept_connections())
+            .detach();
+        Ok(transport)
+    }
+
+    pub fn get_local_address(&self) -> &str {
+        &self.0.local_address
+    }
+
+    /// From now on, members of `cluster_id` can connect. The identity cannot change.
+    pub fn set_identity(&self, cluster_id: ClusterId, node_id: NodeId) {
+        let identity = Identity {
+            cluster_id,
+            node_id,
+        };
+        assert_eq!(*self.0.identity.get_or_init(|| identity), identity);
+    }
+
+    /// Panics before `set_identity`.
+    pub fn get_node_id(&self) -> NodeId {
+        self.0.get_identity().node_id
+    }
+
+    /// Replaces the set of monitored peers. `addresses` may include this node.
+    pub fn set_peers(&self, mut addresses: BTreeMap<NodeId, String>) {
+        let shared = &self.0;
+        addresses.remove(&self.get_node_id());
+        let mut monitors = shared.monitors.lock();
+        let mut removed_peers = BTreeMap::clone(&shared.peers.load());
+        let mut peers = BTreeMap::new();
+        for (node_id, address) in addresses {
+            let peer = match removed_peers.remove(&node_id) {
+                Some(peer) => {
+                    peer.state.lock().address = address;
+                    peer
+                }
+                None => Arc::new(Peer::new(node_id, address)),
+            };
+            peers.insert(node_id, peer);
+        }
+        // The table is published first, so that a status is visible when its change is announced.
+        let peers = Arc::new(peers);
+        shared.peers.store(peers.clone());
+        for (node_id, peer) in peers.iter() {
+            monitors.entry(*node_id).or_insert_with(|| {
+                shared.runtime.spawn_task_on(
+                    Executor::Control,
+                    monitor_peer(shared.clone(), peer.clone()),
+                )
+            });
+        }
+        for (node_id, peer) in removed_peers {
+            monitors.remove(&node_id);
+            shared
+                .inbound_connections
+                .lock()
+                .retain(|(from, _), _| *from != node_id);
+            peer.mark_down(shared);
+        }
+    }
+
+    /// Each request runs in its own task on the executor of `R::CLASS`. The task is aborted if the
+    /// caller stops waiting or disconnects, so work that must complete spawns a task of its own.
+    pub fn register_handler<R: Rpc, F>(
+        &self,
+        handler: impl Fn(NodeId, R) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        self.0
+            .handlers
+            .requests
+            .insert_handler(R::NAME, erase_request_handler(handler));
+    }
+
+    /// Registers a handler for `call_address`, whose caller need not be a member.
+    pub fn register_join_handler<R: Rpc, F>(&self, handler: impl Fn(R) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        let handler = erase_request_handler(move |(), request| handler(request));
+        self.0
+            .handlers
+            .join_requests
+            .insert_handler(R::NAME, handler);
+    }
+
+    /// `handler` runs on the task that reads the connection, so it must not block.
+    pub fn register_message_handler<M: Message>(
+        &self,
+        handler: impl Fn(NodeId, M) + Send + Sync + 'static,
+    ) {
+        let handler =
+            move |from, body: &[u8]| decode_body(body).map(|message| handler(from, message));
+        self.0
+            .handlers
+            .messages
+            .insert_handler(M::NAME, Arc::new(handler));
+    }
+
+    /// Calls the handler on `node_id`, which may be this node. The call has no deadline, but fails
+    /// as soon as the peer is detected as down.
+    pub async fn call<R: Rpc>(
+        &self,
+        node_id: NodeId,
+        request: &R,
+    ) -> Result<R::Response, RpcError> {
+        if node_id != self.get_node_id() {
+            return self.get_connection(node_id, R::CLASS)?.call(request).await;
+        }
+        let handler = self
+            .0
+            .handlers
+            .requests
+            .get_handler(compute_method_id(R::NAME))?;
+        let response = handler(node_id, 0, &encode_frame(request)?[size_of::<u32>()..])?;
+        decode_response(split_frame(
+            &Bytes::from(response.await).slice(size_of::<u32>()..),
+        )?)
+    }
+
+    /// Calls a join handler on a new connection. The caller sets the deadline.
+    pub async fn call_address<R: Rpc>(
+        &self,
+        address: &str,
+        request: &R,
+    ) -> Result<R::Response, RpcError> {
+        let header = Header::Request {
+            method_id: compute_method_id(R::NAME),
+            call_id: 0,
+        };
+        let frame = encode_frame(&(header, request))?;
+        let connection = open_connection(&self.0.runtime, address, Hello::Join)
+            .await
+            .map_err(|error| match error.kind() {
+                io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidData => {
+                    RpcError::Protocol(error.to_string())
+                }
+                _ => RpcError::Unreachable,
+            })?;
+        let exchange = async {
+            let (read_half, mut write_half) = connection.into_halves()?;
+            write_half.write_all(&frame).await?;
+            FrameReader::new(read_half).read_frame().await
+        };
+        decode_response(exchange.await.map_err(|_| RpcError::Disconnected)?)
+    }
+
+    /// Queues `message` for another node. If it is lost, the peer's `connection_generation`
+    /// increases afterwards, once the peer is reachable.
+    pub fn send_message<M: Message>(&self, node_id: NodeId, message: &M) {
+        if let Ok(connection) = self.get_connection(node_id, M::CLASS)
+            && let Err(error) = connection.send_message(message)
+        {
+            tracing::warn!(peer = %node_id, name = M::NAME, %error, "cannot queue a message");
+            connection.close_connection();
+        }
+    }
+
+    fn get_connection(
+        &self,
+        node_id: NodeId,
+        class: TrafficClass,
+    ) -> Result<Arc<OutboundConnection>, RpcError> {
+        self.0
+            .get_peer(node_id)
+            .ok_or(RpcError::Unreachable)?
+            .get_connection(&self.0, class)
+    }
+
+    /// This node is always reachable. A node that `set_peers` did not name is down.
+    pub fn get_peer_status(&self, node_id: NodeId) -> PeerStatus {
+        match self.0.peers.load().get(&node_id) {
+            Some(peer) => peer.state.lock().status,
+            None if node_id == self.get_node_id() => PeerStatus {
+                is_reachable: true,
+                last_heard: Some(tokio::time::Instant::now()),
+                gauges: *self.0.gauges.lock(),
+                ..PeerStatus::default()
+            },
+            None => PeerStatus {
+                is_down: true,
+                ..PeerStatus::default()
+            },
+        }
+    }
+
+    /// Signals each change of a peer's `is_reachable`, `is_down` or `connection_generation`.
+    pub fn subscribe_peer_changes(&self) -> watch::Receiver<()> {
+        self.0.peer_changes.subscribe()
+    }
+
+    pub fn set_map_version(&self, map_version: MapVersion) {
+        self.0.gauges.lock().map_version = map_version;
+    }
+
+    pub fn set_wal_sequence(&self, wal_sequence: u64) {
+        self.0.gauges.lock().wal_sequence = wal_sequence;
+    }
+}
