@@ -78,6 +78,14 @@ impl Shard {
         replicas.find(|replica| replica.node_id == node_id)
     }
 
+    /// The nodes of `replicas`.
+    pub fn list_node_ids(&self) -> Vec<NodeId> {
+        self.replicas
+            .iter()
+            .map(|replica| replica.node_id)
+            .collect()
+    }
+
     /// Every replica whose files must be kept: `replicas`, the target of a running transfer, and
     /// the losing replica of a finishing one. They are on distinct nodes.
     pub fn iter_members(&self) -> impl Iterator<Item = Replica> + '_ {

@@ -107,6 +107,21 @@ pub enum Command {
     },
 }
 
+impl Command {
+    pub fn abort_transfer(
+        shard_key: ShardKey,
+        transfer_id: TransferId,
+        reason: impl ToString,
+    ) -> Self {
+        let reason = reason.to_string();
+        Self::AdvanceTransfer {
+            shard_key,
+            transfer_id,
+            event: TransferEvent::Abort { reason },
+        }
+    }
+}
+
 /// Adds a node incarnation and removes its predecessors: the owner of its address, and
 /// `predecessor_id`. Changes nothing if a node has `join_token`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

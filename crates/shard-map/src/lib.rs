@@ -7,6 +7,8 @@ mod command;
 mod invariants;
 mod map;
 mod node;
+mod placement;
+mod planner;
 mod transfer;
 
 pub use apply::apply_command;
@@ -15,4 +17,5 @@ pub use command::*;
 pub use invariants::check_invariants;
 pub use map::*;
 pub use node::*;
+pub use planner::{ControllerPolicy, Observations, Planner};
 pub use transfer::*;

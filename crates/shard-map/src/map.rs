@@ -1,6 +1,6 @@
 //! The shard map and its lookups.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use imbl::OrdMap;
 use liveshard_model::{
@@ -172,6 +172,29 @@ impl ShardMap {
         self.nodes
             .values()
             .find(|node| node.join_token == join_token)
+    }
+
+    /// Whether the nodes for which `is_heard` holds are a majority of the counted members (G7).
+    /// An even split goes to the side with the lowest node id.
+    pub fn has_node_majority(&self, is_heard: impl Fn(NodeId) -> bool) -> bool {
+        let counted_nodes = self
+            .nodes
+            .values()
+            .filter(|node| node.is_counted_in_majority);
+        let votes = counted_nodes.enumerate().map(|(index, node)| {
+            let weight = if index == 0 { 3 } else { 2 };
+            if is_heard(node.id) { weight } else { -weight }
+        });
+        votes.sum::<i64>() > 0
+    }
+
+    /// The number of shard members on each node, including the nodes that have none.
+    pub(crate) fn count_node_members(&self) -> BTreeMap<NodeId, usize> {
+        let mut counts: BTreeMap<_, _> = self.nodes.keys().map(|&id| (id, 0)).collect();
+        for member in self.iter_shards().flat_map(|shard| shard.iter_members()) {
+            *counts.entry(member.node_id).or_default() += 1;
+        }
+        counts
     }
 
     pub(crate) fn require_node(&self, node_id: NodeId) -> Result<&Arc<Node>> {

@@ -16,6 +16,13 @@ pub struct TransferRequest {
     pub cause: TransferCause,
 }
 
+impl TransferRequest {
+    /// The `from` and `to` peers by which operators identify the transfer. A drop has none.
+    pub fn get_endpoints(&self) -> Option<(NodeId, NodeId)> {
+        (self.removed_node_id.or(self.source_node_id)).zip(self.added_node_id)
+    }
+}
+
 /// In descending order of scheduling priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TransferCause {

@@ -8,8 +8,10 @@ mod transfers;
 use std::sync::Arc;
 
 use liveshard_model::{CollectionId, NodeId, Result, ShardKey};
-pub(crate) use names::compute_aliases;
 
+pub(crate) use self::{
+    collections::check_config, names::compute_aliases, transfers::check_request,
+};
 use crate::{Collection, Command, Node, Shard, ShardMap, invariants::check_changed_parts};
 
 /// Returns the next version of `map`, which shares every unchanged node, collection and shard

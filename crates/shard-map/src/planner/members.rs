@@ -1,0 +1,93 @@
+//! Planning of the metadata voters, the node majority and node removal.
+
+use itertools::Itertools;
+use liveshard_model::{Error, NodeId, Result};
+
+use super::has_majority;
+use crate::{Command, Node, NodeState, Planner};
+
+fn compute_voter_count(node_count: usize) -> usize {
+    match node_count {
+        0..3 => 1,
+        3..5 => 3,
+        _ => 5,
+    }
+}
+
+impl Planner<'_> {
+    /// Returns a change of the metadata voters if their number is wrong, or if another set has
+    /// fewer lost or draining nodes or spans more racks.
+    pub fn plan_voter_change(&self) -> Option<Command> {
+        let group = &self.map.metadata_group;
+        if group.change.is_some() {
+            return None;
+        }
+        let is_voter = |node_id| group.find_member(node_id).is_some();
+        let mut candidates: Vec<&Node> = (self.map.nodes.values().map(AsRef::as_ref))
+            .filter(|node: &&Node| node.state != NodeState::Leaving)
+            .collect();
+        let is_removal_pending = candidates.len() < self.map.nodes.len();
+        let expected_count = compute_voter_count(candidates.len());
+        candidates.retain(|node| is_voter(node.id) || self.is_reachable(node.id));
+        let voter_count = compute_voter_count(candidates.len());
+        // Unreachable candidates must not shrink the group.
+        if voter_count < expected_count.min(group.voters.len()) && !is_removal_pending {
+            return None;
+        }
+
+        let mut voters: Vec<&Node> = Vec::new();
+        while voters.len() < voter_count {
+            let index = candidates.iter().position_min_by_key(|node| {
+                let rack_voter_count = (voters.iter())
+                    .filter(|voter| voter.location.rack == node.location.rack)
+                    .count();
+                (
+                    self.is_lost(node.id),
+                    node.state == NodeState::Draining,
+                    rack_voter_count,
+                    !is_voter(node.id),
+                    !self.is_reachable(node.id),
+                )
+            })?;
+            voters.push(candidates.remove(index));
+        }
+        let node_ids = voters.iter().map(|node| node.id).collect_vec();
+        let is_changed =
+            voter_count != group.voters.len() || !node_ids.iter().all(|&id| is_voter(id));
+        (is_changed && self.has_live_majority(&node_ids))
+            .then_some(Command::StartVoterChange { node_ids })
+    }
+
+    pub(super) fn plan_counted_nodes(&self) -> impl Iterator<Item = Command> {
+        let member_counts = self.map.count_node_members();
+        self.map.nodes.values().filter_map(move |node| {
+            let is_changed = if node.is_counted_in_majority {
+                self.is_unreachable_for(node.id, self.policy.rebuild_delay)
+                    && member_counts[&node.id] == 0
+            } else {
+                self.is_reachable(node.id)
+            };
+            is_changed.then_some(Command::SetNodeCounted {
+                node_id: node.id,
+                is_counted: !node.is_counted_in_majority,
+            })
+        })
+    }
+
+    /// Fails if a shard would lose its live majority when `node_id` stops (F20).
+    pub fn check_forced_removal(&self, node_id: NodeId) -> Result<()> {
+        for (collection, shard, _) in self.map.iter_node_members(node_id) {
+            let node_ids = shard.list_node_ids();
+            if self.has_live_majority(&node_ids)
+                && !has_majority(&node_ids, |id| id != node_id && self.is_reachable(id))
+            {
+                return Err(Error::InvalidInput(format!(
+                    "Cannot remove peer {node_id}: shard {} of collection `{}` would lose its \
+                     majority. Drain the peer first",
+                    shard.key.shard_id, collection.name
+                )));
+            }
+        }
+        Ok(())
+    }
+}

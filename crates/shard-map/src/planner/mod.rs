@@ -1,0 +1,98 @@
+//! Decisions that depend on the map and on observed liveness and disk usage. Their results are
+//! commands; the planner itself keeps no state.
+
+mod collections;
+mod members;
+mod scheduler;
+mod transfers;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use liveshard_model::{NodeId, ShardKey};
+
+use crate::{Command, NodeState, ShardMap};
+
+#[derive(Clone, Copy, Debug)]
+pub struct ControllerPolicy {
+    /// How long a node stays unreachable before its replicas and its metadata vote are replaced.
+    pub rebuild_delay: Duration,
+    /// The limit on running transfers to one node, and separately on those from one node.
+    pub max_transfers_per_node: usize,
+}
+
+impl Default for ControllerPolicy {
+    fn default() -> Self {
+        Self {
+            rebuild_delay: Duration::from_secs(60),
+            max_transfers_per_node: 4,
+        }
+    }
+}
+
+/// What the planning node knows beyond the map.
+#[derive(Clone, Debug, Default)]
+pub struct Observations {
+    /// Members that are absent here are reachable.
+    pub unreachable_durations: BTreeMap<NodeId, Duration>,
+    /// A node that is absent here has not reported, and is assumed to have space.
+    pub free_byte_counts: BTreeMap<NodeId, u64>,
+    pub shard_byte_counts: BTreeMap<ShardKey, u64>,
+    /// The shards and target nodes that are in retry backoff, with their consecutive failures.
+    pub backoff_failure_counts: BTreeMap<(ShardKey, NodeId), u32>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Planner<'a> {
+    pub map: &'a ShardMap,
+    pub observations: &'a Observations,
+    pub policy: ControllerPolicy,
+}
+
+impl Planner<'_> {
+    /// Returns the controller's next commands. They are valid in any order, and planning again
+    /// after they are applied repeats none of them.
+    pub fn plan_commands(&self) -> Vec<Command> {
+        let mut commands = Vec::from_iter(self.plan_voter_change());
+        commands.extend(self.plan_counted_nodes());
+        commands.extend(self.plan_aborts());
+        commands.extend(scheduler::plan_starts(*self));
+        commands
+    }
+
+    pub fn is_reachable(&self, node_id: NodeId) -> bool {
+        self.get_downtime(node_id).is_none()
+    }
+
+    /// A removed node never returns, so its downtime is unlimited.
+    fn get_downtime(&self, node_id: NodeId) -> Option<Duration> {
+        if !self.map.nodes.contains_key(&node_id) {
+            return Some(Duration::MAX);
+        }
+        self.observations
+            .unreachable_durations
+            .get(&node_id)
+            .copied()
+    }
+
+    fn is_unreachable_for(&self, node_id: NodeId, duration: Duration) -> bool {
+        self.get_downtime(node_id) >= Some(duration)
+    }
+
+    /// Whether the node's replicas must be rebuilt.
+    fn is_lost(&self, node_id: NodeId) -> bool {
+        self.is_unreachable_for(node_id, self.policy.rebuild_delay)
+            || self.has_state(node_id, NodeState::Leaving)
+    }
+
+    fn has_state(&self, node_id: NodeId, state: NodeState) -> bool {
+        (self.map.nodes.get(&node_id)).is_some_and(|node| node.state == state)
+    }
+
+    fn has_live_majority(&self, node_ids: &[NodeId]) -> bool {
+        has_majority(node_ids, |node_id| self.is_reachable(node_id))
+    }
+}
+
+fn has_majority(node_ids: &[NodeId], is_included: impl Fn(NodeId) -> bool) -> bool {
+    2 * node_ids.iter().filter(|&&id| is_included(id)).count() > node_ids.len()
+}

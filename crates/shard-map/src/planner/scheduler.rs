@@ -1,0 +1,315 @@
+//! Selects the transfers to start, with their sources and targets, within the per-node limits.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use itertools::Itertools;
+use liveshard_model::{NodeId, ShardKey, TransferId};
+
+use crate::{Command, NodeState, Planner, Shard, TransferCause, TransferRequest};
+
+/// A shard waits this long for its best target to become reachable, because a node that has just
+/// joined is in the map before it accepts connections.
+const TARGET_CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// After this many consecutive failures on its best target, a shard accepts a worse one.
+const MAX_TARGET_FAILURE_COUNT: u32 = 3;
+
+/// Includes the transfers that the current pass has started.
+#[derive(Clone, Copy, Default)]
+struct NodeLoad {
+    /// The number of replicas once all running transfers complete.
+    replica_count: usize,
+    incoming_count: usize,
+    outgoing_count: usize,
+    reserved_byte_count: u64,
+}
+
+struct Scheduler<'a> {
+    planner: Planner<'a>,
+    loads: BTreeMap<NodeId, NodeLoad>,
+    busy_shards: BTreeSet<ShardKey>,
+    commands: Vec<Command>,
+}
+
+/// Assigns the free transfer slots in the order of `TransferCause`.
+pub(super) fn plan_starts(planner: Planner) -> Vec<Command> {
+    let mut scheduler = Scheduler::new(planner);
+    // The shards with the fewest live replicas come first.
+    let shards = (planner.map.iter_shards())
+        .sorted_by_cached_key(|shard| {
+            (shard.replicas.iter())
+                .filter(|replica| planner.is_reachable(replica.node_id))
+                .count()
+        })
+        .collect_vec();
+    for shard in &shards {
+        scheduler.schedule_rebuild(shard);
+    }
+    for shard in &shards {
+        scheduler.schedule_replica_count_change(shard);
+    }
+    for (&transfer_id, &request) in &planner.map.queued_transfers {
+        scheduler.schedule_queued_request(transfer_id, request);
+    }
+    for shard in &shards {
+        scheduler.schedule_drain(shard);
+    }
+    scheduler.commands
+}
+
+impl<'a> Scheduler<'a> {
+    fn new(planner: Planner<'a>) -> Self {
+        let mut scheduler = Self {
+            planner,
+            loads: BTreeMap::new(),
+            busy_shards: BTreeSet::new(),
+            commands: Vec::new(),
+        };
+        for replica in planner.map.iter_shards().flat_map(|shard| &shard.replicas) {
+            scheduler.edit_load(replica.node_id).replica_count += 1;
+        }
+        for transfer in planner.map.iter_transfers() {
+            scheduler.busy_shards.insert(transfer.shard_key);
+            if transfer.is_running() {
+                scheduler.add_load(&transfer.to_request());
+            }
+        }
+        scheduler
+    }
+
+    fn schedule_rebuild(&mut self, shard: &Shard) {
+        let planner = self.planner;
+        let Some(lost_id) = find_node(shard, |node_id| planner.is_lost(node_id)) else {
+            return;
+        };
+        let is_surplus = shard.replicas.len() > self.get_expected_replica_count(shard);
+        // A dead member keeps a replica that has no other node to go to, because it may return.
+        let is_irreplaceable =
+            || planner.map.is_node_removed(lost_id) && self.iter_candidates(shard).next().is_none();
+        if is_surplus || is_irreplaceable() {
+            self.start_removal(shard, lost_id, TransferCause::Rebuild);
+        } else {
+            self.start_addition(shard, Some(lost_id), TransferCause::Rebuild);
+        }
+    }
+
+    fn schedule_replica_count_change(&mut self, shard: &Shard) {
+        let expected_count = self.get_expected_replica_count(shard);
+        if shard.replicas.len() < expected_count {
+            self.start_addition(shard, None, TransferCause::ReplicationFactor);
+        } else if shard.replicas.len() > expected_count {
+            let surplus_id = shard.list_node_ids().into_iter().max_by_key(|&node_id| {
+                (
+                    self.planner.get_downtime(node_id),
+                    !self.planner.has_state(node_id, NodeState::Active),
+                    self.count_rack_replicas(shard, node_id, None),
+                    self.get_load(node_id).replica_count,
+                )
+            });
+            let surplus_id = surplus_id.expect("a shard has replicas");
+            self.start_removal(shard, surplus_id, TransferCause::ReplicationFactor);
+        }
+    }
+
+    fn schedule_queued_request(&mut self, transfer_id: TransferId, mut request: TransferRequest) {
+        let planner = self.planner;
+        let shard = (planner.map.get_shard(request.shard_key)).expect("a queued shard exists");
+        if self.busy_shards.contains(&shard.key) {
+            return;
+        }
+        if let Some(source_id) = request.source_node_id
+            && (!planner.is_reachable(source_id) || shard.find_replica(source_id).is_none())
+        {
+            request.source_node_id = self.select_source(shard);
+        }
+        match planner.check_feasibility(&request) {
+            Ok(()) => {
+                self.start_transfer(shard, request, Some(transfer_id));
+                // Even if this request has to wait, the later ones for its shard stay behind it.
+                self.busy_shards.insert(shard.key);
+            }
+            Err(error) => {
+                self.commands
+                    .push(Command::abort_transfer(shard.key, transfer_id, error))
+            }
+        }
+    }
+
+    fn schedule_drain(&mut self, shard: &Shard) {
+        let is_draining = |node_id| self.planner.has_state(node_id, NodeState::Draining);
+        if let Some(node_id) = find_node(shard, is_draining) {
+            self.start_addition(shard, Some(node_id), TransferCause::Drain);
+        }
+    }
+
+    fn start_addition(
+        &mut self,
+        shard: &Shard,
+        removed_node_id: Option<NodeId>,
+        cause: TransferCause,
+    ) {
+        // Target selection visits every node, so the cheap conditions come first.
+        if !self.busy_shards.contains(&shard.key)
+            && let Some(source_id) = self.select_source(shard)
+            && self.can_send(source_id)
+            && let Some(target_id) = self.select_target(shard, removed_node_id)
+        {
+            let request = TransferRequest {
+                shard_key: shard.key,
+                added_node_id: Some(target_id),
+                removed_node_id,
+                source_node_id: Some(source_id),
+                cause,
+            };
+            self.start_transfer(shard, request, None);
+        }
+    }
+
+    fn start_removal(&mut self, shard: &Shard, node_id: NodeId, cause: TransferCause) {
+        let request = TransferRequest {
+            shard_key: shard.key,
+            added_node_id: None,
+            removed_node_id: Some(node_id),
+            source_node_id: None,
+            cause,
+        };
+        self.start_transfer(shard, request, None);
+    }
+
+    /// Does nothing if the request has to wait.
+    fn start_transfer(
+        &mut self,
+        shard: &Shard,
+        request: TransferRequest,
+        queued_id: Option<TransferId>,
+    ) {
+        if request.source_node_id.is_none_or(|id| self.can_send(id))
+            && request
+                .added_node_id
+                .is_none_or(|id| self.can_receive(shard, id))
+            && self.planner.check_liveness(shard, &request).is_ok()
+            && self.busy_shards.insert(shard.key)
+        {
+            self.add_load(&request);
+            self.commands.push(Command::StartTransfer {
+                request,
+                expected_node_ids: shard.list_node_ids(),
+                queued_id,
+            });
+        }
+    }
+
+    /// Among equally loaded replicas, the preferred leader is the last choice.
+    fn select_source(&self, shard: &Shard) -> Option<NodeId> {
+        (shard.replicas.iter().rev().map(|replica| replica.node_id))
+            .filter(|&node_id| self.planner.is_reachable(node_id))
+            .min_by_key(|&node_id| self.get_load(node_id).outgoing_count)
+    }
+
+    /// The best targets share a rack with the fewest replicas of the shard and then hold the
+    /// fewest replicas. While they are all busy the shard waits, because its placement outlasts
+    /// the delay.
+    fn select_target(&self, shard: &Shard, removed_node_id: Option<NodeId>) -> Option<NodeId> {
+        let planner = self.planner;
+        let get_failure_count = |node_id| {
+            let failure_counts = &planner.observations.backoff_failure_counts;
+            failure_counts
+                .get(&(shard.key, node_id))
+                .copied()
+                .unwrap_or(0)
+        };
+        let best_rack_targets = (self.iter_candidates(shard))
+            .filter(|&id| self.has_disk_space(shard, id))
+            .filter(|&id| get_failure_count(id) < MAX_TARGET_FAILURE_COUNT)
+            .min_set_by_key(|&id| self.count_rack_replicas(shard, id, removed_node_id));
+        let best_targets = (best_rack_targets.into_iter())
+            .filter(|&id| !planner.is_unreachable_for(id, TARGET_CONNECT_TIMEOUT))
+            .min_set_by_key(|&id| self.get_load(id).replica_count);
+        (best_targets.into_iter())
+            .filter(|&id| planner.is_reachable(id) && get_failure_count(id) == 0)
+            .min_by_key(|&id| self.get_load(id).incoming_count)
+    }
+
+    fn iter_candidates(&self, shard: &Shard) -> impl Iterator<Item = NodeId> {
+        (self.planner.map.nodes.values())
+            .filter(|node| node.state == NodeState::Active)
+            .map(|node| node.id)
+            .filter(|&id| shard.find_replica(id).is_none() && !self.planner.is_lost(id))
+    }
+
+    /// Counts the surviving replicas of `shard` in the rack of `node_id`.
+    fn count_rack_replicas(
+        &self,
+        shard: &Shard,
+        node_id: NodeId,
+        removed_node_id: Option<NodeId>,
+    ) -> usize {
+        let get_rack = |id| {
+            self.planner
+                .map
+                .nodes
+                .get(&id)
+                .map(|node| &node.location.rack)
+        };
+        let rack = get_rack(node_id);
+        (shard.replicas.iter().map(|replica| replica.node_id))
+            .filter(|&id| Some(id) != removed_node_id && get_rack(id) == rack)
+            .filter(|&id| !self.planner.is_lost(id))
+            .count()
+    }
+
+    fn get_expected_replica_count(&self, shard: &Shard) -> usize {
+        let config = &self.planner.map.collections[&shard.key.collection_id].config;
+        shard
+            .replica_count_override
+            .unwrap_or(config.replication_factor) as usize
+    }
+
+    fn can_send(&self, node_id: NodeId) -> bool {
+        self.get_load(node_id).outgoing_count < self.planner.policy.max_transfers_per_node
+    }
+
+    fn can_receive(&self, shard: &Shard, node_id: NodeId) -> bool {
+        self.get_load(node_id).incoming_count < self.planner.policy.max_transfers_per_node
+            && self.has_disk_space(shard, node_id)
+    }
+
+    fn has_disk_space(&self, shard: &Shard, node_id: NodeId) -> bool {
+        let reserved_byte_count = self.get_load(node_id).reserved_byte_count;
+        (self
+            .planner
+            .check_disk_space(shard.key, node_id, reserved_byte_count))
+        .is_ok()
+    }
+
+    fn get_load(&self, node_id: NodeId) -> NodeLoad {
+        self.loads.get(&node_id).copied().unwrap_or_default()
+    }
+
+    fn edit_load(&mut self, node_id: NodeId) -> &mut NodeLoad {
+        self.loads.entry(node_id).or_default()
+    }
+
+    fn add_load(&mut self, request: &TransferRequest) {
+        if let Some(node_id) = request.added_node_id {
+            let byte_count = self.planner.estimate_required_bytes(request.shard_key);
+            let load = self.edit_load(node_id);
+            load.replica_count += 1;
+            load.incoming_count += 1;
+            load.reserved_byte_count += byte_count;
+        }
+        if let Some(node_id) = request.removed_node_id {
+            self.edit_load(node_id).replica_count -= 1;
+        }
+        if let Some(node_id) = request.source_node_id {
+            self.edit_load(node_id).outgoing_count += 1;
+        }
+    }
+}
+
+fn find_node(shard: &Shard, is_match: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+    (shard.replicas.iter().map(|replica| replica.node_id)).find(|&node_id| is_match(node_id))
+}

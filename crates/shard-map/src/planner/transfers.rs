@@ -1,0 +1,163 @@
+//! The conditions under which a transfer may start and must be aborted.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use liveshard_model::{Error, NodeId, Result, ShardKey, ShardOperation};
+
+use super::has_majority;
+use crate::{Command, Planner, Shard, TransferCause, TransferRequest, apply::check_request};
+
+/// How long the new replica set of a transfer may lack a live majority. In the joint
+/// configuration that blocks the shard, so the transfer cannot wait for the rebuild delay.
+const JOINT_QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
+
+fn list_new_node_ids(shard: &Shard, request: &TransferRequest) -> Vec<NodeId> {
+    let mut node_ids = shard.list_node_ids();
+    node_ids.retain(|&node_id| Some(node_id) != request.removed_node_id);
+    node_ids.extend(request.added_node_id);
+    node_ids
+}
+
+impl Planner<'_> {
+    /// Validates an operator's request and returns its command.
+    pub fn plan_operation(
+        &self,
+        shard_key: ShardKey,
+        operation: ShardOperation,
+    ) -> Result<Command> {
+        let shard = self.map.require_shard(shard_key)?;
+        let (source_node_id, added_node_id, removed_node_id) = match operation {
+            ShardOperation::Move {
+                from_node_id,
+                to_node_id,
+            } => (Some(from_node_id), Some(to_node_id), Some(from_node_id)),
+            ShardOperation::Replicate {
+                from_node_id,
+                to_node_id,
+            } => (Some(from_node_id), Some(to_node_id), None),
+            ShardOperation::DropReplica { node_id } => (None, None, Some(node_id)),
+            ShardOperation::AbortTransfer {
+                from_node_id,
+                to_node_id,
+            } => {
+                return self.plan_operator_abort(shard_key, from_node_id, to_node_id);
+            }
+        };
+        let request = TransferRequest {
+            shard_key,
+            added_node_id,
+            removed_node_id,
+            source_node_id,
+            cause: TransferCause::Operator,
+        };
+        self.check_feasibility(&request)?;
+        self.check_liveness(shard, &request)?;
+        Ok(Command::QueueTransfer(request))
+    }
+
+    fn plan_operator_abort(
+        &self,
+        shard_key: ShardKey,
+        from_node_id: NodeId,
+        to_node_id: NodeId,
+    ) -> Result<Command> {
+        let (transfer_id, _) = (self.map.iter_undecided_transfers(shard_key))
+            .find(|(_, request)| request.get_endpoints() == Some((from_node_id, to_node_id)))
+            .ok_or_else(|| {
+                Error::NotFound(format!(
+                    "Shard {} has no transfer from peer {from_node_id} to peer {to_node_id} that \
+                     can be aborted",
+                    shard_key.shard_id
+                ))
+            })?;
+        Ok(Command::abort_transfer(
+            shard_key,
+            transfer_id,
+            "An operator aborted the transfer",
+        ))
+    }
+
+    /// Checks the conditions that a queued request does not wait for.
+    pub(super) fn check_feasibility(&self, request: &TransferRequest) -> Result<()> {
+        check_request(self.map, request)?;
+        match request.added_node_id {
+            Some(node_id) if self.is_lost(node_id) => Err(create_unreachable_error(node_id)),
+            Some(node_id) => self.check_disk_space(request.shard_key, node_id, 0),
+            None => Ok(()),
+        }
+    }
+
+    /// Requires a reachable target, and a live majority before and after the change (F20).
+    pub(super) fn check_liveness(&self, shard: &Shard, request: &TransferRequest) -> Result<()> {
+        if let Some(node_id) = request.added_node_id.filter(|&id| !self.is_reachable(id)) {
+            return Err(create_unreachable_error(node_id));
+        }
+        for node_ids in [shard.list_node_ids(), list_new_node_ids(shard, request)] {
+            if !self.has_live_majority(&node_ids) {
+                return Err(Error::InvalidInput(format!(
+                    "The change needs a live majority of shard {} on peers [{}], but peers [{}] \
+                     are unreachable",
+                    shard.key.shard_id,
+                    node_ids.iter().join(", "),
+                    node_ids
+                        .iter()
+                        .filter(|&&id| !self.is_reachable(id))
+                        .join(", "),
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// The size of the shard, plus 10% for the writes and merges during its transfer.
+    pub(super) fn estimate_required_bytes(&self, shard_key: ShardKey) -> u64 {
+        let byte_count = self.observations.shard_byte_counts.get(&shard_key);
+        byte_count.map_or(0, |byte_count| byte_count + byte_count / 10)
+    }
+
+    pub(super) fn check_disk_space(
+        &self,
+        shard_key: ShardKey,
+        node_id: NodeId,
+        reserved_byte_count: u64,
+    ) -> Result<()> {
+        let required_byte_count = self.estimate_required_bytes(shard_key);
+        let available_byte_count = (self.observations.free_byte_counts.get(&node_id))
+            .map_or(u64::MAX, |free| free.saturating_sub(reserved_byte_count));
+        if required_byte_count > available_byte_count {
+            return Err(Error::InvalidInput(format!(
+                "Shard {} requires {required_byte_count} bytes, but peer {node_id} has \
+                 {available_byte_count} bytes available",
+                shard_key.shard_id
+            )));
+        }
+        Ok(())
+    }
+
+    pub(super) fn plan_aborts(&self) -> impl Iterator<Item = Command> {
+        self.map.iter_shards().filter_map(|shard| {
+            let transfer = (shard.transfer.as_ref()).filter(|transfer| transfer.is_running())?;
+            let reason = self.find_abort_reason(shard, &transfer.to_request())?;
+            Some(Command::abort_transfer(shard.key, transfer.id, reason))
+        })
+    }
+
+    fn find_abort_reason(&self, shard: &Shard, request: &TransferRequest) -> Option<String> {
+        if let Some(node_id) = request.added_node_id.filter(|&id| self.is_lost(id)) {
+            return Some(create_unreachable_error(node_id).to_string());
+        }
+        let node_ids = list_new_node_ids(shard, request);
+        let is_live = |node_id| !self.is_unreachable_for(node_id, JOINT_QUORUM_TIMEOUT);
+        (!has_majority(&node_ids, is_live)).then(|| {
+            format!(
+                "The new replica set on peers [{}] has no live majority",
+                node_ids.iter().join(", ")
+            )
+        })
+    }
+}
+
+fn create_unreachable_error(node_id: NodeId) -> Error {
+    Error::InvalidInput(format!("The target peer {node_id} is unreachable"))
+}

@@ -1,0 +1,115 @@
+use itertools::Itertools;
+use liveshard_model::*;
+use liveshard_shard_map::*;
+
+use crate::fixture::*;
+
+fn list_voters(fixture: &Fixture) -> Vec<u64> {
+    let voters = fixture.map.metadata_group.voters.iter();
+    voters.map(|voter| voter.node_id.0).sorted().collect()
+}
+
+fn remove_node(fixture: &mut Fixture, node_id: u64, force: bool) -> Result<MapVersion> {
+    fixture.try_command(Command::RemoveNode {
+        node_id: NodeId(node_id),
+        force,
+    })
+}
+
+#[test]
+fn a_repeated_or_delayed_join_changes_no_member() {
+    let mut fixture = Fixture::new(1, 1);
+    let join = Command::JoinNode(fixture.create_join(create_location(1, 0)));
+    fixture.run_command(join.clone());
+    fixture.run_command(join.clone());
+    assert_eq!(fixture.join_node(create_location(1, 0)), NodeId(3));
+    fixture.try_command(join).unwrap_err();
+    assert!(fixture.map.nodes.keys().eq(&[NodeId(1), NodeId(3)]));
+    assert!(fixture.map.is_node_removed(NodeId(2)));
+    assert!(!fixture.map.is_node_removed(NodeId(4)));
+}
+
+#[test]
+fn the_voter_count_follows_the_node_count() {
+    let mut fixture = Fixture::new(1, 1);
+    for (index, expected_count) in [1, 3, 3, 5, 5].into_iter().enumerate() {
+        fixture.join_node(create_location(index + 1, 0));
+        fixture.run_until_idle();
+        assert_eq!(list_voters(&fixture).len(), expected_count);
+    }
+    for (node_id, expected_count) in (1..).zip([5, 3, 3, 1, 1]) {
+        remove_node(&mut fixture, node_id, false).unwrap();
+        fixture.run_until_idle();
+        assert!(fixture.map.is_node_removed(NodeId(node_id)));
+        assert_eq!(list_voters(&fixture).len(), expected_count);
+    }
+    remove_node(&mut fixture, 6, true).unwrap_err();
+}
+
+#[test]
+fn voters_spread_over_racks_and_dead_voters_are_replaced() {
+    let mut fixture = Fixture::new(5, 1);
+    fixture.run_until_idle();
+    for index in 5..9 {
+        fixture.join_node(create_location(index, 1 + index % 2));
+    }
+    fixture.run_until_idle();
+    assert_eq!(list_voters(&fixture), [1, 2, 6, 7, 8]);
+    fixture.set_downtime(NodeId(1), BRIEF_DOWNTIME);
+    assert_eq!(fixture.run_controller(), 0);
+    fixture.set_downtime(NodeId(1), REBUILD_DELAY);
+    fixture.run_until_idle();
+    assert_eq!(list_voters(&fixture), [2, 3, 6, 7, 8]);
+}
+
+#[test]
+fn a_dead_voter_without_a_replacement_stays() {
+    let mut fixture = Fixture::new(3, 1).with_collection(2, 3);
+    fixture.set_downtime(NodeId(3), REBUILD_DELAY);
+    assert_eq!(fixture.run_controller(), 0);
+}
+
+#[test]
+fn exactly_one_side_of_every_split_has_the_node_majority() {
+    for node_count in 1..=6 {
+        let map = Fixture::new(node_count, 1).map;
+        for side_mask in 0..1u32 << node_count {
+            let is_on_side = |node_id: NodeId| side_mask >> (node_id.0 - 1) & 1 == 1;
+            let expected =
+                (2 * side_mask.count_ones() as usize, is_on_side(NodeId(1))) > (node_count, false);
+            assert_eq!(map.has_node_majority(is_on_side), expected);
+            assert_eq!(map.has_node_majority(|id| !is_on_side(id)), !expected);
+        }
+    }
+}
+
+#[test]
+fn a_dead_node_counts_until_it_is_rebuilt_and_again_when_it_returns() {
+    let mut fixture = Fixture::new(6, 1).with_collection(6, 3);
+    let is_counted = |fixture: &Fixture| fixture.map.nodes[&NodeId(1)].is_counted_in_majority;
+    fixture.set_downtime(NodeId(1), REBUILD_DELAY);
+    fixture.run_controller();
+    assert!(is_counted(&fixture));
+    fixture.run_until_idle();
+    assert!(fixture.map.has_node_majority(|node_id| node_id.0 > 3));
+    fixture.observations.unreachable_durations.clear();
+    fixture.run_until_idle();
+    assert!(is_counted(&fixture));
+}
+
+#[test]
+fn a_node_with_replicas_is_removed_only_by_force() {
+    let mut fixture = Fixture::new(3, 1).with_collection(2, 3);
+    remove_node(&mut fixture, 3, false).unwrap_err();
+    fixture
+        .get_planner()
+        .check_forced_removal(NodeId(3))
+        .unwrap();
+    remove_node(&mut fixture, 3, true).unwrap();
+    fixture.run_until_idle();
+    assert_eq!(fixture.count_replicas(), [(1, 2), (2, 2)].into());
+    fixture
+        .get_planner()
+        .check_forced_removal(NodeId(2))
+        .unwrap_err();
+}
