@@ -74,8 +74,8 @@ def read_sphinx_texts(package_root: Path) -> Iterator[str]:
         if "translations" in path.parts:
             continue
         for paragraph in path.read_text("utf-8", errors="replace").split("\n\n"):
-            # Code blocks, tables and directives do not start with a letter.
-            if paragraph[:1].isalpha():
+            # Tables and directives start with other characters.
+            if paragraph.lstrip(" \t\n*-")[:1].isalpha():
                 yield paragraph
 
 
