@@ -8,9 +8,10 @@ use bytes::Bytes;
 /// by a power loss is assumed to damage only the blocks that it covers.
 pub const BLOCK_BYTES: usize = 4096;
 
-/// A byte buffer of fixed capacity whose address is a multiple of [`BLOCK_BYTES`].
+/// A growable byte buffer whose address is a multiple of [`BLOCK_BYTES`].
+#[derive(Default)]
 pub struct AlignedBuffer {
-    /// Never reallocated. The content starts at `start_index`.
+    /// The content starts at `start_index`. A reallocation by `Vec` would lose the alignment.
     allocation: Vec<u8>,
     start_index: usize,
 }
@@ -37,19 +38,18 @@ impl AlignedBuffer {
     }
 
     pub fn extend_from_slice(&mut self, data: &[u8]) {
-        let free_bytes = self.allocation.capacity() - self.allocation.len();
-        assert!(
-            data.len() <= free_bytes,
-            "{} bytes exceed the {free_bytes} free bytes",
-            data.len()
-        );
+        if data.len() > self.allocation.capacity() - self.allocation.len() {
+            let mut grown = Self::with_capacity(self.len() + data.len().max(self.len()));
+            grown.allocation.extend_from_slice(self);
+            *self = grown;
+        }
         self.allocation.extend_from_slice(data);
     }
 
     /// Pads the content with zeros to whole blocks and converts it without copying.
     pub fn into_blocks(mut self) -> Bytes {
         let padded_bytes = self.len().next_multiple_of(BLOCK_BYTES);
-        self.allocation.resize(self.start_index + padded_bytes, 0);
+        self.extend_from_slice(&[0; BLOCK_BYTES][..padded_bytes - self.len()]);
         Bytes::from(self.allocation).slice(self.start_index..)
     }
 }

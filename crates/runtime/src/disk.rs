@@ -21,8 +21,18 @@ pub enum IoPriority {
     /// A client may be waiting. Bulk I/O slows down when these requests do.
     #[default]
     Foreground,
-    /// Reserved for requests that [`crate::BulkIo`] has admitted.
-    Bulk,
+    /// Split into small requests and paced. Use it through [`crate::BulkIo`].
+    Bulk(BulkClass),
+}
+
+/// The purpose of bulk I/O, in descending order of disk share. No class is starved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BulkClass {
+    Flush,
+    Transfer,
+    Compaction,
+    /// Also paces a truncation by [`File::set_len`].
+    Deletion,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -16,8 +16,10 @@ mod runtime;
 mod task;
 
 pub use aligned_buffer::{AlignedBuffer, BLOCK_BYTES};
-pub use bulk_io::{BulkClass, BulkIo, BulkReader, BulkWriter, CachePolicy};
-pub use disk::{DirectoryEntry, Disk, DiskSpace, File, IoPriority, OpenMode, OpenOptions};
+pub use bulk_io::{BulkIo, BulkReader, BulkWriter, CachePolicy};
+pub use disk::{
+    BulkClass, DirectoryEntry, Disk, DiskSpace, File, IoPriority, OpenMode, OpenOptions,
+};
 pub use failpoints::{Failpoint, Failpoints};
 pub use file_format::FileFormat;
 pub use network::{Connection, Listener, Network, ReadHalf, WriteHalf};

@@ -33,3 +33,15 @@ pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin {
     /// events no longer depend on the executor that accepted or connected it.
     fn into_halves(self: Box<Self>) -> io::Result<(ReadHalf, WriteHalf)>;
 }
+
+/// An in-memory connection, which belongs to no executor.
+impl<R, W> Connection for tokio::io::Join<R, W>
+where
+    R: AsyncRead + Send + Unpin + 'static,
+    W: AsyncWrite + Send + Unpin + 'static,
+{
+    fn into_halves(self: Box<Self>) -> io::Result<(ReadHalf, WriteHalf)> {
+        let (reader, writer) = self.into_inner();
+        Ok((Box::new(reader), Box::new(writer)))
+    }
+}

@@ -1,35 +1,175 @@
 //! Deletes files and frees large values away from the request path.
-#![allow(unused)]
-use crate::{BulkIo, Disk, Platform};
+
 use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
-/// Other hard links and open handles of a removed file keep their content.
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{BulkClass, Disk, Executor, IoPriority, OpenMode, OpenOptions, Platform, Pool, Task};
+
+/// Everything in this directory is garbage, so a restart resumes its deletion.
+const TRASH_DIRECTORY: &str = "trash";
+
+/// A larger file is truncated in paced steps, because freeing its blocks at once stalls the device.
+const MAX_UNPACED_BYTES: u64 = 8 << 20;
+
+/// Bounds the retries of a failed removal. The file then remains until the next restart.
+const MAX_ATTEMPT_COUNT: u32 = 3;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The deletion queue of a node. Other hard links and open handles of a removed file keep their
+/// content.
 #[derive(Clone)]
-pub struct Reclaimer;
+pub struct Reclaimer {
+    trash: Trash,
+    /// Bounded by the number of files in the data directory.
+    requests: mpsc::UnboundedSender<Request>,
+}
+
+enum Request {
+    Remove(PathBuf),
+    Notify(oneshot::Sender<()>),
+}
+
 impl Reclaimer {
-    pub(crate) fn new(platform: Arc<dyn Platform>, disk: Arc<dyn Disk>, bulk_io: BulkIo) -> Self {
-        Self
+    pub(crate) fn new(platform: Arc<dyn Platform>, disk: Arc<dyn Disk>) -> Self {
+        let trash = Trash { platform, disk };
+        let (requests, receiver) = mpsc::unbounded_channel();
+        Task::spawn(
+            &*trash.platform,
+            Executor::Bulk,
+            trash.clone().serve_requests(receiver),
+        )
+        .detach();
+        Self { trash, requests }
     }
-    /// Removes a file or a directory tree later; callable from `Drop`. `path` must NEVER be
-    /// created again in this process. A crash forgets the request. A missing path is ignored.
+
+    /// Removes a file or a directory tree later; callable from `Drop`. This process must never
+    /// create `path` again. A crash discards the request. A missing path is ignored.
     pub fn enqueue_removal(&self, path: PathBuf) {
-        todo!()
+        // Sending fails only after the node has stopped.
+        drop(self.requests.send(Request::Remove(path)));
     }
+
     /// Durably moves a file or a directory tree into `trash/`, where it is deleted later. `path`
     /// can be reused on return. A missing path is ignored.
     pub async fn move_to_trash(&self, path: &Path) -> io::Result<()> {
-        todo!()
+        let result = self.trash.insert_path(path).await;
+        ignore_not_found(result.map(|trash_path| self.enqueue_removal(trash_path)))
     }
+
     /// Drops `value` on a low-priority thread.
     pub fn enqueue_drop(&self, value: impl Send + 'static) {
-        todo!()
+        self.trash
+            .platform
+            .submit_job(Pool::Background, Box::new(|| drop(value)));
     }
+
     /// Waits until all earlier removals are complete.
     pub async fn wait_until_idle(&self) {
-        todo!()
+        let (sender, receiver) = oneshot::channel();
+        drop(self.requests.send(Request::Notify(sender)));
+        drop(receiver.await);
+    }
+}
+
+#[derive(Clone)]
+struct Trash {
+    platform: Arc<dyn Platform>,
+    disk: Arc<dyn Disk>,
+}
+
+impl Trash {
+    async fn serve_requests(self, mut requests: mpsc::UnboundedReceiver<Request>) {
+        let directory = Path::new(TRASH_DIRECTORY);
+        for entry in self
+            .disk
+            .list_directory(directory)
+            .await
+            .unwrap_or_default()
+        {
+            self.remove_with_retries(&directory.join(entry.name)).await;
+        }
+        while let Some(request) = requests.recv().await {
+            match request {
+                Request::Remove(path) => self.remove_with_retries(&path).await,
+                Request::Notify(sender) => drop(sender),
+            }
+        }
+    }
+
+    async fn remove_with_retries(&self, path: &Path) {
+        for attempt in 1..=MAX_ATTEMPT_COUNT {
+            let Err(error) = ignore_not_found(self.remove_path(path).await) else {
+                return;
+            };
+            tracing::warn!(path = %path.display(), attempt, %error, "removal failed");
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn remove_path(&self, path: &Path) -> io::Result<()> {
+        match self.remove_file(path).await {
+            Err(error) if error.kind() == io::ErrorKind::IsADirectory => {}
+            result => return result,
+        }
+        if path.starts_with(TRASH_DIRECTORY) {
+            return self.remove_tree(path).await;
+        }
+        // The rename keeps a crash from leaving a partly deleted tree under its original name.
+        self.remove_tree(&self.insert_path(path).await?).await
+    }
+
+    async fn insert_path(&self, path: &Path) -> io::Result<PathBuf> {
+        let directory = Path::new(TRASH_DIRECTORY);
+        let trash_path = directory.join(format!("{:016x}", self.platform.generate_random_u64()));
+        if !self.disk.has_path(directory).await? {
+            self.disk.create_directory(directory).await?;
+        }
+        self.disk.rename_path(path, &trash_path).await?;
+        self.disk.sync_directory(directory).await?;
+        ignore_not_found(self.disk.sync_parent_directory(path).await)?;
+        Ok(trash_path)
+    }
+
+    async fn remove_tree(&self, directory: &Path) -> io::Result<()> {
+        for entry in self.disk.list_directory(directory).await? {
+            let path = directory.join(entry.name);
+            if entry.is_directory {
+                Box::pin(self.remove_tree(&path)).await?;
+            } else {
+                self.remove_file(&path).await?;
+            }
+        }
+        self.disk.remove_directory(directory).await
+    }
+
+    async fn remove_file(&self, path: &Path) -> io::Result<()> {
+        let priority = IoPriority::Bulk(BulkClass::Deletion);
+        let options = OpenOptions {
+            mode: OpenMode::Write,
+            is_direct: false,
+            priority,
+        };
+        let file = self.disk.open_file_with(path, options).await?;
+        // Unlink first: a file without a name cannot gain a link or a handle after the check.
+        self.disk.remove_file(path).await?;
+        if file.get_len().await? > MAX_UNPACED_BYTES && file.is_last_reference().await? {
+            // Otherwise a power loss could restore the name with truncated content.
+            self.disk.sync_parent_directory(path).await?;
+            file.set_len(0).await?;
+        }
+        Ok(())
+    }
+}
+
+fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
     }
 }

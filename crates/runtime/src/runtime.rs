@@ -57,8 +57,8 @@ impl Runtime {
         network: Arc<dyn Network>,
         failpoints: Failpoints,
     ) -> Self {
-        let bulk_io = BulkIo::new(disk.clone());
-        let reclaimer = Reclaimer::new(platform.clone(), disk.clone(), bulk_io.clone());
+        let bulk_io = BulkIo::new(platform.clone(), disk.clone());
+        let reclaimer = Reclaimer::new(platform.clone(), disk.clone());
         Self(Arc::new(Services {
             platform,
             disk,
@@ -83,12 +83,7 @@ impl Runtime {
         executor: Executor,
         future: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
-        let (sender, receiver) = oneshot::channel();
-        let future = futures::FutureExt::map(future, |output| drop(sender.send(output)));
-        Task::new(
-            receiver,
-            self.0.platform.spawn_future(executor, Box::pin(future)),
-        )
+        Task::spawn(&*self.0.platform, executor, future)
     }
 
     /// Runs the CPU-bound `job` on `pool`. The job is skipped if the returned future is dropped

@@ -5,8 +5,10 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use futures::channel::oneshot;
+use futures::{FutureExt, channel::oneshot};
 use tokio::task::AbortHandle;
+
+use crate::{Executor, Platform};
 
 /// Resolves to the output of a spawned task. Dropping the handle aborts the task.
 ///
@@ -20,10 +22,19 @@ pub struct Task<T> {
 }
 
 impl<T> Task<T> {
-    pub(crate) fn new(output: oneshot::Receiver<T>, abort_handle: AbortHandle) -> Self {
+    pub(crate) fn spawn(
+        platform: &dyn Platform,
+        executor: Executor,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Self
+    where
+        T: Send + 'static,
+    {
+        let (sender, output) = oneshot::channel();
+        let future = future.map(|output| drop(sender.send(output)));
         Self {
             output,
-            abort_handle: Some(abort_handle),
+            abort_handle: Some(platform.spawn_future(executor, Box::pin(future))),
         }
     }
 

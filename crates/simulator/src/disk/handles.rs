@@ -1,0 +1,269 @@
+//! The [`Disk`] and [`File`] implementations through which one process uses a simulated disk.
+
+use std::{
+    io::{self, ErrorKind},
+    ops::Range,
+    path::Path,
+    slice,
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use liveshard_runtime::{
+    BLOCK_BYTES, DirectoryEntry, Disk, DiskSpace, File, IoPriority, OpenMode, OpenOptions,
+};
+use parking_lot::MutexGuard;
+
+use super::{
+    Device, DiskOperation, State,
+    file_content::Change,
+    file_system::{FileSystem, InodeId},
+};
+use crate::process::Process;
+
+/// The size that a disk without a capacity limit reports.
+const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
+
+#[derive(Clone)]
+pub(super) struct DiskHandle {
+    pub device: Arc<Device>,
+    pub process: Arc<Process>,
+}
+
+impl DiskHandle {
+    fn lock_state(&self) -> io::Result<MutexGuard<'_, State>> {
+        self.process.check_running()?;
+        Ok(self.device.state.lock())
+    }
+
+    /// Applies `action` before the latency elapses, so that a crash or a cancellation can leave an
+    /// operation applied but not acknowledged.
+    async fn run_metadata_operation<T>(
+        &self,
+        path: &Path,
+        action: impl FnOnce(&mut FileSystem) -> Result<T, ErrorKind>,
+    ) -> io::Result<T> {
+        self.device.admit_operation(DiskOperation::Metadata).await?;
+        let result = action(&mut self.lock_state()?.file_system);
+        self.device
+            .wait_for_completion(DiskOperation::Metadata, IoPriority::Foreground, 0)
+            .await;
+        result.map_err(|kind| io::Error::new(kind, format!("{}: {kind}", path.display())))
+    }
+
+    /// Returns the number of the last change that the sync covers.
+    async fn wait_for_sync(&self) -> io::Result<u64> {
+        let last_change_number = self.lock_state()?.file_system.get_last_change_number();
+        self.device.admit_operation(DiskOperation::Sync).await?;
+        self.device
+            .wait_for_completion(DiskOperation::Sync, IoPriority::Foreground, 0)
+            .await;
+        Ok(last_change_number)
+    }
+}
+
+#[async_trait]
+impl Disk for DiskHandle {
+    async fn open_file_with(&self, path: &Path, options: OpenOptions) -> io::Result<Arc<dyn File>> {
+        self.run_metadata_operation(path, |file_system| {
+            let inode_id = file_system.open_file(path, options.mode)?;
+            Ok(Arc::new(FileHandle {
+                disk: self.clone(),
+                inode_id,
+                options,
+            }) as Arc<dyn File>)
+        })
+        .await
+    }
+
+    async fn create_directory(&self, path: &Path) -> io::Result<()> {
+        self.run_metadata_operation(path, |file_system| file_system.create_directory(path))
+            .await
+    }
+
+    async fn list_directory(&self, path: &Path) -> io::Result<Vec<DirectoryEntry>> {
+        self.run_metadata_operation(path, |file_system| file_system.list_directory(path))
+            .await
+    }
+
+    async fn rename_path(&self, source: &Path, target: &Path) -> io::Result<()> {
+        self.run_metadata_operation(source, |file_system| {
+            file_system.rename_path(source, target)
+        })
+        .await
+    }
+
+    async fn create_hard_link(&self, source: &Path, target: &Path) -> io::Result<()> {
+        self.run_metadata_operation(source, |file_system| {
+            file_system.create_hard_link(source, target)
+        })
+        .await
+    }
+
+    async fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.run_metadata_operation(path, |file_system| file_system.remove_file(path))
+            .await
+    }
+
+    async fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        self.run_metadata_operation(path, |file_system| file_system.remove_directory(path))
+            .await
+    }
+
+    async fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        let last_change_number = self.wait_for_sync().await?;
+        Ok(self
+            .lock_state()?
+            .file_system
+            .sync_directory(path, last_change_number)?)
+    }
+
+    async fn has_path(&self, path: &Path) -> io::Result<bool> {
+        self.run_metadata_operation(path, |file_system| {
+            Ok(file_system.resolve_path(path).is_ok())
+        })
+        .await
+    }
+
+    async fn get_space(&self) -> io::Result<DiskSpace> {
+        let state = self.lock_state()?;
+        let total_bytes = state.capacity_bytes.unwrap_or(DEFAULT_CAPACITY_BYTES);
+        Ok(DiskSpace {
+            free_bytes: total_bytes.saturating_sub(state.file_system.get_used_bytes()),
+            total_bytes,
+        })
+    }
+}
+
+struct FileHandle {
+    disk: DiskHandle,
+    inode_id: InodeId,
+    options: OpenOptions,
+}
+
+impl FileHandle {
+    async fn change_file(&self, change: Change) -> io::Result<()> {
+        assert_ne!(
+            self.options.mode,
+            OpenMode::Read,
+            "file is open for reading only"
+        );
+        let (end_offset, byte_count) = match &change {
+            Change::Write { offset, data, .. } => (offset + data.len(), data.len()),
+            Change::SetLength(length) => (*length, 0),
+        };
+        let device = &self.disk.device;
+        device.admit_operation(DiskOperation::Write).await?;
+        {
+            let State {
+                file_system,
+                capacity_bytes,
+                ..
+            } = &mut *self.disk.lock_state()?;
+            let growth_bytes =
+                end_offset.saturating_sub(file_system.get_content(self.inode_id).len()) as u64;
+            if growth_bytes > 0
+                && capacity_bytes
+                    .is_some_and(|limit| file_system.get_used_bytes() + growth_bytes > limit)
+            {
+                return Err(ErrorKind::StorageFull.into());
+            }
+            file_system.change_file(self.inode_id, change);
+        }
+        device
+            .wait_for_completion(
+                DiskOperation::Write,
+                self.options.priority,
+                byte_count as u64,
+            )
+            .await;
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl File for FileHandle {
+    async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        Ok(self
+            .read_batch(slice::from_ref(&(offset..offset + length as u64)))
+            .await?
+            .remove(0))
+    }
+
+    async fn read_batch(&self, ranges: &[Range<u64>]) -> io::Result<Vec<Bytes>> {
+        let byte_count = ranges.iter().map(|range| range.end - range.start).sum();
+        let device = &self.disk.device;
+        device.admit_operation(DiskOperation::Read).await?;
+        device
+            .wait_for_completion(DiskOperation::Read, self.options.priority, byte_count)
+            .await;
+        let state = self.disk.lock_state()?;
+        let content = state.file_system.get_content(self.inode_id);
+        let read_range = |range: &Range<u64>| {
+            let data = content.get(range.start as usize..range.end as usize);
+            Ok(Bytes::copy_from_slice(
+                data.ok_or(ErrorKind::UnexpectedEof)?,
+            ))
+        };
+        ranges.iter().map(read_range).collect()
+    }
+
+    async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()> {
+        if data.is_empty() {
+            return Ok(());
+        }
+        let (offset, is_direct) = (offset as usize, self.options.is_direct);
+        assert!(
+            !is_direct || (offset | data.len() | data.as_ptr().addr()).is_multiple_of(BLOCK_BYTES),
+            "direct write of {} bytes at offset {offset} has an unaligned address, offset or length",
+            data.len()
+        );
+        self.change_file(Change::Write {
+            offset,
+            data,
+            is_direct,
+        })
+        .await
+    }
+
+    async fn sync_data(&self) -> io::Result<()> {
+        let last_change_number = self.disk.wait_for_sync().await?;
+        self.disk
+            .lock_state()?
+            .file_system
+            .get_content_mut(self.inode_id)
+            .sync_changes(last_change_number);
+        Ok(())
+    }
+
+    async fn set_len(&self, length: u64) -> io::Result<()> {
+        self.change_file(Change::SetLength(length as usize)).await
+    }
+
+    async fn get_len(&self) -> io::Result<u64> {
+        Ok(self
+            .disk
+            .lock_state()?
+            .file_system
+            .get_content(self.inode_id)
+            .len() as u64)
+    }
+
+    async fn is_last_reference(&self) -> io::Result<bool> {
+        Ok(self
+            .disk
+            .lock_state()?
+            .file_system
+            .is_last_reference(self.inode_id))
+    }
+}
+
+impl Drop for FileHandle {
+    fn drop(&mut self) {
+        // The files of a stopped process are already closed.
+        if let Ok(mut state) = self.disk.lock_state() {
+            state.file_system.close_file(self.inode_id);
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! A simulated TCP network and the faults that a test can inject into it.
+
+mod pipe;
+mod sockets;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use liveshard_runtime::{Connection, Network};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc};
+
+use self::{pipe::Pipe, sockets::NetworkHandle};
+use crate::{SimulatedNode, environment::Environment, process::Process};
+
+pub(crate) type HostIndex = usize;
+
+/// One direction between two hosts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Link {
+    source: HostIndex,
+    target: HostIndex,
+}
+
+impl Link {
+    fn from_nodes(source: &SimulatedNode, target: &SimulatedNode) -> Self {
+        Self {
+            source: source.get_host_index(),
+            target: target.get_host_index(),
+        }
+    }
+
+    fn to_reverse(self) -> Self {
+        Self {
+            source: self.target,
+            target: self.source,
+        }
+    }
+}
+
+/// The handle through which a test controls the network.
+///
+/// A blocked link is silent. As with TCP retransmission, its data and connection attempts arrive
+/// once it is unblocked, even if the sender has closed the connection by then.
+#[derive(Clone)]
+pub struct SimulatedNetwork(Arc<Shared>);
+
+struct Shared {
+    environment: Arc<Environment>,
+    /// Locked before any pipe.
+    state: Mutex<State>,
+    topology_changed: Notify,
+}
+
+struct State {
+    host_indexes: BTreeMap<String, HostIndex>,
+    unpowered_hosts: BTreeSet<HostIndex>,
+    blocked_links: BTreeSet<Link>,
+    default_latency_ms: RangeInclusive<u64>,
+    link_latencies_ms: BTreeMap<Link, RangeInclusive<u64>>,
+    listeners: BTreeMap<(HostIndex, u16), mpsc::Sender<Box<dyn Connection>>>,
+    pipes: Vec<(Link, Weak<Mutex<Pipe>>)>,
+    sent_bytes: u64,
+}
+
+impl State {
+    fn is_link_open(&self, link: Link) -> bool {
+        !self.blocked_links.contains(&link)
+            && !self.unpowered_hosts.contains(&link.source)
+            && !self.unpowered_hosts.contains(&link.target)
+    }
+
+    fn generate_latency(&self, link: Link, environment: &Environment) -> Duration {
+        let latency_ms = self
+            .link_latencies_ms
+            .get(&link)
+            .unwrap_or(&self.default_latency_ms);
+        Duration::from_millis(environment.generate_in_range(latency_ms.clone()))
+    }
+}
+
+impl SimulatedNetwork {
+    pub(crate) fn new(environment: Arc<Environment>) -> Self {
+        let state = State {
+            host_indexes: BTreeMap::new(),
+            unpowered_hosts: BTreeSet::new(),
+            blocked_links: BTreeSet::new(),
+            default_latency_ms: 0..=2,
+            link_latencies_ms: BTreeMap::new(),
+            listeners: BTreeMap::new(),
+            pipes: Vec::new(),
+            sent_bytes: 0,
+        };
+        Self(Arc::new(Shared {
+            environment,
+            state: Mutex::new(state),
+            topology_changed: Notify::new(),
+        }))
+    }
+
+    /// Sets the one-way latency of all links. The default is 0 to 2 ms.
+    pub fn set_latency_ms(&self, latency_ms: RangeInclusive<u64>) {
+        let mut state = self.0.state.lock();
+        state.default_latency_ms = latency_ms;
+        state.link_latencies_ms.clear();
+    }
+
+    pub fn set_link_latency_ms(
+        &self,
+        source: &SimulatedNode,
+        target: &SimulatedNode,
+        latency_ms: RangeInclusive<u64>,
+    ) {
+        self.0
+            .state
+            .lock()
+            .link_latencies_ms
+            .insert(Link::from_nodes(source, target), latency_ms);
+    }
+
+    /// Blocks what `source` sends to `target`. Established connections still deliver the reverse
+    /// direction; a new connection needs both.
+    pub fn block_link(&self, source: &SimulatedNode, target: &SimulatedNode) {
+        self.0
+            .state
+            .lock()
+            .blocked_links
+            .insert(Link::from_nodes(source, target));
+    }
+
+    pub fn unblock_link(&self, source: &SimulatedNode, target: &SimulatedNode) {
+        self.0
+            .state
+            .lock()
+            .blocked_links
+            .remove(&Link::from_nodes(source, target));
+        self.wake_sockets();
+    }
+
+    /// Blocks both directions between `nodes` and all other existing nodes.
+    pub fn isolate_nodes<'a>(&self, nodes: impl IntoIterator<Item = &'a SimulatedNode>) {
+        let isolated: BTreeSet<_> = nodes
+            .into_iter()
+            .map(SimulatedNode::get_host_index)
+            .collect();
+        let mut state = self.0.state.lock();
+        for target in (0..state.host_indexes.len()).filter(|host| !isolated.contains(host)) {
+            for &source in &isolated {
+                let link = Link { source, target };
+                state.blocked_links.extend([link, link.to_reverse()]);
+            }
+        }
+    }
+
+    /// Unblocks all links.
+    pub fn heal_partitions(&self) {
+        self.0.state.lock().blocked_links.clear();
+        self.wake_sockets();
+    }
+
+    /// Fails both ends of every connection between two nodes, and discards the data in flight.
+    pub fn reset_connections(&self, first: &SimulatedNode, second: &SimulatedNode) {
+        let forward = Link::from_nodes(first, second);
+        self.update_pipes(|link, pipe| {
+            if link == forward || link == forward.to_reverse() {
+                pipe.reset_stream();
+            }
+        });
+    }
+
+    /// Returns the total size of the data that all nodes have sent.
+    pub fn get_sent_bytes(&self) -> u64 {
+        self.0.state.lock().sent_bytes
+    }
+
+    pub(crate) fn add_host(&self, name: &str) -> HostIndex {
+        let host_indexes = &mut self.0.state.lock().host_indexes;
+        let host_index = host_indexes.len();
+        let previous = host_indexes.insert(name.to_owned(), host_index);
+        assert!(previous.is_none(), "node name {name} is already in use");
+        host_index
+    }
+
+    pub(crate) fn attach_process(
+        &self,
+        host_index: HostIndex,
+        process: Arc<Process>,
+    ) -> Arc<dyn Network> {
+        Arc::new(NetworkHandle {
+            network: self.0.clone(),
+            host_index,
+            process,
+        })
+    }
+
+    pub(crate) fn set_host_power(&self, host_index: HostIndex, is_powered: bool) {
+        if is_powered {
+            self.0.state.lock().unpowered_hosts.remove(&host_index);
+            self.wake_sockets();
+        } else {
+            self.0.state.lock().unpowered_hosts.insert(host_index);
+            self.update_pipes(|link, pipe| {
+                if link.source == host_index {
+                    pipe.discard_data();
+                }
+            });
+        }
+    }
+
+    pub(crate) fn close_sockets(&self, host_index: HostIndex) {
+        self.0
+            .state
+            .lock()
+            .listeners
+            .retain(|(host, _), _| *host != host_index);
+        self.update_pipes(|link, pipe| {
+            if link.source == host_index {
+                pipe.close_writer();
+            }
+            if link.target == host_index {
+                pipe.close_reader();
+            }
+        });
+    }
+
+    fn wake_sockets(&self) {
+        self.update_pipes(|_, pipe| pipe.wake_tasks());
+        self.0.topology_changed.notify_waiters();
+    }
+
+    fn update_pipes(&self, mut update: impl FnMut(Link, &mut Pipe)) {
+        let pipes = &mut self.0.state.lock().pipes;
+        pipes.retain(|(link, pipe)| {
+            pipe.upgrade()
+                .map(|pipe| update(*link, &mut pipe.lock()))
+                .is_some()
+        });
+    }
+}

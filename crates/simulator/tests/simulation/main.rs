@@ -1,0 +1,6 @@
+//! Tests of the simulator, and of the runtime services that need a simulated crash or clock.
+
+mod disk;
+mod network;
+mod process;
+mod runtime_services;
