@@ -2,15 +2,13 @@
 
 use std::sync::Arc;
 
-use liveshard_model::{Error, FieldType, Result};
+use liveshard_model::FieldType;
 use liveshard_rows::{Row, RowSet, SharedArray};
 
 use crate::{
     field_values::{FieldValues, Key, RowFlags, Term},
     pair_tree::PairTree,
 };
-
-const FORMAT_VERSION: u8 = 1;
 
 /// Markers in `FieldIndex::column`.
 const NO_KEY: Key = 0;
@@ -97,50 +95,6 @@ impl FieldIndex {
             }
         }
         self.set_columns(row, &keys, flags);
-    }
-
-    /// The result has a format version. The containing file must provide a magic and checksums.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        let header = (self.field_type, &self.postings, &self.fingerprints);
-        let null_only_rows = self
-            .null_rows
-            .iter()
-            .filter(|&row| !self.populated_rows.contains(row));
-        let mut rows = self.populated_rows.iter().chain(null_only_rows);
-        postcard::to_extend(&header, vec![FORMAT_VERSION])
-            .and_then(|bytes| {
-                rows.try_fold(bytes, |bytes, row| {
-                    postcard::to_extend(&(row, self.get_keys(row), self.get_flags(row)), bytes)
-                })
-            })
-            .expect("a field index is serializable")
-    }
-
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let [FORMAT_VERSION, body @ ..] = bytes else {
-            return Err(Error::Internal(format!(
-                "unsupported payload index format version: expected {FORMAT_VERSION}, got {:?}",
-                bytes.first()
-            )));
-        };
-        Self::decode_body(body)
-            .map_err(|error| Error::Internal(format!("invalid payload index data: {error}")))
-    }
-
-    fn decode_body(body: &[u8]) -> postcard::Result<Self> {
-        let ((field_type, postings, fingerprints), mut remainder) =
-            postcard::take_from_bytes(body)?;
-        let mut index = Self {
-            postings,
-            fingerprints,
-            ..Self::new(field_type)
-        };
-        while !remainder.is_empty() {
-            let (row, keys, flags): (Row, Vec<Key>, RowFlags);
-            ((row, keys, flags), remainder) = postcard::take_from_bytes(remainder)?;
-            index.set_columns(row, &keys, flags);
-        }
-        Ok(index)
     }
 
     /// Returns the sorted keys of `row`.

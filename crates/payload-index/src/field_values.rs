@@ -61,6 +61,18 @@ impl Term {
 
 const SIGN_BIT: u64 = 1 << 63;
 
+pub(crate) fn decode_integer(key: Key) -> i64 {
+    (key ^ SIGN_BIT).cast_signed()
+}
+
+pub(crate) fn decode_float(key: Key) -> f64 {
+    f64::from_bits(if key & SIGN_BIT == 0 {
+        !key
+    } else {
+        key ^ SIGN_BIT
+    })
+}
+
 /// What an index holds for one row. The default is that of a missing field or a deleted row.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FieldValues {

@@ -6,8 +6,6 @@
 
 use std::{ops::Range, ops::RangeInclusive, sync::Arc};
 
-use serde::{Deserialize, Serialize};
-
 use crate::field_values::Key;
 
 const MAX_LEAF_LEN: usize = if cfg!(test) { 4 } else { 512 };
@@ -15,13 +13,13 @@ const MAX_BRANCH_LEN: usize = if cfg!(test) { 4 } else { 64 };
 
 pub(crate) type KeyRange = RangeInclusive<Key>;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct PairTree<V> {
     pair_count: usize,
     node: Arc<Node<V>>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 enum Node<V> {
     Leaf(Leaf<V>),
     /// `separators[i]` is greater than every pair of `children[i]` and not greater than any pair
@@ -187,7 +185,7 @@ fn select_children<'a, V>(
     &children[first..=last]
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 struct Leaf<V> {
     /// Sorted and distinct. Each has at least one value.
     keys: Vec<Key>,

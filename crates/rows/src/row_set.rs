@@ -10,6 +10,21 @@ pub struct RowSet {
 }
 
 impl RowSet {
+    /// Takes (index, word) pairs in the layout of `as_words`. Indexes may repeat. With ascending
+    /// indexes this descends the tree once per leaf, whereas `insert` does so once per row.
+    pub fn from_words(words: impl IntoIterator<Item = (usize, u64)>) -> Self {
+        let mut row_set = Self::default();
+        let mut words = words.into_iter().filter(|(_, word)| *word != 0).peekable();
+        while let Some(leaf_index) = words.peek().map(|(index, _)| index / 128) {
+            let leaf = row_set.words.get_leaf_mut(leaf_index);
+            while let Some((index, word)) = words.next_if(|(index, _)| index / 128 == leaf_index) {
+                row_set.row_count += (word & !leaf[index % 128]).count_ones() as usize;
+                leaf[index % 128] |= word;
+            }
+        }
+        row_set
+    }
+
     pub fn len(&self) -> usize {
         self.row_count
     }

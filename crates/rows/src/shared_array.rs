@@ -34,7 +34,12 @@ impl<T: Clone + Default, const LEAF_LEN: usize> SharedArray<T, LEAF_LEN> {
 
     /// Allocates or unshares the leaf that holds `index`.
     pub fn get_mut(&mut self, index: u32) -> &mut T {
-        let leaf_index = index as usize / LEAF_LEN;
+        let index = index as usize;
+        &mut self.get_leaf_mut(index / LEAF_LEN)[index % LEAF_LEN]
+    }
+
+    /// Allocates or unshares the elements from index `leaf_index * LEAF_LEN`.
+    pub fn get_leaf_mut(&mut self, leaf_index: usize) -> &mut [T; LEAF_LEN] {
         let root_index = leaf_index / FANOUT / FANOUT;
         let root = Arc::make_mut(&mut self.root);
         if root.len() <= root_index {
@@ -44,7 +49,7 @@ impl<T: Clone + Default, const LEAF_LEN: usize> SharedArray<T, LEAF_LEN> {
         let lower = Arc::make_mut(upper[leaf_index / FANOUT % FANOUT].get_or_insert_default());
         let leaf = lower[leaf_index % FANOUT]
             .get_or_insert_with(|| Arc::new(std::array::from_fn(|_| T::default())));
-        &mut Arc::make_mut(leaf)[index as usize % LEAF_LEN]
+        Arc::make_mut(leaf)
     }
 
     /// The allocated leaves in ascending order, each with the index of its first element.

@@ -1,0 +1,114 @@
+//! The leaves of a bound filter: exact tests that need no payload.
+
+use std::{cell::OnceCell, collections::BTreeSet};
+
+use liveshard_model::{JsonPath, PointId};
+use liveshard_rows::{Row, RowSet};
+
+use crate::{FieldIndex, bitset::Bitset, pair_tree::KeyRange};
+
+/// Approximate costs: enumerating one posting, testing one row on a column, and one tree lookup.
+const POSTING_COST_NS: usize = 1;
+pub(crate) const ROW_TEST_COST_NS: usize = 12;
+const LOOKUP_COST_NS: usize = 100;
+
+/// One immutable state of a shard.
+pub trait RowSource {
+    fn get_live_rows(&self) -> &RowSet;
+    /// An index holds the current values of all live rows, and no other row.
+    fn get_field_index(&self, path: &JsonPath) -> Option<&FieldIndex>;
+    /// The live rows that have the vector called `name`.
+    fn get_vector_rows(&self, name: &str) -> Option<&RowSet>;
+    /// `row` must be live.
+    fn get_id(&self, row: Row) -> PointId;
+    fn find_row(&self, id: PointId) -> Option<Row>;
+}
+
+pub(crate) enum RowTest<'a> {
+    /// The row has a key in one of `ranges`, which are sorted, disjoint and not empty.
+    Keys {
+        index: &'a FieldIndex,
+        ranges: Vec<KeyRange>,
+        posting_count: OnceCell<usize>,
+    },
+    Rows(&'a RowSet),
+    Ids {
+        ids: &'a BTreeSet<PointId>,
+        source: &'a dyn RowSource,
+    },
+}
+
+impl RowTest<'_> {
+    #[inline]
+    pub fn matches_row(&self, row: Row) -> bool {
+        match self {
+            Self::Keys { index, ranges, .. } => index.get_keys(row).iter().any(|key| {
+                let range_index = ranges.partition_point(|range| range.end() < key);
+                ranges
+                    .get(range_index)
+                    .is_some_and(|range| range.start() <= key)
+            }),
+            Self::Rows(rows) => rows.contains(row),
+            Self::Ids { ids, source } => ids.contains(&source.get_id(row)),
+        }
+    }
+
+    /// An upper bound of the number of rows that `visit_rows` passes.
+    pub fn get_max_row_count(&self) -> usize {
+        match self {
+            Self::Keys {
+                index,
+                ranges,
+                posting_count,
+            } => *posting_count.get_or_init(|| {
+                ranges
+                    .iter()
+                    .map(|range| index.postings.count_pairs(range))
+                    .sum()
+            }),
+            Self::Rows(rows) => rows.len(),
+            Self::Ids { ids, .. } => ids.len(),
+        }
+    }
+
+    /// Passes every matching row at least once, in any order.
+    pub fn visit_rows(&self, visit_slice: &mut impl FnMut(&[Row])) {
+        match self {
+            Self::Keys { index, ranges, .. } => {
+                ranges
+                    .iter()
+                    .for_each(|range| index.postings.visit_values(range, visit_slice));
+            }
+            Self::Rows(rows) => rows.iter().for_each(|row| visit_slice(&[row])),
+            Self::Ids { ids, source } => {
+                ids.iter()
+                    .filter_map(|&id| source.find_row(id))
+                    .for_each(|row| visit_slice(&[row]));
+            }
+        }
+    }
+
+    /// The cost of finding all matching rows.
+    pub fn estimate_cost_ns(&self) -> usize {
+        match self {
+            Self::Keys { ranges, .. } => {
+                self.get_max_row_count() * POSTING_COST_NS + ranges.len() * LOOKUP_COST_NS
+            }
+            Self::Rows(rows) => rows.len() / 64,
+            Self::Ids { ids, .. } => ids.len() * LOOKUP_COST_NS,
+        }
+    }
+
+    /// Removes the rows that do not match, by intersection or by testing each of them.
+    pub fn retain_matches(&self, rows: &mut Bitset) {
+        if let Self::Rows(matches) = self {
+            rows.intersect_with_row_set(matches);
+        } else if self.estimate_cost_ns() < rows.count_rows() * ROW_TEST_COST_NS {
+            let mut matches = rows.to_empty();
+            self.visit_rows(&mut |slice| matches.insert_rows(slice));
+            rows.intersect_with(&matches);
+        } else {
+            rows.retain_rows(|row| self.matches_row(row));
+        }
+    }
+}

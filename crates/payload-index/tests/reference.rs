@@ -1,0 +1,380 @@
+//! Compares evaluation on indexes with `Filter::matches_point`, on payloads of mixed types.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liveshard_model::*;
+use liveshard_payload_index::*;
+use liveshard_rows::{Row, RowSet};
+use proptest::{
+    collection::{btree_map, btree_set, vec},
+    option,
+    prelude::*,
+    sample::select,
+};
+use serde_json::{Value, json};
+
+#[derive(Clone, Default)]
+struct Shard {
+    payloads: BTreeMap<Row, JsonObject>,
+    live_rows: RowSet,
+    vector_rows: RowSet,
+    indexes: BTreeMap<JsonPath, FieldIndex>,
+}
+
+impl Shard {
+    fn new(fields: impl IntoIterator<Item = (JsonPath, FieldType)>) -> Self {
+        let indexes = fields
+            .into_iter()
+            .map(|(path, field_type)| (path, FieldIndex::new(field_type)));
+        Self {
+            indexes: indexes.collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Even rows have the vector `""`.
+    fn set_payload(&mut self, row: Row, payload: Option<JsonObject>) {
+        for (path, index) in &mut self.indexes {
+            let values = payload
+                .as_ref()
+                .map(|payload| extract_values(path, index.get_field_type(), payload))
+                .unwrap_or_default();
+            let bytes = postcard::to_stdvec(&values).unwrap();
+            index.set_row_values(row, &postcard::from_bytes(&bytes).unwrap());
+            assert_eq!(index.get_row_values(row), values);
+        }
+        if let Some(payload) = payload {
+            self.payloads.insert(row, payload);
+            self.live_rows.insert(row);
+            self.vector_rows
+                .extend(row.is_multiple_of(2).then_some(row));
+        } else {
+            self.payloads.remove(&row);
+            self.live_rows.remove(row);
+            self.vector_rows.remove(row);
+        }
+    }
+
+    fn compile_filter(&self, filter: &Filter) -> CompiledFilter {
+        CompiledFilter::new(filter, &|path| {
+            self.indexes.get(path).map(FieldIndex::get_field_type)
+        })
+    }
+
+    fn check_filter(&self, filter: &Filter, compiled: &CompiledFilter) -> Matches {
+        let bound = compiled.bind_to_shard(self);
+        let (mut possible_rows, mut unverified_rows) = (Vec::new(), Vec::new());
+        for (&row, payload) in &self.payloads {
+            let expected = filter.matches_point(self.get_id(row), payload, &|name| {
+                name.is_empty() && row % 2 == 0
+            });
+            let truth = bound.evaluate_row(row);
+            assert_ne!(
+                truth,
+                if expected { Truth::False } else { Truth::True },
+                "row {row}: {payload:?}, {filter:?}"
+            );
+            possible_rows.extend((truth != Truth::False).then_some(row));
+            unverified_rows.extend((truth == Truth::Unknown).then_some(row));
+        }
+        let matches = bound.find_matches();
+        assert_eq!(matches.possible_rows.len(), possible_rows.len());
+        assert_eq!(Vec::from_iter(matches.possible_rows.iter()), possible_rows);
+        assert_eq!(
+            Vec::from_iter(matches.unverified_rows.iter()),
+            unverified_rows
+        );
+        let estimate = bound.estimate_matches();
+        assert!((0.0..=self.payloads.len() as f64).contains(&estimate.possible_count));
+        assert!((0.0..=estimate.possible_count).contains(&estimate.unverified_count));
+        matches
+    }
+}
+
+impl RowSource for Shard {
+    fn get_live_rows(&self) -> &RowSet {
+        &self.live_rows
+    }
+
+    fn get_field_index(&self, path: &JsonPath) -> Option<&FieldIndex> {
+        self.indexes.get(path)
+    }
+
+    fn get_vector_rows(&self, name: &str) -> Option<&RowSet> {
+        name.is_empty().then_some(&self.vector_rows)
+    }
+
+    fn get_id(&self, row: Row) -> PointId {
+        assert!(self.live_rows.contains(row));
+        PointId::Integer(row.into())
+    }
+
+    fn find_row(&self, id: PointId) -> Option<Row> {
+        let PointId::Integer(row) = id else {
+            return None;
+        };
+        self.live_rows.contains(row as Row).then_some(row as Row)
+    }
+}
+
+const INTEGERS: &[i64] = &[
+    i64::MIN,
+    i64::MIN + 2,
+    -1,
+    0,
+    1,
+    2,
+    1 << 53,
+    (1 << 53) + 1,
+    (1 << 53) + 2,
+    i64::MAX,
+];
+const FLOATS: &[f64] = &[
+    f64::MIN,
+    i64::MIN as f64,
+    -1.5,
+    -0.0,
+    0.0,
+    1.0,
+    2.0,
+    2.5,
+    (1u64 << 53) as f64,
+    ((1u64 << 53) + 2) as f64,
+    i64::MAX as f64,
+    f64::MAX,
+];
+const STRINGS: &[&str] = &[
+    "",
+    "1",
+    "red",
+    "Red shoe",
+    "shoe red",
+    "sh",
+    "1970-01-01",
+    "1970-01-01T00:00:00Z",
+    "1970-01-01 00:00:01",
+];
+
+fn generate_path() -> impl Strategy<Value = JsonPath> {
+    select(&["a", "a", "a", "b", "b", "a.b", "a[]", "a[1]", "a[].b"][..])
+        .prop_map(|text| text.parse().unwrap())
+}
+
+fn generate_object(values: impl Strategy<Value = Value>) -> impl Strategy<Value = JsonObject> {
+    btree_map(select(vec!["a".to_owned(), "b".to_owned()]), values, 0..=2)
+        .prop_map(JsonObject::from_iter)
+}
+
+fn generate_payload() -> impl Strategy<Value = JsonObject> {
+    let scalar = prop_oneof![
+        select(vec![
+            json!(null),
+            json!(true),
+            json!(false),
+            json!(u64::MAX)
+        ]),
+        select(INTEGERS).prop_map(Value::from),
+        select(FLOATS).prop_map(Value::from),
+        select(STRINGS).prop_map(Value::from),
+    ];
+    let nested = scalar.clone().prop_recursive(2, 12, 3, |inner| {
+        prop_oneof![
+            vec(inner.clone(), 0..4).prop_map(Value::from),
+            generate_object(inner).prop_map(Value::from)
+        ]
+    });
+    generate_object(prop_oneof![scalar, nested])
+}
+
+fn generate_text_params() -> impl Strategy<Value = TextParams> {
+    select(&[Tokenizer::Word, Tokenizer::Prefix][..]).prop_map(|tokenizer| TextParams {
+        tokenizer,
+        lowercase: true,
+        min_token_length: Some(2),
+        max_token_length: None,
+    })
+}
+
+fn generate_schema() -> impl Strategy<Value = BTreeMap<JsonPath, FieldType>> {
+    use FieldType::*;
+    let field_type = prop_oneof![
+        4 => select(&[Keyword, Integer, Float, Bool, Datetime, Uuid][..]),
+        1 => generate_text_params().prop_map(Text),
+    ];
+    vec((generate_path(), field_type), 0..16).prop_map(BTreeMap::from_iter)
+}
+
+fn generate_range<T: Copy + std::fmt::Debug + 'static>(
+    bounds: Vec<T>,
+) -> impl Strategy<Value = Range<T>> {
+    prop::array::uniform4(option::weighted(0.35, select(bounds)))
+        .prop_map(|[gt, gte, lt, lte]| Range { gt, gte, lt, lte })
+}
+
+fn generate_predicate() -> impl Strategy<Value = Predicate> {
+    let operands = btree_set(
+        prop_oneof![
+            any::<bool>().prop_map(MatchValue::Bool),
+            select(INTEGERS).prop_map(MatchValue::Integer),
+            select(STRINGS).prop_map(|text| MatchValue::Keyword(text.into())),
+        ],
+        0..6,
+    );
+    prop_oneof![
+        3 => operands.clone().prop_map(Predicate::MatchAny),
+        2 => operands.prop_map(Predicate::MatchExcept),
+        2 => (select(STRINGS), option::weighted(0.8, generate_text_params()))
+            .prop_map(|(text, params)| Predicate::MatchText { text: text.into(), params }),
+        3 => generate_range([FLOATS, &[f64::INFINITY, f64::NEG_INFINITY]].concat())
+            .prop_map(Predicate::Range),
+        1 => generate_range(vec![i64::MIN, 0, 1_000_000, i64::MAX])
+            .prop_map(Predicate::DatetimeRange),
+        1 => generate_range(vec![0, 1, 2]).prop_map(Predicate::ValuesCount),
+        2 => select(vec![Predicate::IsEmpty, Predicate::IsNull]),
+    ]
+}
+
+fn require_all(must: Vec<Condition>) -> Filter {
+    Filter {
+        must,
+        ..Filter::default()
+    }
+}
+
+fn generate_filter() -> impl Strategy<Value = Filter> {
+    let leaf = prop_oneof![
+        10 => (generate_path(), generate_predicate())
+            .prop_map(|(key, predicate)| Condition::Field { key, predicate }),
+        1 => btree_set((0..80u64).prop_map(PointId::Integer), 0..5).prop_map(Condition::HasId),
+        1 => select(&["", "image"][..]).prop_map(|name| Condition::HasVector(name.into())),
+    ]
+    .boxed();
+    let compound = leaf.clone().prop_recursive(2, 8, 3, |inner| {
+        let clause =
+            option::weighted(0.45, vec(inner.clone(), 1..3)).prop_map(Option::unwrap_or_default);
+        let min_should =
+            (vec(inner, 0..4), 0..4usize).prop_map(|(conditions, min_count)| MinShould {
+                conditions,
+                min_count,
+            });
+        (
+            prop::array::uniform3(clause),
+            option::weighted(0.2, min_should),
+            option::weighted(0.25, generate_path()),
+        )
+            .prop_map(|([must, should, must_not], min_should, nested_key)| {
+                let filter = Filter {
+                    must,
+                    should,
+                    must_not,
+                    min_should,
+                };
+                match nested_key {
+                    Some(key) => Condition::Nested { key, filter },
+                    None => Condition::Filter(filter),
+                }
+            })
+    });
+    prop_oneof![leaf, compound].prop_map(|condition| require_all(vec![condition]))
+}
+
+proptest! {
+    #[test]
+    fn indexes_never_contradict_the_reference(
+        schema in generate_schema(),
+        other_schema in generate_schema(),
+        // Many empty payloads make the other rows sparse, which selects the other strategy.
+        empty_row_count in prop_oneof![4 => Just(0), 1 => Just(4_000)],
+        writes in vec((0..80u32, option::weighted(0.85, generate_payload())), 0..160),
+        filters in vec(generate_filter(), 40),
+    ) {
+        let mut shard = Shard::new(schema);
+        for row in 0..empty_row_count {
+            shard.set_payload(20_000 + row, Some(JsonObject::new()));
+        }
+        for (row, payload) in &writes {
+            shard.set_payload(*row, payload.clone());
+        }
+        let snapshot = shard.clone();
+        for (row, payload) in writes {
+            shard.set_payload(row / 2, payload);
+        }
+        for filter in &filters {
+            snapshot.check_filter(filter, &snapshot.compile_filter(filter));
+            let compiled = CompiledFilter::new(filter, &|path| other_schema.get(path).copied());
+            shard.check_filter(filter, &compiled);
+        }
+    }
+}
+
+fn create_condition(key: &str, predicate: Predicate) -> Condition {
+    Condition::Field {
+        key: key.parse().unwrap(),
+        predicate,
+    }
+}
+
+#[test]
+fn only_rows_that_indexes_cannot_decide_are_unverified() {
+    let fields = [
+        ("brand", FieldType::Keyword),
+        ("price", FieldType::Float),
+        ("offers[].size", FieldType::Integer),
+    ];
+    let mut shard = Shard::new(fields.map(|(key, field_type)| (key.parse().unwrap(), field_type)));
+    for row in 0..40_000 {
+        let price = if row == 7 {
+            json!("unknown")
+        } else {
+            json!(row * 7_919 % 40_000)
+        };
+        let payload = json!({"brand": format!("brand-{}", row % 10), "price": price, "offers": [{"size": row % 1_000}]});
+        shard.set_payload(row, payload.as_object().cloned());
+    }
+    let brands = BTreeSet::from([MatchValue::Keyword("brand-3".into())]);
+    let brand = create_condition("brand", Predicate::MatchAny(brands.clone()));
+    let price = create_condition(
+        "price",
+        Predicate::Range(Range {
+            lt: Some(10_000.0),
+            ..Range::default()
+        }),
+    );
+    let size = create_condition("size", Predicate::MatchAny([MatchValue::Integer(5)].into()));
+    let offer = Condition::Nested {
+        key: "offers".parse().unwrap(),
+        filter: require_all(vec![size]),
+    };
+    for (conditions, possible_count, unverified_count) in [
+        (vec![brand.clone()], 4_000, 0),
+        (
+            vec![create_condition("brand", Predicate::MatchExcept(brands))],
+            36_000,
+            0,
+        ),
+        (vec![price.clone()], 10_001, 1),
+        (vec![brand.clone(), price], 1_000, 0),
+        (
+            vec![brand, create_condition("color", Predicate::IsNull)],
+            4_000,
+            4_000,
+        ),
+        (vec![offer], 40, 40),
+    ] {
+        let filter = require_all(conditions);
+        let compiled = shard.compile_filter(&filter);
+        let matches = shard.check_filter(&filter, &compiled);
+        assert_eq!(matches.possible_rows.len(), possible_count, "{filter:?}");
+        assert_eq!(
+            matches.unverified_rows.len(),
+            unverified_count,
+            "{filter:?}"
+        );
+        let estimate = compiled.bind_to_shard(&shard).estimate_matches();
+        assert_eq!(
+            estimate.possible_count.round() as usize,
+            possible_count,
+            "{filter:?}"
+        );
+    }
+}
