@@ -1,0 +1,326 @@
+//! The semantics of paths, datetimes and filters.
+
+use liveshard_model::*;
+use serde_json::{Value, json};
+
+fn create_condition(key: &str, predicate: Predicate) -> Condition {
+    Condition::Field {
+        key: key.parse().unwrap(),
+        predicate,
+    }
+}
+
+fn match_integer(integer: i64) -> Predicate {
+    Predicate::MatchAny([MatchValue::Integer(integer)].into())
+}
+
+fn require_all(must: Vec<Condition>) -> Filter {
+    Filter {
+        must,
+        ..Filter::default()
+    }
+}
+
+fn is_match(filter: &Filter, payload: &Value) -> bool {
+    filter.matches_point(
+        PointId::Integer(1),
+        payload.as_object().unwrap(),
+        &str::is_empty,
+    )
+}
+
+/// `matching` and `other` are arrays of values of the field `a`.
+#[track_caller]
+fn check_predicate(key: &str, predicate: Predicate, matching: Value, other: Value) {
+    let filter = require_all(vec![create_condition(key, predicate)]);
+    for (values, expected) in [(matching, true), (other, false)] {
+        for value in values.as_array().unwrap() {
+            assert_eq!(is_match(&filter, &json!({"a": value})), expected, "{value}");
+        }
+    }
+}
+
+const WORD_PARAMS: TextParams = TextParams {
+    tokenizer: Tokenizer::Word,
+    lowercase: true,
+    min_token_length: None,
+    max_token_length: None,
+};
+
+fn match_text(text: &str, params: Option<TextParams>) -> Predicate {
+    Predicate::MatchText {
+        text: text.into(),
+        params,
+    }
+}
+
+#[test]
+fn paths_round_trip_and_malformed_paths_fail() {
+    for text in [
+        "a",
+        "a.b-c_1",
+        "a[].b",
+        "a[1][]",
+        r#""a.b"."c d""#,
+        r#""""#,
+        "größe",
+    ] {
+        assert_eq!(text.parse::<JsonPath>().unwrap().to_string(), text);
+    }
+    for text in ["", "a b", "a.", ".a", "[0]", "a[", "a[-1]", "a[]b", "\"a"] {
+        assert!(
+            matches!(text.parse::<JsonPath>(), Err(Error::InvalidInput(_))),
+            "{text}"
+        );
+    }
+    assert!(matches!(
+        ["a"; 33].join(".").parse::<JsonPath>(),
+        Err(Error::OutOfRange(_))
+    ));
+}
+
+#[test]
+fn datetime_forms_denote_the_same_instant() {
+    for text in [
+        "1970-01-02",
+        "1970-01-02 00:00",
+        "1970-01-02T00:00:00",
+        "1970-01-02 00:00:00Z",
+        "1970-01-02T01:00:00+01:00",
+        "1970-01-02T01:00:00.0+0100",
+        "1970-01-02T01:00:00+01",
+    ] {
+        assert_eq!(parse_datetime(text), Some(86_400_000_000), "{text}");
+    }
+    assert_eq!(parse_datetime("1970-01-01T00:00:00.000002"), Some(2));
+    assert_eq!(parse_datetime("1970-02-30"), None);
+}
+
+#[test]
+fn match_is_typed_and_enters_one_array_level() {
+    check_predicate(
+        "a",
+        match_integer(1),
+        json!([1, 1.0, [2, 1]]),
+        json!(["1", true, 1.5, [[1]], null]),
+    );
+    check_predicate(
+        "a.b",
+        match_integer(1),
+        json!([{"b": 1}]),
+        json!([[{"b": 1}]]),
+    );
+    check_predicate(
+        "a[].b",
+        match_integer(1),
+        json!([[{"b": 1}]]),
+        json!([{"b": 1}]),
+    );
+    check_predicate(
+        "a[1]",
+        match_integer(1),
+        json!([[0, 1]]),
+        json!([[1, 0], 1]),
+    );
+    let large = (1i64 << 53) + 1;
+    check_predicate(
+        "a",
+        match_integer(large),
+        json!([large]),
+        json!([large - 1, large as f64]),
+    );
+    let except = Predicate::MatchExcept([MatchValue::Integer(1)].into());
+    check_predicate(
+        "a",
+        except,
+        json!([2, "1", [1, 2]]),
+        json!([1, [1], [], null, [null]]),
+    );
+}
+
+#[test]
+fn one_element_must_meet_all_range_bounds() {
+    let range = Range {
+        gt: Some(1.0),
+        lte: Some(3.0),
+        ..Range::default()
+    };
+    check_predicate(
+        "a",
+        Predicate::Range(range),
+        json!([3, 1.5, [0, 2]]),
+        json!([1, [0, 4], "2"]),
+    );
+    let range = Range {
+        gte: Some(0),
+        ..Range::default()
+    };
+    check_predicate(
+        "a",
+        Predicate::DatetimeRange(range),
+        json!(["1970-01-01"]),
+        json!(["1969-12-31", "today", 1]),
+    );
+}
+
+#[test]
+fn null_empty_and_count_are_distinct() {
+    check_predicate(
+        "a",
+        Predicate::IsEmpty,
+        json!([null, []]),
+        json!(["", {}, [null]]),
+    );
+    check_predicate("a.b", Predicate::IsEmpty, json!([{}]), json!([{"b": 0}]));
+    check_predicate(
+        "a.b",
+        Predicate::IsNull,
+        json!([{"b": null}]),
+        json!([{}, {"b": [1, null]}]),
+    );
+    let range = Range {
+        lt: Some(2),
+        ..Range::default()
+    };
+    check_predicate(
+        "a",
+        Predicate::ValuesCount(range),
+        json!([null, [], 5, [5]]),
+        json!([[5, null]]),
+    );
+}
+
+#[test]
+fn text_is_a_substring_test_without_params_and_a_token_test_with_them() {
+    check_predicate(
+        "a",
+        match_text("ed sh", None),
+        json!(["red shoe"]),
+        json!(["RED SHOE"]),
+    );
+    check_predicate(
+        "a",
+        match_text("shoe Red", Some(WORD_PARAMS)),
+        json!(["RED, shoe", ["red", "shoe"]]),
+        json!(["red shoes", "red"]),
+    );
+    check_predicate(
+        "a",
+        match_text("!", Some(WORD_PARAMS)),
+        json!([]),
+        json!(["!", "red"]),
+    );
+    let params = TextParams {
+        tokenizer: Tokenizer::Whitespace,
+        lowercase: false,
+        ..WORD_PARAMS
+    };
+    check_predicate(
+        "a",
+        match_text("T-1", Some(params)),
+        json!(["a T-1"]),
+        json!(["t-1", "T 1"]),
+    );
+    let params = TextParams {
+        tokenizer: Tokenizer::Prefix,
+        min_token_length: Some(2),
+        max_token_length: Some(3),
+        ..WORD_PARAMS
+    };
+    check_predicate(
+        "a",
+        match_text("x grün sh", Some(params)),
+        json!(["Grüße shoe"]),
+        json!(["gr shoe"]),
+    );
+}
+
+#[test]
+fn text_params_are_bound_inside_nested_conditions() {
+    let condition = create_condition("title", match_text("RED", None));
+    let mut filter = require_all(vec![Condition::Nested {
+        key: "a".parse().unwrap(),
+        filter: require_all(vec![condition]),
+    }]);
+    let payload = json!({"a": [{"title": "red shoe"}]});
+    let field = FieldSchema {
+        field_type: FieldType::Text(WORD_PARAMS),
+        tuning: Payload::default(),
+    };
+    filter.bind_text_params(&[("a[].title".parse().unwrap(), field)].into());
+    assert!(is_match(&filter, &payload));
+    filter.bind_text_params(&PayloadSchema::new());
+    assert!(!is_match(&filter, &payload));
+}
+
+#[test]
+fn only_nested_ties_conditions_to_one_element() {
+    let create_filter = |keys: [&str; 2]| {
+        require_all(
+            keys.map(|key| create_condition(key, match_integer(1)))
+                .into(),
+        )
+    };
+    let nested = require_all(vec![Condition::Nested {
+        key: "a".parse().unwrap(),
+        filter: create_filter(["x", "y"]),
+    }]);
+    let payload = json!({"a": [{"x": 1}, {"y": 1}]});
+    assert!(is_match(&create_filter(["a[].x", "a[].y"]), &payload));
+    assert!(!is_match(&nested, &payload));
+    assert!(is_match(&nested, &json!({"a": [3, {"x": 1, "y": 1}]})));
+}
+
+#[test]
+fn all_clauses_are_required() {
+    let satisfied = Condition::HasId([PointId::Integer(1)].into());
+    let unsatisfied = Condition::HasVector("image".into());
+    let base = require_all(vec![satisfied.clone()]);
+    let conditions = vec![satisfied, unsatisfied.clone()];
+    let create_clause = |min_count| {
+        Some(MinShould {
+            conditions: conditions.clone(),
+            min_count,
+        })
+    };
+    for (filter, expected) in [
+        (Filter::default(), true),
+        (
+            Filter {
+                should: conditions.clone(),
+                ..base.clone()
+            },
+            true,
+        ),
+        (
+            Filter {
+                should: vec![unsatisfied],
+                ..base.clone()
+            },
+            false,
+        ),
+        (
+            Filter {
+                must_not: vec![Condition::Filter(Filter::default())],
+                ..base.clone()
+            },
+            false,
+        ),
+        (
+            Filter {
+                min_should: create_clause(1),
+                ..base.clone()
+            },
+            true,
+        ),
+        (
+            Filter {
+                min_should: create_clause(2),
+                ..base
+            },
+            false,
+        ),
+    ] {
+        assert_eq!(is_match(&filter, &json!({})), expected, "{filter:?}");
+    }
+}
