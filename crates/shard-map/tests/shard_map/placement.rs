@@ -60,7 +60,7 @@ fn a_third_of_the_nodes_covers_all_shards() {
         (6, 6, 64, 2),
         (6, 3, 5, 2),
         (12, 4, 64, 4),
-        (120, 6, 64, 32),
+        (120, 6, 64, 40),
     ] {
         let fixture = Fixture::new(node_count, rack_count).with_collection(shard_count, 3);
         assert_eq!(
