@@ -1,0 +1,21 @@
+//! The `liveshard` command line.
+
+mod dev;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(version, about)]
+enum Command {
+    /// Run a local cluster in the foreground, for development
+    Dev(dev::DevOptions),
+}
+
+fn main() -> anyhow::Result<()> {
+    match Command::parse() {
+        Command::Dev(options) => dev::run_dev_cluster(options),
+    }
+}
