@@ -1,0 +1,342 @@
+//! Loads a replica from its manifest. No vector or payload is read, parsed or encoded.
+
+use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use liveshard_index::{FormatError, PostingSegment};
+use liveshard_model::{ContentHash, Error, FieldType, JsonPath, Result};
+use liveshard_payload_index::FieldIndex;
+use liveshard_rows::Row;
+use liveshard_runtime::{BulkClass, Pool, Runtime};
+use roaring::RoaringBitmap;
+use tokio::time::Instant;
+
+use super::{
+    Checkpoint, MANIFEST_FILE_NAME, Manifest,
+    manifest::{ExtentContent, LogEntry},
+    row_table::{FIELD_FORMAT, FieldFile, POINT_FORMAT, PointFile, RowFile, RowTables, TableKey},
+};
+use crate::{
+    StorageContext, StoredFile, VectorColumn, View,
+    files::FileDirectory,
+    posting_group::Segment,
+    records::{Extent, Layout, LayoutSnapshot, RecordFile, RecordLog},
+    replica::Replica,
+    state::State,
+};
+
+const PARALLEL_FOOTER_READS: usize = 16;
+
+/// A table's key, its files, and the in-memory value loaded from them.
+type LoadedTable<T> = (TableKey, Vec<RowFile>, T);
+
+pub(crate) async fn load_replica(
+    context: Arc<StorageContext>,
+    path: PathBuf,
+) -> Result<Arc<Replica>> {
+    let runtime = context.runtime.clone();
+    let directory = FileDirectory::new(&runtime, &path, &context.options);
+    let mut checkpoint = read_checkpoint(&context, &directory).await?;
+    // After a process crash, the manifest can be visible without being durable.
+    directory.sync_names().await?;
+    directory.remove_orphans(Some(MANIFEST_FILE_NAME)).await?;
+
+    let manifest = &checkpoint.manifest;
+    let posting_keys = manifest.row_tables.keys().filter(|key| {
+        matches!(key, TableKey::Postings { codebook_hash, .. } if checkpoint.codebooks.contains_key(codebook_hash))
+    });
+    let posting_tables = try_join_all(posting_keys.map(|key| {
+        load_table(
+            &checkpoint,
+            key.clone(),
+            (runtime.clone(), Vec::new()),
+            load_posting_file,
+        )
+    }));
+    let field_tables = try_join_all(
+        manifest
+            .indexed_fields
+            .iter()
+            .map(|(path, field_type)| load_field_table(&checkpoint, path, *field_type)),
+    );
+    let record_files = try_join_all(
+        manifest
+            .logs
+            .iter()
+            .map(|entry| open_record_files(&checkpoint, entry)),
+    );
+    let point_table = load_table(
+        &checkpoint,
+        TableKey::Points,
+        create_empty_view(manifest),
+        load_point_file,
+    );
+    let (point_table, field_tables, posting_tables, record_files) =
+        futures::try_join!(point_table, field_tables, posting_tables, record_files)?;
+
+    let now = Instant::now();
+    let assemble_replica = move || {
+        let (key, files, mut view) = point_table;
+        view.points.sort_loaded_points();
+        checkpoint.row_tables.insert(key, files);
+        for (path, (key, files, index)) in
+            checkpoint.manifest.indexed_fields.keys().zip(field_tables)
+        {
+            view.field_indexes.push((Arc::new(path.clone()), index));
+            checkpoint.row_tables.insert(key, files);
+        }
+        for (key, files, (_, segments)) in posting_tables {
+            if let TableKey::Postings {
+                column_index,
+                codebook_hash,
+            } = key
+            {
+                for segment in segments {
+                    view.get_column_mut(column_index)
+                        .attach_segment(&checkpoint.codebooks[&codebook_hash], segment);
+                }
+            }
+            checkpoint.row_tables.insert(key, files);
+        }
+        let row_sets: Vec<_> = [view.get_live_rows()]
+            .into_iter()
+            .chain(view.columns.iter().map(|column| &column.rows))
+            .cloned()
+            .collect();
+        let layouts = record_files
+            .into_iter()
+            .enumerate()
+            .map(|(log_number, files)| {
+                let entry = &checkpoint.manifest.logs[log_number];
+                restore_log(
+                    view.get_log_mut(log_number),
+                    entry,
+                    files,
+                    row_sets[log_number].iter(),
+                )
+            })
+            .collect();
+        Replica::new(
+            directory,
+            State::new(context, view, layouts, now),
+            checkpoint,
+        )
+    };
+    Ok(runtime
+        .run_blocking(Pool::Background, assemble_replica)
+        .await)
+}
+
+/// The result has no row tables yet.
+async fn read_checkpoint(
+    context: &StorageContext,
+    directory: &FileDirectory,
+) -> Result<Checkpoint> {
+    let path = directory.path.join(MANIFEST_FILE_NAME);
+    if !context.runtime.get_disk().has_path(&path).await? {
+        return Err(Error::NotFound(format!(
+            "{} does not exist",
+            path.display()
+        )));
+    }
+    let content = context
+        .runtime
+        .get_bulk_io()
+        .read_file(&path, BulkClass::Flush)
+        .await?;
+    let mut manifest = Manifest::from_bytes(&content)
+        .map_err(|error| Error::Internal(format!("{}: {error}", path.display())))?;
+    let codebooks: BTreeMap<_, _> = manifest
+        .codebooks
+        .iter()
+        .filter_map(|descriptor| {
+            Some((
+                descriptor.hash,
+                context.get_codebook_store().get_codebook(descriptor.hash)?,
+            ))
+        })
+        .collect();
+    // A transfer from this checkpoint must not ask for a codebook that this node lacks.
+    manifest.codebooks = codebooks
+        .values()
+        .map(|codebook| codebook.get_file().get_descriptor().clone())
+        .collect();
+    Ok(Checkpoint {
+        files: manifest
+            .files
+            .iter()
+            .map(|descriptor| {
+                (
+                    descriptor.hash,
+                    directory.reference_file(descriptor.clone()),
+                )
+            })
+            .collect(),
+        manifest_bytes: manifest.to_bytes(),
+        manifest,
+        codebooks,
+        row_tables: RowTables::new(),
+    })
+}
+
+fn find_listed_file(checkpoint: &Checkpoint, hash: ContentHash) -> Result<Arc<StoredFile>> {
+    let file = checkpoint.files.get(&hash).cloned();
+    file.ok_or_else(|| Error::Internal(format!("manifest has no descriptor of file {hash}")))
+}
+
+fn create_empty_view(manifest: &Manifest) -> View {
+    View {
+        points: Default::default(),
+        payloads: RecordLog::default(),
+        field_indexes: Vec::new(),
+        columns: manifest
+            .schema
+            .iter()
+            .map(|(name, params)| Arc::new(VectorColumn::new(name, *params)))
+            .collect(),
+        targets: Arc::default(),
+    }
+}
+
+/// `load_file` adds the rows of one file to `value`, except the obsolete ones, and returns them.
+async fn load_table<T: Send + 'static, E: ToString + 'static>(
+    checkpoint: &Checkpoint,
+    key: TableKey,
+    mut value: T,
+    load_file: fn(&mut T, Bytes, &RoaringBitmap) -> Result<RoaringBitmap, E>,
+) -> Result<LoadedTable<T>> {
+    let mut row_files = Vec::new();
+    for (hash, obsolete_rows) in checkpoint
+        .manifest
+        .row_tables
+        .get(&key)
+        .cloned()
+        .unwrap_or_default()
+    {
+        let stored_file = find_listed_file(checkpoint, hash)?;
+        let file = stored_file.clone();
+        let decode = move |content| {
+            let valid_rows = load_file(&mut value, content, &obsolete_rows)?;
+            Ok::<_, E>((
+                value,
+                RowFile {
+                    file,
+                    valid_rows,
+                    obsolete_rows,
+                },
+            ))
+        };
+        let row_file;
+        (value, row_file) = stored_file.decode_content(decode).await?;
+        row_files.push(row_file);
+    }
+    Ok((key, row_files, value))
+}
+
+fn load_point_file(
+    view: &mut View,
+    content: Bytes,
+    obsolete_rows: &RoaringBitmap,
+) -> io::Result<RoaringBitmap> {
+    let mut file: PointFile = POINT_FORMAT.decode_value(&content)?;
+    file.points
+        .retain(|(row, ..)| !obsolete_rows.contains(*row));
+    for &(row, id, version, payload_sequence) in &file.points {
+        view.points.load_point(row, id, version);
+        *view.payloads.sequences.get_mut(row) = payload_sequence;
+    }
+    for (column_index, vectors) in file.vectors.into_iter().enumerate() {
+        let column = view.get_column_mut(column_index);
+        for (row, sequence) in vectors
+            .into_iter()
+            .filter(|(row, _)| !obsolete_rows.contains(*row))
+        {
+            column.rows.insert(row);
+            column.unindexed_rows.insert(row);
+            *column.log.sequences.get_mut(row) = sequence;
+        }
+    }
+    Ok(file.points.iter().map(|(row, ..)| *row).collect())
+}
+
+async fn load_field_table(
+    checkpoint: &Checkpoint,
+    path: &JsonPath,
+    field_type: FieldType,
+) -> Result<LoadedTable<FieldIndex>> {
+    load_table(
+        checkpoint,
+        TableKey::Field(path.clone()),
+        FieldIndex::new(field_type),
+        load_field_file,
+    )
+    .await
+}
+
+fn load_field_file(
+    index: &mut FieldIndex,
+    content: Bytes,
+    obsolete_rows: &RoaringBitmap,
+) -> io::Result<RoaringBitmap> {
+    let mut file: FieldFile = FIELD_FORMAT.decode_value(&content)?;
+    file.retain(|(row, _)| !obsolete_rows.contains(*row));
+    for (row, values) in &file {
+        index.set_row_values(*row, values);
+    }
+    Ok(file.iter().map(|(row, _)| *row).collect())
+}
+
+fn load_posting_file(
+    (runtime, segments): &mut (Runtime, Vec<Arc<Segment>>),
+    content: Bytes,
+    obsolete_rows: &RoaringBitmap,
+) -> Result<RoaringBitmap, FormatError> {
+    let mut postings = PostingSegment::from_bytes(content)?;
+    // An obsolete row may have been reused for another point.
+    if !obsolete_rows.is_empty() {
+        postings = PostingSegment::merge_segments(&[&postings], |row| !obsolete_rows.contains(row));
+    }
+    let segment = Segment::new(postings, runtime);
+    segments.push(segment.clone());
+    Ok(segment.rows.clone())
+}
+
+async fn open_record_files(
+    checkpoint: &Checkpoint,
+    entry: &LogEntry,
+) -> Result<Vec<Arc<RecordFile>>> {
+    let mut files = Vec::new();
+    for batch in entry.files.chunks(PARALLEL_FOOTER_READS) {
+        let opening = try_join_all(batch.iter().map(|&(hash, footer_offset)| async move {
+            RecordFile::open(find_listed_file(checkpoint, hash)?, footer_offset).await
+        }));
+        files.extend(opening.await?);
+    }
+    Ok(files)
+}
+
+fn restore_log(
+    log: &mut RecordLog,
+    entry: &LogEntry,
+    files: Vec<Arc<RecordFile>>,
+    live_rows: impl Iterator<Item = Row>,
+) -> Layout {
+    let extents = entry.extents.iter().map(|(content, mean_record_bytes)| {
+        let sequences = match content {
+            ExtentContent::File(position) => {
+                Arc::new(files[*position].iterate_sequences().collect())
+            }
+            ExtentContent::Planned(sequences) => sequences.clone(),
+        };
+        Extent::new(sequences, *mean_record_bytes)
+    });
+    let snapshot = LayoutSnapshot {
+        extents: extents.collect(),
+        tail_sequence: entry.tail_sequence,
+        tail_bytes: entry.tail_bytes,
+    };
+    log.files = Arc::new(files);
+    log.active_buffer.sequences = entry.next_sequence..entry.next_sequence;
+    Layout::new(snapshot, live_rows.map(|row| log.get_sequence(row)))
+}

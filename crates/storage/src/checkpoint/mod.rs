@@ -1,0 +1,49 @@
+//! Saves a view to immutable files and loads it again.
+
+mod loader;
+mod manifest;
+mod queue;
+mod row_table;
+mod writer;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use liveshard_model::ContentHash;
+pub(crate) use loader::load_replica;
+pub use manifest::{MANIFEST_FILE_NAME, Manifest};
+pub(crate) use queue::CheckpointQueue;
+pub(crate) use writer::save_checkpoint;
+
+use crate::{StoredCodebook, StoredFile};
+use row_table::RowTables;
+
+/// A durable state of a replica. Holding it keeps its files and codebooks on disk, until the
+/// replica's directory is deleted. It blocks nothing.
+///
+/// To copy the replica, save each codebook in the target's codebook store, write each file under
+/// `FileDescriptor::get_file_name`, and write the manifest bytes under [`MANIFEST_FILE_NAME`].
+pub struct Checkpoint {
+    manifest: Manifest,
+    manifest_bytes: Bytes,
+    files: BTreeMap<ContentHash, Arc<StoredFile>>,
+    codebooks: BTreeMap<ContentHash, Arc<StoredCodebook>>,
+    row_tables: RowTables,
+}
+
+impl Checkpoint {
+    pub fn get_manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    pub fn get_manifest_bytes(&self) -> &Bytes {
+        &self.manifest_bytes
+    }
+
+    /// Finds a file or a codebook file that the manifest lists.
+    pub fn get_file(&self, hash: ContentHash) -> Option<&Arc<StoredFile>> {
+        self.files
+            .get(&hash)
+            .or_else(|| Some(self.codebooks.get(&hash)?.get_file()))
+    }
+}

@@ -1,0 +1,140 @@
+//! Tracks what the next checkpoint must save, and when it is due.
+
+use std::{collections::BTreeSet, mem, sync::Arc};
+
+use bytes::Bytes;
+use liveshard_model::JsonPath;
+use roaring::RoaringBitmap;
+use tokio::sync::oneshot;
+
+use crate::{Checkpoint, StorageContext, View, records::LayoutSnapshot, state::State};
+
+/// Without a cut of a vector log, a checkpoint is due after this many checkpoint intervals.
+const MAX_INTERVAL_COUNT: u64 = 4;
+/// An idle replica is checkpointed after this many times `StorageOptions::idle_delay`.
+const IDLE_DELAY_FACTOR: u32 = 10;
+
+#[derive(Default)]
+pub(crate) struct RowChanges {
+    /// Rows that were added, updated or removed.
+    pub point_rows: RoaringBitmap,
+    /// Rows that were added, reindexed or removed.
+    pub vector_rows: RoaringBitmap,
+    /// Fields whose index was built, which makes all their earlier files obsolete.
+    pub built_fields: BTreeSet<JsonPath>,
+}
+
+pub(crate) struct CheckpointRequest {
+    pub log_index: u64,
+    pub replication_state: Bytes,
+    /// Its active buffers are empty.
+    pub view: Arc<View>,
+    pub layouts: Vec<LayoutSnapshot>,
+    /// The differences between `view` and the preceding checkpoint.
+    pub changes: RowChanges,
+    pub waiters: Vec<oneshot::Sender<Arc<Checkpoint>>>,
+}
+
+pub(crate) struct CheckpointQueue {
+    /// Since the last request.
+    pub changes: RowChanges,
+    /// Whether a write was applied since the last request.
+    pub has_new_writes: bool,
+    /// The request that has not started yet. A later one supersedes it.
+    pub request: Option<CheckpointRequest>,
+    pub is_running: bool,
+    unsaved_bytes: u64,
+    is_interval_reached: bool,
+    /// Up to a quarter below the configured interval, so that replicas take turns.
+    interval_bytes: u64,
+}
+
+impl CheckpointQueue {
+    pub fn new(context: &StorageContext) -> Self {
+        let interval_bytes = context.options.checkpoint_interval_bytes;
+        Self {
+            changes: RowChanges::default(),
+            has_new_writes: false,
+            request: None,
+            is_running: false,
+            unsaved_bytes: 0,
+            is_interval_reached: false,
+            interval_bytes: interval_bytes
+                - context.runtime.generate_random_u64() % (interval_bytes / 4 + 1),
+        }
+    }
+
+    /// A checkpoint writes the buffered vectors to a file that the next cut rewrites, so the best
+    /// time for one is just after a cut.
+    pub fn add_unsaved_bytes(&mut self, size_bytes: usize, is_vector_log_cut: bool) {
+        self.unsaved_bytes += size_bytes as u64;
+        let interval_count = if is_vector_log_cut {
+            1
+        } else {
+            MAX_INTERVAL_COUNT
+        };
+        self.is_interval_reached |= self.unsaved_bytes / interval_count >= self.interval_bytes;
+    }
+
+    /// Whether only indexes differ from the last checkpoint, so that the store can save them
+    /// under that checkpoint's log index.
+    pub fn has_only_index_changes(&self) -> bool {
+        let has_changes =
+            !self.changes.vector_rows.is_empty() || !self.changes.built_fields.is_empty();
+        has_changes && !self.has_new_writes && self.is_idle()
+    }
+
+    fn is_idle(&self) -> bool {
+        self.request.is_none() && !self.is_running
+    }
+}
+
+impl State {
+    pub fn is_checkpoint_due(&self) -> bool {
+        let queue = &self.checkpoints;
+        let idle_delay = self.context.options.idle_delay * IDLE_DELAY_FACTOR;
+        queue.is_idle()
+            && (queue.is_interval_reached
+                || queue.has_new_writes && self.last_write_time.elapsed() >= idle_delay)
+    }
+
+    pub fn request_checkpoint(
+        &mut self,
+        log_index: u64,
+        replication_state: Bytes,
+    ) -> oneshot::Receiver<Arc<Checkpoint>> {
+        self.seal_buffers();
+        let queue = &mut self.checkpoints;
+        (
+            queue.unsaved_bytes,
+            queue.is_interval_reached,
+            queue.has_new_writes,
+        ) = (0, false, false);
+        let (sender, receiver) = oneshot::channel();
+        let (mut changes, mut waiters) = (mem::take(&mut queue.changes), vec![sender]);
+        if let Some(superseded) = queue.request.take() {
+            changes.point_rows |= superseded.changes.point_rows;
+            changes.vector_rows |= superseded.changes.vector_rows;
+            changes.built_fields.extend(superseded.changes.built_fields);
+            waiters.extend(
+                superseded
+                    .waiters
+                    .into_iter()
+                    .filter(|waiter| !waiter.is_closed()),
+            );
+        }
+        queue.request = Some(CheckpointRequest {
+            log_index,
+            replication_state,
+            view: self.view.clone(),
+            layouts: self
+                .layouts
+                .iter()
+                .map(|layout| layout.snapshot.clone())
+                .collect(),
+            changes,
+            waiters,
+        });
+        receiver
+    }
+}

@@ -1,0 +1,238 @@
+//! The files of the in-memory tables: points, field indexes and postings.
+//!
+//! A table is a list of files, in exactly one of which each of its rows is valid. A checkpoint
+//! writes the changed rows together with the valid rows of small or mostly obsolete files. All
+//! are encoded from memory, so these files are read only at open.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use itertools::Itertools;
+use liveshard_index::PostingSegment;
+use liveshard_model::{ContentHash, JsonPath, PointId};
+use liveshard_payload_index::FieldValues;
+use liveshard_rows::Row;
+use liveshard_runtime::FileFormat;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use super::queue::RowChanges;
+use crate::{PostingGroup, StoredFile, View, merge_policy::count_merge_inputs};
+
+pub(super) const POINT_FORMAT: FileFormat = FileFormat {
+    magic: *b"LSPOINTS",
+    version: 1,
+};
+pub(super) const FIELD_FORMAT: FileFormat = FileFormat {
+    magic: *b"LSFIELDS",
+    version: 1,
+};
+
+/// Bounds the work that one checkpoint spends on mostly obsolete files of one table.
+const MAX_COLLECTED_FILES: usize = 2;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PointFile {
+    /// Row, id, version and payload sequence.
+    pub points: Vec<(Row, PointId, u64, u64)>,
+    /// Per column, the row and the sequence of each vector.
+    pub vectors: Vec<Vec<(Row, u64)>>,
+}
+
+pub(super) type FieldFile = Vec<(Row, FieldValues)>;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum TableKey {
+    Points,
+    Field(JsonPath),
+    Postings {
+        column_index: usize,
+        codebook_hash: ContentHash,
+    },
+}
+
+#[derive(Clone)]
+pub(super) struct RowFile {
+    pub file: Arc<StoredFile>,
+    pub valid_rows: RoaringBitmap,
+    pub obsolete_rows: RoaringBitmap,
+}
+
+pub(super) type RowTables = BTreeMap<TableKey, Vec<RowFile>>;
+
+pub(super) struct TablePlan {
+    pub key: TableKey,
+    pub retained_files: Vec<RowFile>,
+    /// The rows of each file to write.
+    pub new_files: Vec<RoaringBitmap>,
+}
+
+/// Plans the tables of `view`, which differs from `previous_tables` by `changes`.
+pub(super) fn plan_tables(
+    view: &View,
+    changes: &RowChanges,
+    previous_tables: &RowTables,
+    max_file_rows: u64,
+) -> Vec<TablePlan> {
+    let field_keys = view
+        .field_indexes
+        .iter()
+        .map(|(path, _)| TableKey::Field(JsonPath::clone(path)));
+    let posting_keys = view
+        .columns
+        .iter()
+        .enumerate()
+        .flat_map(|(column_index, column)| {
+            column.groups.iter().map(move |group| TableKey::Postings {
+                column_index,
+                codebook_hash: group.get_codebook().get_hash(),
+            })
+        });
+    let keys = field_keys
+        .chain(posting_keys)
+        .chain([TableKey::Points])
+        .sorted()
+        .dedup();
+    keys.map(|key| {
+        let files = previous_tables.get(&key).cloned().unwrap_or_default();
+        match &key {
+            TableKey::Field(path) if changes.built_fields.contains(path) => key.plan_table(
+                view,
+                Vec::new(),
+                &view.get_live_rows().iter().collect(),
+                max_file_rows,
+            ),
+            TableKey::Postings { .. } => {
+                key.plan_table(view, files, &changes.vector_rows, max_file_rows)
+            }
+            _ => key.plan_table(view, files, &changes.point_rows, max_file_rows),
+        }
+    })
+    .collect()
+}
+
+impl TableKey {
+    fn plan_table(
+        self,
+        view: &View,
+        mut files: Vec<RowFile>,
+        changed_rows: &RoaringBitmap,
+        max_file_rows: u64,
+    ) -> TablePlan {
+        files.retain_mut(|file| {
+            file.obsolete_rows |= &file.valid_rows & changed_rows;
+            file.valid_rows -= changed_rows;
+            !file.valid_rows.is_empty()
+        });
+        files.sort_by_cached_key(|file| file.valid_rows.len());
+
+        let mut rows: RoaringBitmap = changed_rows
+            .iter()
+            .filter(|&row| self.has_row(view, row))
+            .collect();
+        let is_mostly_obsolete =
+            |file: &mut RowFile| file.obsolete_rows.len() > file.valid_rows.len();
+        for file in files
+            .extract_if(.., is_mostly_obsolete)
+            .take(MAX_COLLECTED_FILES)
+        {
+            rows |= file.valid_rows;
+        }
+        let sizes = files.iter().map(|file| file.valid_rows.len());
+        for file in files.drain(..count_merge_inputs(sizes, rows.len(), 1, max_file_rows)) {
+            rows |= file.valid_rows;
+        }
+        let new_files = rows
+            .iter()
+            .chunks(max_file_rows as usize)
+            .into_iter()
+            .map(Iterator::collect)
+            .collect();
+        TablePlan {
+            key: self,
+            retained_files: files,
+            new_files,
+        }
+    }
+
+    fn has_row(&self, view: &View, row: Row) -> bool {
+        match *self {
+            Self::Points | Self::Field(_) => view.get_live_rows().contains(row),
+            Self::Postings {
+                column_index,
+                codebook_hash,
+            } => iterate_groups(view, column_index, codebook_hash)
+                .any(|group| group.rows.contains(row)),
+        }
+    }
+
+    pub fn encode_file(&self, view: &View, rows: &RoaringBitmap) -> Bytes {
+        match self {
+            Self::Points => POINT_FORMAT.encode_value(&PointFile {
+                points: rows
+                    .iter()
+                    .map(|row| {
+                        (
+                            row,
+                            view.get_id(row),
+                            view.get_version(row),
+                            view.payloads.get_sequence(row),
+                        )
+                    })
+                    .collect(),
+                vectors: view
+                    .columns
+                    .iter()
+                    .map(|column| {
+                        let rows = rows.iter().filter(|&row| column.rows.contains(row));
+                        rows.map(|row| (row, column.log.get_sequence(row)))
+                            .collect()
+                    })
+                    .collect(),
+            }),
+            Self::Field(path) => {
+                let index = view
+                    .get_field_index(path)
+                    .expect("a planned field is indexed");
+                FIELD_FORMAT.encode_value::<FieldFile>(
+                    &rows
+                        .iter()
+                        .map(|row| (row, index.get_row_values(row)))
+                        .collect(),
+                )
+            }
+            Self::Postings {
+                column_index,
+                codebook_hash,
+            } => {
+                let extract_postings = |group: &PostingGroup| {
+                    let segments = group
+                        .segments
+                        .iter()
+                        .filter(|segment| !segment.rows.is_disjoint(rows));
+                    group.merge_postings(&segments.cloned().collect_vec(), |row| rows.contains(row))
+                };
+                let postings = iterate_groups(view, *column_index, *codebook_hash)
+                    .map(extract_postings)
+                    .reduce(|left, right| {
+                        PostingSegment::merge_segments(&[&left, &right], |_| true)
+                    });
+                postings
+                    .expect("a planned codebook has a group")
+                    .as_bytes()
+                    .clone()
+            }
+        }
+    }
+}
+
+fn iterate_groups(
+    view: &View,
+    column_index: usize,
+    codebook_hash: ContentHash,
+) -> impl Iterator<Item = &PostingGroup> {
+    view.columns[column_index]
+        .groups
+        .iter()
+        .filter(move |group| group.get_codebook().get_hash() == codebook_hash)
+}

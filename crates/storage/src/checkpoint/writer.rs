@@ -1,0 +1,212 @@
+//! Writes the files and the manifest of a requested checkpoint.
+
+use std::{collections::BTreeMap, mem, sync::Arc};
+
+use liveshard_model::{JsonPath, Result};
+use roaring::RoaringBitmap;
+
+use super::{
+    Checkpoint, MANIFEST_FILE_NAME, Manifest,
+    manifest::{ExtentContent, LogEntry},
+    queue::CheckpointRequest,
+    row_table::{RowFile, RowTables, plan_tables},
+};
+use crate::{
+    maintenance::wait_before_retry,
+    records::{LayoutSnapshot, RecordLog},
+    replica::Replica,
+};
+
+/// Saves the pending request, or else the indexes that were built since the last checkpoint.
+pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
+    let previous = replica.checkpoint.load_full();
+    let request = replica.submit_update(move |state| {
+        if state.checkpoints.has_only_index_changes() {
+            let manifest = &previous.manifest;
+            drop(state.request_checkpoint(manifest.log_index, manifest.replication_state.clone()));
+        }
+        state.checkpoints.is_running = state.checkpoints.request.is_some();
+        state.checkpoints.request.take()
+    });
+    let Some(mut request) = request.await else {
+        return;
+    };
+    let waiters = mem::take(&mut request.waiters);
+
+    let mut flush_events = replica.flush_events.subscribe();
+    for log_number in 0..request.layouts.len() {
+        let log = Arc::make_mut(&mut request.view).get_log_mut(log_number);
+        while log
+            .sealed_buffers
+            .iter()
+            .any(|sealed| sealed.file.get().is_none())
+        {
+            flush_events
+                .changed()
+                .await
+                .expect("the replica owns the sender");
+        }
+        log.release_flushed_buffers();
+    }
+
+    // The request holds the only record of its changed rows, so it is retried until it succeeds.
+    let request = Arc::new(request);
+    let checkpoint = loop {
+        match write_checkpoint(replica, &request).await {
+            Ok(checkpoint) => break Arc::new(checkpoint),
+            Err(error) => wait_before_retry(replica, &error).await,
+        }
+    };
+    replica.checkpoint.store(checkpoint.clone());
+    replica
+        .submit_update(|state| state.checkpoints.is_running = false)
+        .await;
+    for waiter in waiters {
+        let _ = waiter.send(checkpoint.clone());
+    }
+}
+
+async fn write_checkpoint(
+    replica: &Replica,
+    request: &Arc<CheckpointRequest>,
+) -> Result<Checkpoint> {
+    let row_tables = write_row_tables(replica, request.clone()).await?;
+    let request = request.clone();
+    let checkpoint = replica
+        .run_in_background(move || assemble_checkpoint(&request, row_tables))
+        .await;
+    // The names of the files must be durable before the manifest that lists them.
+    replica.directory.sync_names().await?;
+    replica
+        .get_runtime()
+        .pass_failpoint("storage.manifest")
+        .await;
+    replica
+        .directory
+        .replace_file(MANIFEST_FILE_NAME, &checkpoint.manifest_bytes)
+        .await?;
+    Ok(checkpoint)
+}
+
+async fn write_row_tables(replica: &Replica, request: Arc<CheckpointRequest>) -> Result<RowTables> {
+    let (view, previous) = (request.view.clone(), replica.checkpoint.load_full());
+    let max_file_rows = replica.get_options().max_row_file_rows;
+    let job = move || {
+        plan_tables(
+            &request.view,
+            &request.changes,
+            &previous.row_tables,
+            max_file_rows,
+        )
+    };
+    let mut row_tables = RowTables::new();
+    for plan in replica.run_in_background(job).await {
+        let mut files = plan.retained_files;
+        for rows in plan.new_files {
+            let (key, view) = (plan.key.clone(), view.clone());
+            let (content, valid_rows) = replica
+                .run_in_background(move || (key.encode_file(&view, &rows), rows))
+                .await;
+            let file = replica.directory.write_file(content).await?;
+            files.push(RowFile {
+                file,
+                valid_rows,
+                obsolete_rows: RoaringBitmap::new(),
+            });
+        }
+        row_tables.insert(plan.key, files);
+    }
+    Ok(row_tables)
+}
+
+fn assemble_checkpoint(request: &CheckpointRequest, row_tables: RowTables) -> Checkpoint {
+    let view = &request.view;
+    let record_files = view
+        .iterate_logs()
+        .flat_map(|log| log.files.iter())
+        .map(|file| &file.stored_file);
+    let files: BTreeMap<_, _> = record_files
+        .chain(row_tables.values().flatten().map(|row_file| &row_file.file))
+        .map(|file| (file.get_descriptor().hash, file.clone()))
+        .collect();
+    let groups = view.columns.iter().flat_map(|column| &column.groups);
+    let codebooks: BTreeMap<_, _> = groups
+        .map(|group| {
+            (
+                group.get_codebook().get_hash(),
+                group.get_codebook().clone(),
+            )
+        })
+        .collect();
+    let describe_row_file = |row_file: &RowFile| {
+        (
+            row_file.file.get_descriptor().hash,
+            row_file.obsolete_rows.clone(),
+        )
+    };
+    let manifest = Manifest {
+        log_index: request.log_index,
+        replication_state: request.replication_state.clone(),
+        point_count: view.get_live_rows().len() as u64,
+        schema: view
+            .columns
+            .iter()
+            .map(|column| (column.get_name().into(), column.get_params()))
+            .collect(),
+        files: files
+            .values()
+            .map(|file| file.get_descriptor().clone())
+            .collect(),
+        codebooks: codebooks
+            .values()
+            .map(|codebook| codebook.get_file().get_descriptor().clone())
+            .collect(),
+        indexed_fields: view
+            .field_indexes
+            .iter()
+            .map(|(path, index)| (JsonPath::clone(path), index.get_field_type()))
+            .collect(),
+        logs: view
+            .iterate_logs()
+            .zip(&request.layouts)
+            .map(|(log, layout)| describe_log(log, layout))
+            .collect(),
+        row_tables: row_tables
+            .iter()
+            .map(|(key, files)| (key.clone(), files.iter().map(describe_row_file).collect()))
+            .collect(),
+    };
+    Checkpoint {
+        manifest_bytes: manifest.to_bytes(),
+        manifest,
+        files,
+        codebooks,
+        row_tables,
+    }
+}
+
+fn describe_log(log: &RecordLog, layout: &LayoutSnapshot) -> LogEntry {
+    let extents = layout.extents.iter().map(|extent| {
+        let content = match extent.find_file(log) {
+            Some(position) => ExtentContent::File(position),
+            None => ExtentContent::Planned(extent.sequences.clone()),
+        };
+        (content, extent.mean_record_bytes)
+    });
+    LogEntry {
+        files: log
+            .files
+            .iter()
+            .map(|file| {
+                (
+                    file.stored_file.get_descriptor().hash,
+                    file.get_footer_offset(),
+                )
+            })
+            .collect(),
+        extents: extents.collect(),
+        tail_sequence: layout.tail_sequence,
+        tail_bytes: layout.tail_bytes,
+        next_sequence: log.active_buffer.sequences.end,
+    }
+}

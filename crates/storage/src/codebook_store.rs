@@ -1,0 +1,130 @@
+//! The codebook files of a node, shared by all its replicas.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use liveshard_index::Codebook;
+use liveshard_model::{ContentHash, Error, Result};
+use liveshard_runtime::{BulkClass, Pool, Runtime};
+use parking_lot::Mutex;
+
+use crate::{
+    StorageOptions, StoredFile,
+    files::{DescriptorBuilder, FileDirectory},
+};
+
+/// A loaded codebook. Holding it prevents its garbage collection.
+pub struct StoredCodebook {
+    codebook: Codebook,
+    file: Arc<StoredFile>,
+}
+
+impl StoredCodebook {
+    pub fn get_codebook(&self) -> &Codebook {
+        &self.codebook
+    }
+
+    pub fn get_hash(&self) -> ContentHash {
+        self.file.get_descriptor().hash
+    }
+
+    pub fn get_file(&self) -> &Arc<StoredFile> {
+        &self.file
+    }
+}
+
+/// All codebooks in `codebooks/`, held in memory.
+pub struct CodebookStore {
+    directory: FileDirectory,
+    codebooks: Mutex<BTreeMap<ContentHash, Arc<StoredCodebook>>>,
+}
+
+impl CodebookStore {
+    /// Deletes corrupt files: a codebook can be fetched or trained again.
+    pub(crate) async fn open(runtime: &Runtime, options: &StorageOptions) -> Result<Self> {
+        let path = Path::new("codebooks");
+        runtime.get_disk().create_directory(path).await?;
+        let store = Self {
+            directory: FileDirectory::new(runtime, path, options),
+            codebooks: Mutex::default(),
+        };
+        store.directory.sync_names().await?;
+        for entry in runtime.get_disk().list_directory(path).await? {
+            let content = runtime
+                .get_bulk_io()
+                .read_file(&path.join(&entry.name), BulkClass::Flush)
+                .await?;
+            let builder = DescriptorBuilder::new(options.chunk_bytes);
+            let job = move || {
+                (
+                    builder.append_bytes(&content).into_descriptor(),
+                    Codebook::from_bytes(&content),
+                )
+            };
+            match runtime.run_blocking(Pool::Background, job).await {
+                (descriptor, Ok(codebook)) if descriptor.get_file_name() == entry.name => {
+                    store.insert_codebook(codebook, store.directory.reference_file(descriptor));
+                }
+                _ => tracing::warn!(
+                    name = entry.name,
+                    "deleting an incomplete or corrupt codebook file"
+                ),
+            }
+        }
+        store.directory.remove_orphans(None).await?;
+        store.directory.enable_removals();
+        Ok(store)
+    }
+
+    /// Durably stores `content`, the result of `Codebook::to_bytes`. Idempotent.
+    pub async fn save_codebook(&self, content: Bytes) -> Result<Arc<StoredCodebook>> {
+        let parsed_content = content.clone();
+        let job = move || Codebook::from_bytes(&parsed_content);
+        let codebook = self
+            .directory
+            .runtime
+            .run_blocking(Pool::Background, job)
+            .await;
+        let codebook = codebook.map_err(|error| Error::Internal(error.to_string()))?;
+        let file = self.directory.write_file(content).await?;
+        self.directory.sync_names().await?;
+        Ok(self.insert_codebook(codebook, file))
+    }
+
+    pub fn get_codebook(&self, hash: ContentHash) -> Option<Arc<StoredCodebook>> {
+        self.codebooks.lock().get(&hash).cloned()
+    }
+
+    /// Enqueues the removal of each codebook that is not in `retained_hashes` and that no view,
+    /// checkpoint or caller holds. Call it only after the node's replicas have been opened.
+    pub fn collect_garbage(&self, retained_hashes: &BTreeSet<ContentHash>) {
+        let is_garbage = |hash: &ContentHash, codebook: &mut Arc<StoredCodebook>| {
+            !retained_hashes.contains(hash) && Arc::strong_count(codebook) == 1
+        };
+        for (_, codebook) in self.codebooks.lock().extract_if(.., is_garbage) {
+            self.directory
+                .runtime
+                .get_reclaimer()
+                .enqueue_drop(codebook);
+        }
+    }
+
+    fn insert_codebook(&self, codebook: Codebook, file: Arc<StoredFile>) -> Arc<StoredCodebook> {
+        let codebook = StoredCodebook { codebook, file };
+        let mut codebooks = self.codebooks.lock();
+        codebooks
+            .entry(codebook.get_hash())
+            .or_insert_with(|| Arc::new(codebook))
+            .clone()
+    }
+}
+
+impl Drop for CodebookStore {
+    fn drop(&mut self) {
+        self.directory.start_closing();
+    }
+}

@@ -1,0 +1,39 @@
+//! The points of one replica.
+//!
+//! A [`ReplicaStore`] has one writer, which applies the shard's log, and any number of readers,
+//! each with an immutable [`View`]. Every point occupies one row. Ids, versions, payload indexes
+//! and postings are held in memory, in copy-on-write structures indexed by row. Vectors and
+//! payloads are records in append-only logs, whose unflushed tails form the memtable.
+//!
+//! A [`Checkpoint`] is a [`Manifest`] and the immutable, content-named files that reproduce the
+//! view at one log index. The store has no log of its own: after [`ReplicaStore::open`], the
+//! caller applies the later entries again. See `journal/storage-layout.md`.
+
+mod checkpoint;
+mod codebook_store;
+mod context;
+mod files;
+mod maintenance;
+mod memtable_budget;
+mod merge_policy;
+mod options;
+mod point_table;
+mod posting_group;
+mod records;
+mod replica;
+mod state;
+mod store;
+mod vector_column;
+mod view;
+mod write;
+
+pub use checkpoint::{Checkpoint, MANIFEST_FILE_NAME, Manifest};
+pub use codebook_store::{CodebookStore, StoredCodebook};
+pub use context::StorageContext;
+pub use files::{FileDescriptor, StoredFile};
+pub use options::StorageOptions;
+pub use posting_group::PostingGroup;
+pub use store::ReplicaStore;
+pub use vector_column::{StoredVector, VectorColumn};
+pub use view::{IndexTargets, View};
+pub use write::{PointWrite, ShardWrite, VectorWrite, WriteOutcome};

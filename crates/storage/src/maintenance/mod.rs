@@ -1,0 +1,119 @@
+//! The background jobs of a replica. Each works on an immutable view and installs its result
+//! with one short update, so writes continue meanwhile.
+
+mod field_indexing;
+mod posting_merge;
+mod record_files;
+mod vector_indexing;
+
+use std::{sync::Arc, time::Duration};
+
+use liveshard_model::{Error, Result};
+use liveshard_runtime::{Executor, Task};
+
+use crate::{checkpoint::save_checkpoint, replica::Replica, state::State};
+
+/// Different jobs run concurrently, but each job runs at most once at a time.
+#[derive(Clone, Copy)]
+enum Job {
+    Flush,
+    Checkpoint,
+    Compaction,
+    PostingMerge,
+    VectorIndexing,
+    FieldIndexing,
+}
+
+impl Job {
+    const ALL: [Self; 6] = [
+        Self::Flush,
+        Self::Checkpoint,
+        Self::Compaction,
+        Self::PostingMerge,
+        Self::VectorIndexing,
+        Self::FieldIndexing,
+    ];
+
+    /// `idle_time` is the time since the last write.
+    fn is_due(self, state: &State, idle_time: Duration) -> bool {
+        match self {
+            Self::Flush => state
+                .view
+                .iterate_logs()
+                .any(|log| !log.sealed_buffers.is_empty()),
+            Self::Checkpoint => {
+                state.checkpoints.request.is_some()
+                    || state.checkpoints.has_only_index_changes() && !state.view.is_indexing()
+            }
+            Self::Compaction => state.is_compaction_due,
+            Self::PostingMerge => posting_merge::plan_merge(state, idle_time).is_some(),
+            Self::VectorIndexing => vector_indexing::is_due(state),
+            Self::FieldIndexing => state.view.iterate_missing_fields().next().is_some(),
+        }
+    }
+
+    async fn run_job(self, replica: &Arc<Replica>) -> Result<()> {
+        match self {
+            Self::Flush => record_files::flush_buffers(replica).await?,
+            Self::Checkpoint => save_checkpoint(replica).await,
+            Self::Compaction => record_files::compact_logs(replica).await?,
+            Self::PostingMerge => posting_merge::merge_postings(replica).await,
+            Self::VectorIndexing => vector_indexing::index_vectors(replica).await?,
+            Self::FieldIndexing => field_indexing::index_fields(replica).await?,
+        }
+        Ok(())
+    }
+}
+
+/// Starts each job that is due. It sets no timer while there is nothing to do. Dropping the
+/// future cancels the running jobs.
+pub(crate) async fn run_scheduler(replica: Arc<Replica>) {
+    let mut tasks: [Option<Task<()>>; Job::ALL.len()] = Default::default();
+    loop {
+        let (due_flags, has_future_work) = {
+            let state = replica.state.lock();
+            let idle_time = state.last_write_time.elapsed();
+            let has_future_work =
+                state.view.is_indexing() || Job::PostingMerge.is_due(&state, Duration::MAX);
+            (
+                Job::ALL.map(|job| job.is_due(&state, idle_time)),
+                has_future_work,
+            )
+        };
+        for ((job, task), is_due) in Job::ALL.into_iter().zip(&mut tasks).zip(due_flags) {
+            drop(task.take_if(|task| task.is_finished()));
+            if is_due && task.is_none() {
+                let job_replica = replica.clone();
+                *task = Some(
+                    replica
+                        .get_runtime()
+                        .spawn_task_on(Executor::Bulk, async move {
+                            if let Err(error) = job.run_job(&job_replica).await {
+                                wait_before_retry(&job_replica, &error).await;
+                            }
+                        }),
+                );
+            }
+        }
+        let is_quiescent = !has_future_work && tasks.iter().all(Option::is_none);
+        let wait_for_work = async {
+            if is_quiescent {
+                replica.work_signal.notified().await;
+            }
+            replica
+                .sleep_random_delay(replica.get_options().stagger_delay)
+                .await;
+        };
+        tokio::select! {
+            biased;
+            () = replica.urgent_work_signal.notified() => {}
+            () = wait_for_work => {}
+        }
+    }
+}
+
+pub(crate) async fn wait_before_retry(replica: &Replica, error: &Error) {
+    tracing::warn!(directory = %replica.directory.path.display(), %error, "background storage job failed and will be retried");
+    replica.get_runtime().pass_failpoint("storage.retry").await;
+    tokio::time::sleep(replica.get_options().retry_delay).await;
+}

@@ -1,0 +1,225 @@
+//! A file of records in sequence order.
+//!
+//! The records start at offset 0 and have no framing, so a vector spans as few pages as possible.
+//! The magic, the format version and the checksum of each record are in a footer.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use itertools::Itertools;
+use liveshard_model::Result;
+use liveshard_runtime::{BulkClass, CachePolicy, File, FileFormat, Pool};
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+
+use super::{ReadPriority, RecordLog};
+use crate::{
+    StoredFile,
+    files::{FileDirectory, FileWriter},
+};
+
+const FOOTER_FORMAT: FileFormat = FileFormat {
+    magic: *b"LSRECORD",
+    version: 1,
+};
+
+#[derive(Serialize, Deserialize)]
+struct FooterEntry {
+    /// The difference from the previous sequence, or from 0.
+    sequence_increment: u64,
+    length_bytes: u64,
+    checksum: u32,
+}
+
+/// A non-empty ascending list, at 0, 4 or 8 bytes per value.
+enum AscendingList {
+    Arithmetic { first: u64, step: u64 },
+    Narrow { first: u64, differences: Box<[u32]> },
+    Wide(Box<[u64]>),
+}
+
+impl AscendingList {
+    fn from_increments(increments: impl Iterator<Item = u64>) -> Self {
+        let mut sum = 0;
+        let values: Box<[u64]> = increments
+            .map(|increment| {
+                sum += increment;
+                sum
+            })
+            .collect();
+        let first = values[0];
+        if let Ok(step @ 1..) = values
+            .windows(2)
+            .map(|pair| pair[1] - pair[0])
+            .all_equal_value()
+        {
+            return Self::Arithmetic { first, step };
+        }
+        match values
+            .iter()
+            .map(|value| u32::try_from(value - first))
+            .collect()
+        {
+            Ok(differences) => Self::Narrow { first, differences },
+            Err(_) => Self::Wide(values),
+        }
+    }
+
+    fn get_value(&self, index: usize) -> u64 {
+        match self {
+            Self::Arithmetic { first, step } => first + step * index as u64,
+            Self::Narrow { first, differences } => first + u64::from(differences[index]),
+            Self::Wide(values) => values[index],
+        }
+    }
+
+    /// `value` must be in the list.
+    fn find_index(&self, value: u64) -> usize {
+        let index = match self {
+            Self::Arithmetic { first, step } => ((value - first) / step) as usize,
+            Self::Narrow { first, differences } => {
+                differences.partition_point(|&difference| first + u64::from(difference) < value)
+            }
+            Self::Wide(values) => values.partition_point(|&other| other < value),
+        };
+        assert_eq!(self.get_value(index), value, "value is not in the list");
+        index
+    }
+}
+
+/// An open record file with its footer in memory. It has at least one record.
+pub(crate) struct RecordFile {
+    pub stored_file: Arc<StoredFile>,
+    pub handle: Arc<dyn File>,
+    pub first_sequence: u64,
+    pub last_sequence: u64,
+    sequences: AscendingList,
+    /// One per record, then the offset of the footer.
+    offsets: AscendingList,
+    checksums: Box<[u32]>,
+}
+
+impl RecordFile {
+    /// Copies the records `sequences` of `log` into a new file, which stays in the page cache.
+    /// The content depends only on those records and their sequences.
+    pub async fn create(
+        directory: &FileDirectory,
+        log: &RecordLog,
+        sequences: &RoaringTreemap,
+        class: BulkClass,
+        batch_rows: usize,
+    ) -> Result<Arc<Self>> {
+        let runtime = &directory.runtime;
+        let sequences: Vec<u64> = sequences.iter().collect();
+        let mut writer = FileWriter::create(directory, class, CachePolicy::Retain).await?;
+        let mut footer = Vec::with_capacity(sequences.len());
+        let mut previous_sequence = 0;
+        for batch in sequences.chunks(batch_rows) {
+            let records = log.read_sequences(batch, ReadPriority::Bulk).await?;
+            let job = move || {
+                let summaries = records
+                    .iter()
+                    .map(|record| (record.len() as u64, crc32fast::hash(record)));
+                (summaries.collect_vec(), Bytes::from(records.concat()))
+            };
+            let (summaries, content) = runtime.run_blocking(Pool::Background, job).await;
+            for (&sequence, (length_bytes, checksum)) in batch.iter().zip(summaries) {
+                footer.push(FooterEntry {
+                    sequence_increment: sequence - previous_sequence,
+                    length_bytes,
+                    checksum,
+                });
+                previous_sequence = sequence;
+            }
+            writer = writer.append_bytes(content).await?;
+        }
+        let job = move || FOOTER_FORMAT.encode_value(&footer);
+        let footer_bytes = runtime.run_blocking(Pool::Background, job).await;
+        let stored_file = writer
+            .append_bytes(footer_bytes.clone())
+            .await?
+            .finish_file()
+            .await?;
+        Self::from_footer(stored_file, footer_bytes).await
+    }
+
+    pub async fn open(stored_file: Arc<StoredFile>, footer_offset: u64) -> Result<Arc<Self>> {
+        let describe_error = |error| stored_file.describe_error(error);
+        let bulk_io = stored_file.get_runtime().get_bulk_io();
+        let reader = bulk_io
+            .open_reader(&stored_file.get_path(), BulkClass::Flush)
+            .await
+            .map_err(describe_error)?;
+        stored_file.verify_size(reader.get_len())?;
+        let footer_length = reader.get_len().saturating_sub(footer_offset) as usize;
+        let footer_bytes = reader
+            .read_at(footer_offset, footer_length)
+            .await
+            .map_err(describe_error)?;
+        Self::from_footer(stored_file, footer_bytes).await
+    }
+
+    async fn from_footer(stored_file: Arc<StoredFile>, footer_bytes: Bytes) -> Result<Arc<Self>> {
+        let runtime = stored_file.get_runtime().clone();
+        let handle = runtime.get_disk().open_file(&stored_file.get_path()).await;
+        let handle = handle.map_err(|error| stored_file.describe_error(error))?;
+        let job = move || {
+            let footer: Vec<FooterEntry> = FOOTER_FORMAT
+                .decode_value(&footer_bytes)
+                .map_err(|error| stored_file.describe_error(error))?;
+            let sequences =
+                AscendingList::from_increments(footer.iter().map(|entry| entry.sequence_increment));
+            let lengths = footer.iter().map(|entry| entry.length_bytes);
+            Ok(Arc::new(Self {
+                stored_file,
+                handle,
+                first_sequence: sequences.get_value(0),
+                last_sequence: sequences.get_value(footer.len() - 1),
+                sequences,
+                offsets: AscendingList::from_increments([0].into_iter().chain(lengths)),
+                checksums: footer.iter().map(|entry| entry.checksum).collect(),
+            }))
+        };
+        runtime.run_blocking(Pool::Background, job).await
+    }
+
+    pub fn get_record_count(&self) -> u64 {
+        self.checksums.len() as u64
+    }
+
+    pub fn get_footer_offset(&self) -> u64 {
+        self.offsets.get_value(self.checksums.len())
+    }
+
+    pub fn iterate_sequences(&self) -> impl Iterator<Item = u64> {
+        (0..self.checksums.len()).map(|index| self.sequences.get_value(index))
+    }
+
+    /// Returns the byte range and the checksum of a record of this file.
+    pub fn locate_record(&self, sequence: u64) -> (Range<u64>, u32) {
+        let index = self.sequences.find_index(sequence);
+        (
+            self.offsets.get_value(index)..self.offsets.get_value(index + 1),
+            self.checksums[index],
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_list_representation_returns_its_values() {
+        for increments in [&[7][..], &[7, 3, 3], &[1 << 40, 1, 5], &[0, 1, 1 << 40]] {
+            let list = AscendingList::from_increments(increments.iter().copied());
+            for index in 0..increments.len() {
+                let expected: u64 = increments[..=index].iter().sum();
+                assert_eq!(
+                    (list.get_value(index), list.find_index(expected)),
+                    (expected, index)
+                );
+            }
+        }
+    }
+}

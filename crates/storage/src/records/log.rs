@@ -1,0 +1,254 @@
+//! The files and buffers of a record log, as one view sees them.
+
+use std::{
+    mem,
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use liveshard_model::Result;
+use liveshard_rows::{Row, SharedArray};
+use liveshard_runtime::BulkClass;
+use roaring::RoaringTreemap;
+
+use super::RecordFile;
+
+#[derive(Clone, Copy)]
+pub(crate) enum ReadPriority {
+    Foreground,
+    Bulk,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Buffer {
+    pub sequences: Range<u64>,
+    pub size_bytes: u64,
+    records: SharedArray<Bytes, 16>,
+}
+
+pub(crate) struct SealedBuffer {
+    pub buffer: Buffer,
+    /// The records of the file that replaces the buffer. If the buffer ends an extent, these are
+    /// the records of the whole extent, and the file also replaces the extent's earlier files.
+    pub flushed_sequences: Arc<RoaringTreemap>,
+    /// Set by the flush. The inner value is `None` if `flushed_sequences` is empty.
+    pub file: OnceLock<Option<Arc<RecordFile>>>,
+}
+
+/// `files`, `sealed_buffers` and `active_buffer` cover ascending, disjoint sequence ranges, and
+/// contain every live record.
+#[derive(Clone, Default)]
+pub(crate) struct RecordLog {
+    pub sequences: SharedArray<u64, 128>,
+    pub files: Arc<Vec<Arc<RecordFile>>>,
+    pub sealed_buffers: Arc<Vec<Arc<SealedBuffer>>>,
+    pub active_buffer: Buffer,
+    buffered_bytes: u64,
+}
+
+/// The memory that a buffered record needs besides its content.
+const RECORD_OVERHEAD_BYTES: u64 = 96;
+
+impl RecordLog {
+    pub fn get_sequence(&self, row: Row) -> u64 {
+        *self.sequences.get(row).expect("row has a record")
+    }
+
+    pub fn get_buffered_bytes(&self) -> u64 {
+        self.buffered_bytes
+    }
+
+    /// Returns `rows` in the order in which their records lie on disk.
+    pub fn sort_rows(&self, rows: impl IntoIterator<Item = Row>) -> Vec<Row> {
+        let mut rows = Vec::from_iter(rows);
+        rows.sort_by_cached_key(|&row| self.get_sequence(row));
+        rows
+    }
+
+    pub(super) fn append_record(&mut self, row: Row, record: Bytes) -> u64 {
+        let buffer = &mut self.active_buffer;
+        let sequence = buffer.sequences.end;
+        let size_bytes = record.len() as u64 + RECORD_OVERHEAD_BYTES;
+        *buffer
+            .records
+            .get_mut((sequence - buffer.sequences.start) as u32) = record;
+        buffer.sequences.end += 1;
+        buffer.size_bytes += size_bytes;
+        self.buffered_bytes += size_bytes;
+        *self.sequences.get_mut(row) = sequence;
+        sequence
+    }
+
+    pub(super) fn seal_buffer(&mut self, flushed_sequences: Arc<RoaringTreemap>) {
+        let buffer = mem::take(&mut self.active_buffer);
+        self.active_buffer.sequences = buffer.sequences.end..buffer.sequences.end;
+        Arc::make_mut(&mut self.sealed_buffers).push(Arc::new(SealedBuffer {
+            buffer,
+            flushed_sequences,
+            file: OnceLock::new(),
+        }));
+    }
+
+    /// Replaces each sealed buffer that has been flushed with its file.
+    pub fn release_flushed_buffers(&mut self) {
+        while let Some(file) = self
+            .sealed_buffers
+            .first()
+            .and_then(|sealed| sealed.file.get().cloned())
+        {
+            let sealed = Arc::make_mut(&mut self.sealed_buffers).remove(0);
+            self.buffered_bytes -= sealed.buffer.size_bytes;
+            if let Some(file) = file {
+                self.replace_files(file);
+            }
+        }
+    }
+
+    /// Inserts `file` in place of the files whose sequence ranges overlap its own.
+    pub fn replace_files(&mut self, file: Arc<RecordFile>) {
+        let positions = self.find_files(file.first_sequence, file.last_sequence);
+        Arc::make_mut(&mut self.files).splice(positions, [file]);
+    }
+
+    /// The positions of the files that overlap an inclusive sequence range.
+    pub fn find_files(&self, first_sequence: u64, last_sequence: u64) -> Range<usize> {
+        let start = self
+            .files
+            .partition_point(|file| file.last_sequence < first_sequence);
+        start
+            ..self
+                .files
+                .partition_point(|file| file.first_sequence <= last_sequence)
+    }
+
+    pub async fn read_rows(&self, rows: &[Row], priority: ReadPriority) -> Result<Vec<Bytes>> {
+        let sequences: Vec<_> = rows.iter().map(|&row| self.get_sequence(row)).collect();
+        self.read_sequences(&sequences, priority).await
+    }
+
+    /// Returns the records in the order of `sequences`. Each record from a file is verified.
+    pub async fn read_sequences(
+        &self,
+        sequences: &[u64],
+        priority: ReadPriority,
+    ) -> Result<Vec<Bytes>> {
+        let (max_gap_bytes, max_parallel_reads) = match priority {
+            ReadPriority::Foreground => (0, usize::MAX),
+            ReadPriority::Bulk => (32 << 10, 8),
+        };
+        let mut records = vec![Bytes::new(); sequences.len()];
+        let mut reads: Vec<RangeRead> = Vec::new();
+        for (output_index, &sequence) in sequences.iter().enumerate() {
+            if let Some(record) = self.find_buffered_record(sequence) {
+                records[output_index] = record.clone();
+                continue;
+            }
+            let file = &self.files[self
+                .files
+                .partition_point(|file| file.last_sequence < sequence)];
+            let (range, checksum) = file.locate_record(sequence);
+            let request = RecordRequest {
+                output_index,
+                range: range.clone(),
+                checksum,
+            };
+            match reads.last_mut() {
+                Some(read)
+                    if Arc::ptr_eq(read.file, file)
+                        && (read.range.end..=read.range.end + max_gap_bytes)
+                            .contains(&range.start) =>
+                {
+                    read.range.end = range.end;
+                    read.requests.push(request);
+                }
+                _ => reads.push(RangeRead {
+                    file,
+                    range,
+                    requests: vec![request],
+                }),
+            }
+        }
+        for reads in reads.chunks(max_parallel_reads) {
+            let contents =
+                try_join_all(reads.iter().map(|read| read.read_content(priority))).await?;
+            for (read, content) in reads.iter().zip(contents) {
+                read.extract_records(&content, &mut records)?;
+            }
+        }
+        Ok(records)
+    }
+
+    fn find_buffered_record(&self, sequence: u64) -> Option<&Bytes> {
+        let position = self
+            .sealed_buffers
+            .partition_point(|sealed| sealed.buffer.sequences.end <= sequence);
+        let buffer = self
+            .sealed_buffers
+            .get(position)
+            .map_or(&self.active_buffer, |sealed| &sealed.buffer);
+        buffer
+            .records
+            .get(sequence.checked_sub(buffer.sequences.start)? as u32)
+    }
+}
+
+struct RecordRequest {
+    output_index: usize,
+    range: Range<u64>,
+    checksum: u32,
+}
+
+/// One disk read that covers neighboring records.
+struct RangeRead<'a> {
+    file: &'a Arc<RecordFile>,
+    range: Range<u64>,
+    requests: Vec<RecordRequest>,
+}
+
+impl RangeRead<'_> {
+    async fn read_content(&self, priority: ReadPriority) -> Result<Bytes> {
+        let stored_file = &self.file.stored_file;
+        let (offset, length) = (
+            self.range.start,
+            (self.range.end - self.range.start) as usize,
+        );
+        let content = match priority {
+            ReadPriority::Foreground => self.file.handle.read_at(offset, length).await,
+            // Boxed to keep the future of a foreground read small.
+            ReadPriority::Bulk => {
+                Box::pin(async {
+                    let bulk_io = stored_file.get_runtime().get_bulk_io();
+                    let reader = bulk_io
+                        .open_reader(&stored_file.get_path(), BulkClass::Compaction)
+                        .await?;
+                    reader.read_at(offset, length).await
+                })
+                .await
+            }
+        };
+        content.map_err(|error| stored_file.describe_error(error))
+    }
+
+    fn extract_records(&self, content: &Bytes, records: &mut [Bytes]) -> Result<()> {
+        for RecordRequest {
+            output_index,
+            range,
+            checksum,
+        } in &self.requests
+        {
+            let record = content.slice(
+                (range.start - self.range.start) as usize..(range.end - self.range.start) as usize,
+            );
+            let actual = crc32fast::hash(&record);
+            if actual != *checksum {
+                return Err(self.file.stored_file.describe_error(format!(
+                    "checksum of bytes {range:?} is {actual:#010x}, expected {checksum:#010x}"
+                )));
+            }
+            records[*output_index] = record;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,299 @@
+//! The owner's interface to one replica.
+
+use std::{path::Path, sync::Arc};
+
+use bytes::Bytes;
+use liveshard_model::{Error, Filter, Payload, PointChange, PointId, Result, VectorSchema};
+use liveshard_rows::Row;
+use liveshard_runtime::{BulkClass, Executor};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Checkpoint, IndexTargets, MANIFEST_FILE_NAME, Manifest, ShardWrite, StorageContext, View,
+    WriteOutcome, checkpoint::load_replica, maintenance::run_scheduler,
+    memtable_budget::MemoryPressure, replica::Replica, state::State,
+};
+
+/// One replica in one directory. Dropping it cancels its background work and keeps its files.
+pub struct ReplicaStore {
+    replica: Arc<Replica>,
+    cancellation: CancellationToken,
+}
+
+impl ReplicaStore {
+    /// Durably creates an empty replica. Its checkpoint has log index 0 and `replication_state`.
+    pub async fn create(
+        context: &Arc<StorageContext>,
+        directory: &Path,
+        schema: &VectorSchema,
+        replication_state: Bytes,
+    ) -> Result<Self> {
+        let disk = context.runtime.get_disk();
+        let manifest_path = directory.join(MANIFEST_FILE_NAME);
+        if disk.has_path(&manifest_path).await? {
+            return Err(Error::AlreadyExists(format!(
+                "{} already exists",
+                manifest_path.display()
+            )));
+        }
+        disk.create_directory(directory).await?;
+        disk.write_atomically(
+            &manifest_path,
+            Manifest::new(schema, replication_state).to_bytes(),
+        )
+        .await?;
+        Self::open(context, directory).await
+    }
+
+    /// Loads the checkpoint in `directory` and deletes all other files there. Vectors whose
+    /// codebook is not in the codebook store are unindexed.
+    ///
+    /// Fails with `Error::NotFound` if there is no manifest, and with `Error::Internal` if a file
+    /// is missing or corrupt.
+    pub async fn open(context: &Arc<StorageContext>, directory: &Path) -> Result<Self> {
+        let runtime = &context.runtime;
+        let replica = runtime
+            .spawn_task_on(
+                Executor::Bulk,
+                load_replica(context.clone(), directory.into()),
+            )
+            .await?;
+        let cancellation = CancellationToken::new();
+        runtime
+            .spawn_task(
+                cancellation
+                    .clone()
+                    .run_until_cancelled_owned(run_scheduler(replica.clone())),
+            )
+            .detach();
+        replica.directory.enable_removals();
+        Ok(Self {
+            replica,
+            cancellation,
+        })
+    }
+
+    /// Applies the committed entry at `log_index`. Calls must not overlap. The call waits while
+    /// flushes lag, as they do on a full disk.
+    ///
+    /// An error (a payload cannot be read, or the store is closed) or a cancellation changes
+    /// nothing. The caller must not skip the entry.
+    pub async fn apply_write(&self, log_index: u64, write: ShardWrite) -> Result<WriteOutcome> {
+        match write {
+            ShardWrite::Upsert(points) => {
+                self.wait_for_memory().await?;
+                self.change_points(points, |state, point| state.upsert_point(point, log_index));
+            }
+            ShardWrite::Change {
+                ids,
+                filter: None,
+                change: PointChange::Delete,
+            } => {
+                self.change_points(ids, State::delete_point);
+            }
+            ShardWrite::Change {
+                ids,
+                filter,
+                change: PointChange::Delete,
+            } => {
+                let matches = read_matches(self.get_applied_view(), ids, filter).await?;
+                self.change_points(matches, |state, (id, _, _)| state.delete_point(id));
+            }
+            ShardWrite::Change {
+                ids,
+                filter,
+                change: PointChange::UpdatePayload(update),
+            } => {
+                self.wait_for_memory().await?;
+                let view = self.get_applied_view();
+                if filter.is_none()
+                    && let Some(&id) = ids.iter().find(|&&id| view.find_row(id).is_none())
+                {
+                    return Ok(WriteOutcome::PointNotFound(id));
+                }
+                let matches = read_matches(view, ids, filter).await?;
+                self.change_points(matches, |state, (_, row, payload)| {
+                    state.replace_payload(row, update.apply_to_payload(&payload), log_index);
+                });
+            }
+        }
+        Ok(WriteOutcome::Applied)
+    }
+
+    /// Makes all applied writes visible to `load_view`. They may become visible earlier.
+    pub fn publish_view(&self) {
+        self.replica.update_state(|_| ());
+    }
+
+    pub fn load_view(&self) -> Arc<View> {
+        self.replica.published_view.load_full()
+    }
+
+    /// Level-triggered and cheap. Indexes outside `targets` are dropped, and missing ones are
+    /// built in the background, a vector index as soon as the codebook store has its codebook.
+    /// Until the first call, the replica keeps the indexes of its checkpoint.
+    pub fn set_index_targets(&self, targets: IndexTargets) {
+        self.replica.update_state(|state| {
+            state.get_view_mut().targets = Arc::new(targets);
+            state.drop_obsolete_field_indexes();
+        });
+    }
+
+    /// Whether enough has changed since the last checkpoint. It also becomes true some time after
+    /// the last write, so poll it occasionally while the shard is idle.
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.replica.state.lock().is_checkpoint_due()
+    }
+
+    /// Captures the applied writes, which must be exactly those up to `log_index`, and saves them
+    /// in the background while writes continue. Disk errors are retried.
+    ///
+    /// The future need not be polled. It resolves when this checkpoint or a later one is durable,
+    /// and fails only if the store is closed first.
+    pub fn start_checkpoint(
+        &self,
+        log_index: u64,
+        replication_state: Bytes,
+    ) -> impl Future<Output = Result<Arc<Checkpoint>>> + Send + use<> {
+        let completion = self
+            .replica
+            .update_state(|state| state.request_checkpoint(log_index, replication_state));
+        self.replica.urgent_work_signal.notify_one();
+        let completion = self
+            .cancellation
+            .clone()
+            .run_until_cancelled_owned(completion);
+        let closed_error = self.create_closed_error();
+        async move { completion.await.and_then(Result::ok).ok_or(closed_error) }
+    }
+
+    /// The latest durable checkpoint.
+    pub fn get_checkpoint(&self) -> Arc<Checkpoint> {
+        self.replica.checkpoint.load_full()
+    }
+
+    /// Loads payload files and then vector files into the page cache, up to `max_bytes`.
+    pub async fn warm_files(&self, max_bytes: u64) -> Result<()> {
+        let files: Vec<_> = self
+            .load_view()
+            .iterate_logs()
+            .flat_map(|log| log.files.to_vec())
+            .collect();
+        let mut total_bytes = 0;
+        for file in files {
+            total_bytes += file.stored_file.get_descriptor().size_bytes;
+            if total_bytes > max_bytes {
+                break;
+            }
+            self.replica
+                .get_runtime()
+                .get_bulk_io()
+                .warm_file(&file.stored_file.get_path(), BulkClass::Compaction)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Cancels background work, and waits for at most a few renames. Afterwards the directory can
+    /// be deleted, replaced or opened again. It takes no checkpoint.
+    pub async fn close_store(&self) {
+        self.start_closing();
+        self.replica.directory.wait_until_closed().await;
+    }
+
+    fn start_closing(&self) {
+        // Removals stop first: a cancelled checkpoint may already have replaced the manifest.
+        self.replica.directory.start_closing();
+        self.cancellation.cancel();
+    }
+
+    fn get_applied_view(&self) -> Arc<View> {
+        self.replica.state.lock().view.clone()
+    }
+
+    /// Applies `change` to all `points` under one lock, so that no view has a part of them.
+    fn change_points<T>(&self, points: Vec<T>, mut change: impl FnMut(&mut State, T)) {
+        let mut state = self.replica.state.lock();
+        for point in points {
+            change(&mut state, point);
+        }
+        state.checkpoints.has_new_writes = true;
+        state.last_write_time = Instant::now();
+        state.update_memtable_usage();
+    }
+
+    async fn wait_for_memory(&self) -> Result<()> {
+        loop {
+            let mut flush_events = {
+                let mut state = self.replica.state.lock();
+                let pressure = state.memtable_usage.get_pressure();
+                if pressure != MemoryPressure::None
+                    && state
+                        .view
+                        .iterate_logs()
+                        .all(|log| log.sealed_buffers.is_empty())
+                {
+                    state.seal_buffers();
+                    self.replica.urgent_work_signal.notify_one();
+                }
+                if pressure != MemoryPressure::Stall {
+                    return Ok(());
+                }
+                self.replica.flush_events.subscribe()
+            };
+            self.replica.urgent_work_signal.notify_one();
+            if self
+                .cancellation
+                .run_until_cancelled(flush_events.changed())
+                .await
+                .is_none()
+            {
+                return Err(self.create_closed_error());
+            }
+        }
+    }
+
+    fn create_closed_error(&self) -> Error {
+        Error::Unavailable(format!(
+            "{} is closed",
+            self.replica.directory.path.display()
+        ))
+    }
+}
+
+impl Drop for ReplicaStore {
+    fn drop(&mut self) {
+        self.start_closing();
+        self.replica
+            .get_runtime()
+            .get_reclaimer()
+            .enqueue_drop(self.replica.clone());
+    }
+}
+
+/// Returns the distinct known points of `ids` that match `filter`, in id order.
+async fn read_matches(
+    view: Arc<View>,
+    mut ids: Vec<PointId>,
+    filter: Option<Filter>,
+) -> Result<Vec<(PointId, Row, Payload)>> {
+    ids.sort_unstable();
+    ids.dedup();
+    let rows: Vec<_> = ids.into_iter().filter_map(|id| view.find_row(id)).collect();
+    let payloads = view.read_payloads(&rows).await?;
+    let points = rows
+        .into_iter()
+        .zip(payloads)
+        .map(|(row, payload)| (view.get_id(row), row, payload));
+    let is_match = |(id, row, payload): &(PointId, Row, Payload)| {
+        let has_vector = |name: &str| {
+            view.get_vector_column(name)
+                .is_some_and(|column| column.rows.contains(*row))
+        };
+        filter
+            .as_ref()
+            .is_none_or(|filter| filter.matches_point(*id, &payload.to_object(), &has_vector))
+    };
+    Ok(points.filter(is_match).collect())
+}

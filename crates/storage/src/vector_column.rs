@@ -1,0 +1,173 @@
+//! The vectors of one name.
+
+use std::{iter, ops::Deref, sync::Arc};
+
+use bytes::Bytes;
+use liveshard_model::{ContentHash, Result, Vector, VectorParams};
+use liveshard_rows::{Row, RowSet};
+use rand::{SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    PostingGroup, StoredCodebook,
+    records::{ReadPriority, RecordLog},
+};
+
+/// The components of a vector, in the memory of the memtable or of a read.
+#[derive(Clone, Debug)]
+pub struct StoredVector(Bytes);
+
+impl StoredVector {
+    fn from_record(record: Bytes) -> Self {
+        if record.as_ptr().cast::<f32>().is_aligned() {
+            return Self(record);
+        }
+        Self(convert_to_record(
+            bytemuck::pod_collect_to_vec::<u8, f32>(&record).into(),
+        ))
+    }
+}
+
+impl Deref for StoredVector {
+    type Target = [f32];
+
+    fn deref(&self) -> &[f32] {
+        bytemuck::cast_slice(&self.0)
+    }
+}
+
+/// The result shares the memory of `vector`.
+pub(crate) fn convert_to_record(vector: Vector) -> Bytes {
+    struct Owner(Vector);
+    impl AsRef<[u8]> for Owner {
+        fn as_ref(&self) -> &[u8] {
+            bytemuck::cast_slice(&self.0)
+        }
+    }
+    Bytes::from_owner(Owner(vector))
+}
+
+/// Each row of a column is either unindexed or belongs to exactly one posting group.
+#[derive(Clone)]
+pub struct VectorColumn {
+    name: Arc<str>,
+    params: VectorParams,
+    pub(crate) rows: RowSet,
+    pub(crate) unindexed_rows: RowSet,
+    pub(crate) log: RecordLog,
+    /// No group is empty.
+    pub(crate) groups: Vec<PostingGroup>,
+    next_group_id: u64,
+}
+
+impl VectorColumn {
+    pub(crate) fn new(name: &str, params: VectorParams) -> Self {
+        Self {
+            name: name.into(),
+            params,
+            rows: RowSet::default(),
+            unindexed_rows: RowSet::default(),
+            log: RecordLog::default(),
+            groups: Vec::new(),
+            next_group_id: 0,
+        }
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn get_params(&self) -> VectorParams {
+        self.params
+    }
+
+    /// The live rows that have this vector.
+    pub fn get_rows(&self) -> &RowSet {
+        &self.rows
+    }
+
+    /// The rows that a search must score exactly, because they are in no postings.
+    pub fn get_unindexed_rows(&self) -> &RowSet {
+        &self.unindexed_rows
+    }
+
+    /// There are several only during a change of codebook. The postings of two groups can then
+    /// contain the same row, so a search must remove duplicate candidates.
+    pub fn get_posting_groups(&self) -> &[PostingGroup] {
+        &self.groups
+    }
+
+    /// Returns the verified vector of each of `rows`, which must be in [`Self::get_rows`].
+    /// Cache misses are read in parallel.
+    pub async fn read_vectors(&self, rows: &[Row]) -> Result<Vec<StoredVector>> {
+        self.read_with_priority(rows, ReadPriority::Foreground)
+            .await
+    }
+
+    /// Like [`Self::read_vectors`], through `BulkIo`.
+    pub async fn read_vectors_in_bulk(&self, rows: &[Row]) -> Result<Vec<StoredVector>> {
+        self.read_with_priority(rows, ReadPriority::Bulk).await
+    }
+
+    /// Draws up to `row_count` distinct rows uniformly and returns them in disk order. The cost is
+    /// linear in the size of the column, so call it on the background pool.
+    pub fn sample_rows(&self, row_count: usize, seed: u64) -> Vec<Row> {
+        let mut generator = ChaCha8Rng::seed_from_u64(seed);
+        let rows = self
+            .rows
+            .iter()
+            .choose_multiple(&mut generator, row_count.min(self.rows.len()));
+        self.log.sort_rows(rows)
+    }
+
+    async fn read_with_priority(
+        &self,
+        rows: &[Row],
+        priority: ReadPriority,
+    ) -> Result<Vec<StoredVector>> {
+        for &row in rows {
+            assert!(
+                self.rows.contains(row),
+                "row {row} has no vector {:?}",
+                self.name
+            );
+        }
+        let records = self.log.read_rows(rows, priority).await?;
+        Ok(records.into_iter().map(StoredVector::from_record).collect())
+    }
+
+    /// The rows that are not indexed under the codebook `hash`.
+    pub(crate) fn iterate_stale_row_sets(
+        &self,
+        hash: ContentHash,
+    ) -> impl Iterator<Item = &RowSet> {
+        let stale_groups = self
+            .groups
+            .iter()
+            .filter(move |group| group.get_codebook().get_hash() != hash);
+        iter::once(&self.unindexed_rows).chain(stale_groups.map(|group| &group.rows))
+    }
+
+    /// Finds or adds the group that accepts rows of `codebook`. The caller must add a row.
+    pub(crate) fn open_group(&mut self, codebook: &Arc<StoredCodebook>) -> &mut PostingGroup {
+        let is_match = |group: &PostingGroup| {
+            !group.is_draining && group.get_codebook().get_hash() == codebook.get_hash()
+        };
+        let position = self.groups.iter().position(is_match).unwrap_or_else(|| {
+            self.next_group_id += 1;
+            self.groups
+                .push(PostingGroup::new(self.next_group_id, codebook.clone()));
+            self.groups.len() - 1
+        });
+        &mut self.groups[position]
+    }
+
+    /// Removes `row` from the unindexed rows or from its group.
+    pub(crate) fn detach_row(&mut self, row: Row) {
+        self.unindexed_rows.remove(row);
+        self.groups.retain_mut(|group| {
+            group.is_draining |= group.rows.remove(row) && self.rows.contains(row);
+            !group.rows.is_empty()
+        });
+    }
+}

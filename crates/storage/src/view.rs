@@ -1,0 +1,175 @@
+//! The immutable state that readers see.
+
+use std::{collections::BTreeMap, iter, sync::Arc};
+
+use liveshard_model::{
+    ContentHash, FieldType, JsonPath, Payload, PayloadSchema, PointId, Result, Statistics,
+    VectorName,
+};
+use liveshard_payload_index::FieldIndex;
+use liveshard_rows::{Row, RowSet};
+
+use crate::{
+    VectorColumn,
+    point_table::PointTable,
+    records::{ReadPriority, RecordLog},
+};
+
+/// The indexes that background work builds. The default has none.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct IndexTargets {
+    pub payload_schema: PayloadSchema,
+    pub codebooks: BTreeMap<VectorName, ContentHash>,
+}
+
+pub(crate) type FieldIndexes = Vec<(Arc<JsonPath>, FieldIndex)>;
+
+/// The points of a replica after some prefix of its log. A view keeps its files readable, also
+/// after the store is closed, and blocks nothing.
+///
+/// Rows are meaningful only within one view. A method that takes rows requires live ones.
+#[derive(Clone)]
+pub struct View {
+    pub(crate) points: PointTable,
+    pub(crate) payloads: RecordLog,
+    pub(crate) field_indexes: FieldIndexes,
+    /// In name order.
+    pub(crate) columns: Vec<Arc<VectorColumn>>,
+    pub(crate) targets: Arc<IndexTargets>,
+}
+
+impl View {
+    pub fn get_live_rows(&self) -> &RowSet {
+        &self.points.live_rows
+    }
+
+    pub fn find_row(&self, id: PointId) -> Option<Row> {
+        self.points.find_row(id)
+    }
+
+    pub fn get_id(&self, row: Row) -> PointId {
+        self.points.get_id(row)
+    }
+
+    /// The log index of the last write that changed the point.
+    pub fn get_version(&self, row: Row) -> u64 {
+        self.points.get_version(row)
+    }
+
+    /// The points in id order, from the inclusive bound `start_id`.
+    pub fn iterate_points(
+        &self,
+        start_id: Option<PointId>,
+    ) -> impl Iterator<Item = (PointId, Row)> {
+        let rows = self
+            .points
+            .iterate_rows(start_id.unwrap_or(PointId::Integer(0)));
+        rows.map(|row| (self.get_id(row), row))
+    }
+
+    /// An index covers exactly the live rows. It is absent while it is being built.
+    pub fn get_field_index(&self, path: &JsonPath) -> Option<&FieldIndex> {
+        let mut field_indexes = self.field_indexes.iter();
+        field_indexes.find_map(|(indexed_path, index)| (**indexed_path == *path).then_some(index))
+    }
+
+    pub fn get_vector_column(&self, name: &str) -> Option<&VectorColumn> {
+        self.iterate_vector_columns()
+            .find(|column| column.get_name() == name)
+    }
+
+    /// One column per vector of the schema, in name order.
+    pub fn iterate_vector_columns(&self) -> impl Iterator<Item = &VectorColumn> {
+        self.columns.iter().map(Arc::as_ref)
+    }
+
+    /// Returns the verified payload of each of `rows`. Cache misses are read in parallel.
+    pub async fn read_payloads(&self, rows: &[Row]) -> Result<Vec<Payload>> {
+        let records = self
+            .payloads
+            .read_rows(rows, ReadPriority::Foreground)
+            .await?;
+        Ok(records
+            .into_iter()
+            .map(Payload::from_stored_bytes)
+            .collect())
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        let groups = || self.columns.iter().flat_map(|column| &column.groups);
+        Statistics {
+            point_count: self.get_live_rows().len() as u64,
+            vector_counts: self
+                .columns
+                .iter()
+                .map(|column| (column.get_name().into(), column.rows.len() as u64))
+                .collect(),
+            indexed_vector_count: groups().map(|group| group.rows.len() as u64).sum(),
+            segment_count: groups()
+                .flat_map(|group| group.iterate_postings())
+                .count()
+                .max(1) as u64,
+            indexed_point_counts: self
+                .field_indexes
+                .iter()
+                .map(|(path, index)| (JsonPath::clone(path), index.get_row_count() as u64))
+                .collect(),
+            is_indexing: self.is_indexing(),
+        }
+    }
+
+    /// The size of the vectors and payloads, flushed or not, including uncollected garbage.
+    pub fn get_record_bytes(&self) -> u64 {
+        let file_bytes = self
+            .iterate_logs()
+            .flat_map(|log| log.files.iter())
+            .map(|file| file.get_footer_offset());
+        file_bytes.sum::<u64>() + self.get_buffered_bytes()
+    }
+
+    pub(crate) fn get_buffered_bytes(&self) -> u64 {
+        self.iterate_logs().map(RecordLog::get_buffered_bytes).sum()
+    }
+
+    pub(crate) fn is_indexing(&self) -> bool {
+        self.iterate_missing_fields().next().is_some()
+            || self.iterate_stale_columns().next().is_some()
+    }
+
+    pub(crate) fn iterate_missing_fields(&self) -> impl Iterator<Item = (&JsonPath, FieldType)> {
+        let fields = self.targets.payload_schema.iter();
+        fields
+            .filter(|(path, _)| self.get_field_index(path).is_none())
+            .map(|(path, schema)| (path, schema.field_type))
+    }
+
+    /// The index and the target codebook of each column with rows outside that codebook.
+    pub(crate) fn iterate_stale_columns(&self) -> impl Iterator<Item = (usize, ContentHash)> {
+        self.columns
+            .iter()
+            .enumerate()
+            .filter_map(|(column_index, column)| {
+                let hash = *self.targets.codebooks.get(column.get_name())?;
+                column
+                    .iterate_stale_row_sets(hash)
+                    .any(|rows| !rows.is_empty())
+                    .then_some((column_index, hash))
+            })
+    }
+
+    /// In the order of their log numbers: the payloads, then each vector column.
+    pub(crate) fn iterate_logs(&self) -> impl Iterator<Item = &RecordLog> {
+        iter::once(&self.payloads).chain(self.columns.iter().map(|column| &column.log))
+    }
+
+    pub(crate) fn get_log_mut(&mut self, log_number: usize) -> &mut RecordLog {
+        match log_number.checked_sub(1) {
+            None => &mut self.payloads,
+            Some(column_index) => &mut self.get_column_mut(column_index).log,
+        }
+    }
+
+    pub(crate) fn get_column_mut(&mut self, column_index: usize) -> &mut VectorColumn {
+        Arc::make_mut(&mut self.columns[column_index])
+    }
+}

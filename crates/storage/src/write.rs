@@ -1,0 +1,67 @@
+//! The writes that a shard's log carries.
+
+use std::collections::BTreeMap;
+
+use liveshard_index::EncodedVector;
+use liveshard_model::{
+    ContentHash, Filter, Payload, Point, PointChange, PointId, Vector, VectorName,
+};
+use serde::{Deserialize, Serialize};
+
+/// One atomic, deterministic change of a shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ShardWrite {
+    /// Replaces whole points. The last duplicate of an id is stored. The vectors must have been
+    /// validated against the collection's schema.
+    Upsert(Vec<PointWrite>),
+    /// Changes each distinct id once.
+    Change {
+        ids: Vec<PointId>,
+        /// If present, ids that are unknown or no longer match are skipped.
+        filter: Option<Filter>,
+        change: PointChange,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PointWrite {
+    pub id: PointId,
+    pub vectors: BTreeMap<VectorName, VectorWrite>,
+    pub payload: Payload,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VectorWrite {
+    pub vector: Vector,
+    /// The hash of a codebook and the vector's encoding under it. If it is absent, or the node
+    /// lacks that codebook, the vector is scanned exactly until it is indexed in the background.
+    pub encoding: Option<(ContentHash, EncodedVector)>,
+}
+
+/// Leaves every `encoding` empty.
+impl From<Point> for PointWrite {
+    fn from(point: Point) -> Self {
+        let vectors = point.vectors.into_iter().map(|(name, vector)| {
+            (
+                name,
+                VectorWrite {
+                    vector,
+                    encoding: None,
+                },
+            )
+        });
+        Self {
+            id: point.id,
+            vectors: vectors.collect(),
+            payload: point.payload,
+        }
+    }
+}
+
+/// The same on every replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteOutcome {
+    Applied,
+    /// A payload update without a filter named this unknown id. Nothing changed.
+    PointNotFound(PointId),
+}
