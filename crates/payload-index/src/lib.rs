@@ -21,4 +21,4 @@ pub use compiled_filter::CompiledFilter;
 pub use expression::Truth;
 pub use field_index::FieldIndex;
 pub use field_values::{FieldValues, extract_values};
-pub use row_test::RowSource;
+pub use row_test::{ROW_TEST_COST_NS, RowSource};

@@ -7,10 +7,12 @@ use liveshard_rows::{Row, RowSet};
 
 use crate::{FieldIndex, bitset::Bitset, pair_tree::KeyRange};
 
-/// Approximate costs: enumerating one posting, testing one row on a column, and one tree lookup.
+/// Approximate costs: of enumerating one posting, and of one tree lookup.
 const POSTING_COST_NS: usize = 1;
-pub(crate) const ROW_TEST_COST_NS: usize = 12;
 const LOOKUP_COST_NS: usize = 100;
+
+/// The approximate cost of one condition for one of a sequence of ascending rows.
+pub const ROW_TEST_COST_NS: usize = 12;
 
 /// One immutable state of a shard.
 pub trait RowSource {
