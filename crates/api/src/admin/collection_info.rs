@@ -1,0 +1,126 @@
+//! The description of a collection. Tuning parameters that no client set have Qdrant's defaults,
+//! because clients reject a response without them.
+
+use std::collections::HashMap;
+
+use liveshard_model::{
+    CollectionConfig, CollectionStatus, Distance, Result, Service, VectorParams,
+};
+use qdrant_client::qdrant::{self as proto, vectors_config};
+
+use super::{
+    payload_indexes::describe_index,
+    tuning::{CollectionTuning, VectorTuning, decode_tuning},
+};
+
+pub async fn describe_collection(
+    service: &dyn Service,
+    name: &str,
+) -> Result<proto::CollectionInfo> {
+    let info = service.get_collection_info(name).await?;
+    let statistics = info.statistics.as_ref();
+    let mut payload_schema = HashMap::new();
+    for (key, schema) in &info.config.payload_schema {
+        let point_count =
+            statistics.and_then(|totals| totals.indexed_point_counts.get(key).copied());
+        payload_schema.insert(
+            key.to_string(),
+            describe_index(schema, point_count.unwrap_or(0))?,
+        );
+    }
+    let status = match info.status {
+        CollectionStatus::Green => proto::CollectionStatus::Green,
+        CollectionStatus::Yellow => proto::CollectionStatus::Yellow,
+        CollectionStatus::Red => proto::CollectionStatus::Red,
+    };
+    Ok(proto::CollectionInfo {
+        status: status.into(),
+        optimizer_status: Some(proto::OptimizerStatus {
+            ok: true,
+            error: String::new(),
+        }),
+        segments_count: statistics.map_or(0, |totals| totals.segment_count),
+        points_count: statistics.map(|totals| totals.point_count),
+        indexed_vectors_count: statistics.map(|totals| totals.indexed_vector_count),
+        config: Some(describe_config(&info.config)?),
+        payload_schema,
+        ..Default::default()
+    })
+}
+
+fn describe_config(config: &CollectionConfig) -> Result<proto::CollectionConfig> {
+    let mut tuning: CollectionTuning = decode_tuning(&config.tuning)?;
+
+    let mut map = HashMap::new();
+    for (vector_name, params) in &config.vectors {
+        let vector_tuning = tuning.vectors.remove(vector_name).unwrap_or_default();
+        map.insert(vector_name.clone(), describe_vector(params, vector_tuning));
+    }
+    let vectors = match map.get("") {
+        Some(params) if map.len() == 1 && tuning.has_vector_map != Some(true) => {
+            vectors_config::Config::Params(*params)
+        }
+        _ => vectors_config::Config::ParamsMap(proto::VectorParamsMap { map }),
+    };
+
+    let mut hnsw_config = tuning.hnsw_config.unwrap_or_default();
+    hnsw_config.m.get_or_insert(16);
+    hnsw_config.ef_construct.get_or_insert(100);
+    hnsw_config.full_scan_threshold.get_or_insert(10_000);
+    let mut optimizer_config = tuning.optimizer_config.unwrap_or_default();
+    optimizer_config.deleted_threshold.get_or_insert(0.2);
+    optimizer_config
+        .vacuum_min_vector_number
+        .get_or_insert(1000);
+    optimizer_config.default_segment_number.get_or_insert(0);
+    optimizer_config.indexing_threshold.get_or_insert(10_000);
+    optimizer_config.flush_interval_sec.get_or_insert(5);
+    let mut wal_config = tuning.wal_config.unwrap_or_default();
+    wal_config.wal_capacity_mb.get_or_insert(32);
+    wal_config.wal_segments_ahead.get_or_insert(0);
+
+    let params = tuning.params.unwrap_or_default();
+    Ok(proto::CollectionConfig {
+        params: Some(proto::CollectionParams {
+            vectors_config: Some(proto::VectorsConfig {
+                config: Some(vectors),
+            }),
+            sparse_vectors_config: None,
+            shard_number: config.shard_count,
+            sharding_method: tuning.sharding_method,
+            replication_factor: Some(config.replication_factor),
+            write_consistency_factor: params.write_consistency_factor.or(Some(1)),
+            read_fan_out_factor: params.read_fan_out_factor,
+            read_fan_out_delay_ms: params.read_fan_out_delay_ms,
+            on_disk_payload: params.on_disk_payload.unwrap_or(true),
+            payload: params.payload,
+            id_tracker: params.id_tracker,
+        }),
+        hnsw_config: Some(hnsw_config),
+        optimizer_config: Some(optimizer_config),
+        wal_config: Some(wal_config),
+        quantization_config: tuning.quantization.unwrap_or_default().pop(),
+        strict_mode_config: None,
+        metadata: tuning.metadata,
+        rescoring_strategy: tuning.rescoring_strategy,
+    })
+}
+
+fn describe_vector(params: &VectorParams, tuning: VectorTuning) -> proto::VectorParams {
+    let distance = match params.distance {
+        Distance::Cosine => proto::Distance::Cosine,
+        Distance::Euclid => proto::Distance::Euclid,
+        Distance::Dot => proto::Distance::Dot,
+        Distance::Manhattan => proto::Distance::Manhattan,
+    };
+    proto::VectorParams {
+        size: params.dimension as u64,
+        distance: distance.into(),
+        hnsw_config: tuning.hnsw_config,
+        quantization_config: tuning.quantization.unwrap_or_default().pop(),
+        on_disk: tuning.on_disk,
+        memory: tuning.memory,
+        datatype: tuning.datatype,
+        multivector_config: None,
+    }
+}

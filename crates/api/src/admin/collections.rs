@@ -1,0 +1,205 @@
+//! Creation and update of collections.
+
+use std::collections::HashMap;
+
+use liveshard_model::{
+    CreateCollection, Distance, Error, Result, Service, UpdateCollection, VectorParams,
+    VectorSchema,
+};
+use qdrant_client::qdrant::{
+    self as proto, quantization_config, quantization_config_diff, vectors_config,
+    vectors_config_diff,
+};
+
+use super::tuning::{CollectionTuning, StoredQuantization, VectorTuning, encode_tuning};
+use crate::errors::{MULTI_VECTORS, SHARD_KEYS, SPARSE_VECTORS, reject_feature};
+
+pub async fn create_collection(
+    service: &dyn Service,
+    request: proto::CreateCollection,
+) -> Result<()> {
+    reject_unsupported_config(request.sparse_vectors_config, request.strict_mode_config)?;
+    let is_custom_sharding = request
+        .sharding_method
+        .is_some_and(|method| method != proto::ShardingMethod::Auto as i32);
+    reject_feature(is_custom_sharding, SHARD_KEYS)?;
+
+    let (has_vector_map, vector_configs) = match request
+        .vectors_config
+        .and_then(|vectors| vectors.config)
+    {
+        Some(vectors_config::Config::Params(params)) => (false, [(String::new(), params)].into()),
+        Some(vectors_config::Config::ParamsMap(params)) => (true, params.map),
+        None => (true, HashMap::new()),
+    };
+    let mut vectors = VectorSchema::new();
+    let mut vector_tunings = HashMap::new();
+    for (vector_name, config) in vector_configs {
+        let (params, tuning) = split_vector_config(config)?;
+        vectors.insert(vector_name.clone(), params);
+        vector_tunings.insert(vector_name, tuning);
+    }
+    let tuning = encode_tuning(&CollectionTuning {
+        has_vector_map: Some(has_vector_map),
+        vectors: vector_tunings,
+        params: Some(proto::CollectionParamsDiff {
+            write_consistency_factor: request.write_consistency_factor,
+            on_disk_payload: request.on_disk_payload,
+            payload: request.payload,
+            id_tracker: request.id_tracker,
+            ..Default::default()
+        }),
+        sharding_method: request.sharding_method,
+        hnsw_config: request.hnsw_config,
+        optimizer_config: request.optimizers_config,
+        wal_config: request.wal_config,
+        quantization: request.quantization_config.map(|config| vec![config]),
+        rescoring_strategy: request.rescoring_strategy,
+        metadata: request.metadata,
+    })?;
+
+    let name = request.collection_name;
+    let creation = CreateCollection {
+        vectors,
+        shard_count: request.shard_number,
+        replication_factor: request.replication_factor,
+        tuning,
+    };
+    match service.create_collection(&name, creation).await {
+        // VectorDBBench and LlamaIndex search the error text for "already exists!".
+        Err(Error::AlreadyExists(_)) => Err(Error::AlreadyExists(format!(
+            "a collection or alias named `{name}` already exists!"
+        ))),
+        result => result,
+    }
+}
+
+pub async fn update_collection(
+    service: &dyn Service,
+    request: proto::UpdateCollection,
+) -> Result<()> {
+    reject_unsupported_config(request.sparse_vectors_config, request.strict_mode_config)?;
+    let name = request.collection_name;
+    let vector_diffs = match request.vectors_config.and_then(|vectors| vectors.config) {
+        Some(vectors_config_diff::Config::Params(diff)) => [(String::new(), diff)].into(),
+        Some(vectors_config_diff::Config::ParamsMap(diffs)) => diffs.map,
+        None => HashMap::new(),
+    };
+    // The service cannot check these names, because the tuning patch is opaque to it.
+    if !vector_diffs.is_empty() {
+        let schema = service.get_collection_config(&name).await?.vectors;
+        if let Some(vector_name) = vector_diffs.keys().find(|key| !schema.contains_key(*key)) {
+            return Err(Error::InvalidInput(format!(
+                "collection `{name}` has no vector named {vector_name:?}"
+            )));
+        }
+    }
+
+    let mut params = request.params;
+    let replication_factor = params
+        .as_mut()
+        .and_then(|params| params.replication_factor.take());
+    let tuning_patch = encode_tuning(&CollectionTuning {
+        vectors: vector_diffs
+            .into_iter()
+            .map(|(vector_name, diff)| (vector_name, convert_vector_diff(diff)))
+            .collect(),
+        params,
+        hnsw_config: request.hnsw_config,
+        optimizer_config: request.optimizers_config,
+        quantization: request
+            .quantization_config
+            .and_then(convert_quantization_diff),
+        rescoring_strategy: request.rescoring_strategy,
+        metadata: request.metadata,
+        ..Default::default()
+    })?;
+    service
+        .update_collection(
+            &name,
+            UpdateCollection {
+                replication_factor,
+                tuning_patch,
+            },
+        )
+        .await
+}
+
+pub async fn has_collection(service: &dyn Service, name: &str) -> Result<bool> {
+    match service.get_collection_config(name).await {
+        Ok(_) => Ok(true),
+        Err(Error::NotFound(_)) => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+fn reject_unsupported_config(
+    sparse_vectors: Option<proto::SparseVectorConfig>,
+    strict_mode: Option<proto::StrictModeConfig>,
+) -> Result<()> {
+    reject_feature(
+        sparse_vectors.is_some_and(|config| !config.map.is_empty()),
+        SPARSE_VECTORS,
+    )?;
+    reject_feature(
+        strict_mode.is_some_and(|config| config.enabled()),
+        "strict mode",
+    )
+}
+
+fn split_vector_config(config: proto::VectorParams) -> Result<(VectorParams, VectorTuning)> {
+    reject_feature(config.multivector_config.is_some(), MULTI_VECTORS)?;
+    let is_float32 = matches!(
+        config.datatype.unwrap_or_default().try_into(),
+        Ok(proto::Datatype::Default | proto::Datatype::Float32)
+    );
+    reject_feature(!is_float32, "a `datatype` other than float32")?;
+    let distance = match config.distance() {
+        proto::Distance::Cosine => Distance::Cosine,
+        proto::Distance::Euclid => Distance::Euclid,
+        proto::Distance::Dot => Distance::Dot,
+        proto::Distance::Manhattan => Distance::Manhattan,
+        proto::Distance::UnknownDistance => {
+            return Err(Error::InvalidInput(format!(
+                "invalid `distance` {}: expected Cosine, Euclid, Dot or Manhattan",
+                config.distance
+            )));
+        }
+    };
+    let params = VectorParams {
+        dimension: config.size as usize,
+        distance,
+    };
+    let tuning = VectorTuning {
+        hnsw_config: config.hnsw_config,
+        quantization: config.quantization_config.map(|config| vec![config]),
+        on_disk: config.on_disk,
+        memory: config.memory,
+        datatype: config.datatype,
+    };
+    Ok((params, tuning))
+}
+
+fn convert_vector_diff(diff: proto::VectorParamsDiff) -> VectorTuning {
+    VectorTuning {
+        hnsw_config: diff.hnsw_config,
+        quantization: diff.quantization_config.and_then(convert_quantization_diff),
+        on_disk: diff.on_disk,
+        memory: diff.memory,
+        datatype: None,
+    }
+}
+
+fn convert_quantization_diff(diff: proto::QuantizationConfigDiff) -> Option<StoredQuantization> {
+    use quantization_config::Quantization;
+    use quantization_config_diff::Quantization as Diff;
+
+    let quantization = Some(match diff.quantization? {
+        Diff::Scalar(config) => Quantization::Scalar(config),
+        Diff::Product(config) => Quantization::Product(config),
+        Diff::Binary(config) => Quantization::Binary(config),
+        Diff::Turboquant(config) => Quantization::Turboquant(config),
+        Diff::Disabled(_) => return Some(Vec::new()),
+    });
+    Some(vec![proto::QuantizationConfig { quantization }])
+}

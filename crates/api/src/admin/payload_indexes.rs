@@ -1,0 +1,218 @@
+//! Payload index schemas. `FieldSchema::tuning` holds the JSON form of the index parameters, or an
+//! empty object if the client gave only a type.
+
+use liveshard_model::{
+    Error, FieldSchema, FieldType, Result, Service, TextParams, Tokenizer, TuningParams,
+};
+use qdrant_client::qdrant::{
+    self as proto, payload_index_params::IndexParams, stemming_algorithm::StemmingParams,
+};
+use serde_json::Value;
+
+use super::{
+    json_form::{JsonEnum, JsonForm, map_messages},
+    json_messages::MEMORY,
+    tuning::{decode_tuning, encode_tuning},
+};
+use crate::errors::{build_unsupported_error, reject_feature, require_field};
+
+pub const FIELD_TYPE: &[&str] = &[
+    "keyword", "integer", "float", "geo", "text", "bool", "datetime", "uuid",
+];
+const TOKENIZER: &[&str] = &["", "prefix", "whitespace", "word", "multilingual", "code"];
+
+map_messages! {
+    proto::KeywordIndexParams { is_tenant, on_disk, enable_hnsw, memory in MEMORY, nested }
+    proto::IntegerIndexParams {
+        lookup, range, is_principal, on_disk, enable_hnsw, memory in MEMORY, nested,
+    }
+    proto::FloatIndexParams { is_principal, on_disk, enable_hnsw, memory in MEMORY, nested }
+    proto::GeoIndexParams {}
+    proto::TextIndexParams {
+        tokenizer in TOKENIZER, lowercase, min_token_len, max_token_len, ascii_folding,
+        phrase_matching, on_disk, enable_hnsw, memory in MEMORY, nested,
+    }
+    proto::BoolIndexParams { on_disk, enable_hnsw, memory in MEMORY, nested }
+    proto::DatetimeIndexParams { is_principal, on_disk, enable_hnsw, memory in MEMORY, nested }
+    proto::UuidIndexParams { is_tenant, on_disk, enable_hnsw, memory in MEMORY, nested }
+}
+
+fn get_field_type(params: &IndexParams) -> proto::FieldType {
+    match params {
+        IndexParams::KeywordIndexParams(_) => proto::FieldType::Keyword,
+        IndexParams::IntegerIndexParams(_) => proto::FieldType::Integer,
+        IndexParams::FloatIndexParams(_) => proto::FieldType::Float,
+        IndexParams::GeoIndexParams(_) => proto::FieldType::Geo,
+        IndexParams::TextIndexParams(_) => proto::FieldType::Text,
+        IndexParams::BoolIndexParams(_) => proto::FieldType::Bool,
+        IndexParams::DatetimeIndexParams(_) => proto::FieldType::Datetime,
+        IndexParams::UuidIndexParams(_) => proto::FieldType::Uuid,
+    }
+}
+
+fn add_default_tokenizer(mut params: Value) -> Value {
+    if params["tokenizer"].is_null() {
+        params["tokenizer"] = "word".into();
+    }
+    params
+}
+
+impl JsonForm for IndexParams {
+    fn to_json(&self) -> Option<Value> {
+        let mut json = match self {
+            Self::KeywordIndexParams(params) => {
+                let mut json = params.to_json()?;
+                if params.prefix.is_some() {
+                    json["prefix"] = true.into();
+                }
+                json
+            }
+            Self::IntegerIndexParams(params) => params.to_json()?,
+            Self::FloatIndexParams(params) => params.to_json()?,
+            Self::GeoIndexParams(params) => params.to_json()?,
+            Self::TextIndexParams(params) => add_default_tokenizer(params.to_json()?),
+            Self::BoolIndexParams(params) => params.to_json()?,
+            Self::DatetimeIndexParams(params) => params.to_json()?,
+            Self::UuidIndexParams(params) => params.to_json()?,
+        };
+        json["type"] = i32::from(get_field_type(self)).to_json_name(FIELD_TYPE)?;
+        Some(json)
+    }
+
+    fn from_json(value: &Value, path: &str) -> Result<Self> {
+        use proto::FieldType::*;
+
+        let number = i32::from_json_name(&value["type"], &format!("{path}.type"), FIELD_TYPE)?;
+        Ok(
+            match number
+                .try_into()
+                .expect("FIELD_TYPE lists the variants of FieldType")
+            {
+                Keyword => Self::KeywordIndexParams(proto::KeywordIndexParams {
+                    prefix: read_presence(&value["prefix"]),
+                    ..JsonForm::from_json(value, path)?
+                }),
+                Integer => Self::IntegerIndexParams(JsonForm::from_json(value, path)?),
+                Float => Self::FloatIndexParams(JsonForm::from_json(value, path)?),
+                Geo => Self::GeoIndexParams(JsonForm::from_json(value, path)?),
+                Text => Self::TextIndexParams(proto::TextIndexParams {
+                    stopwords: read_presence(&value["stopwords"]),
+                    stemmer: read_presence(&value["stemmer"]),
+                    scoring: read_presence(&value["scoring"]),
+                    ..JsonForm::from_json(&add_default_tokenizer(value.clone()), path)?
+                }),
+                Bool => Self::BoolIndexParams(JsonForm::from_json(value, path)?),
+                Datetime => Self::DatetimeIndexParams(JsonForm::from_json(value, path)?),
+                Uuid => Self::UuidIndexParams(JsonForm::from_json(value, path)?),
+            },
+        )
+    }
+}
+
+/// Returns an empty message if `option` is enabled, for options whose contents are never used.
+fn read_presence<T: Default>(option: &Value) -> Option<T> {
+    let is_disabled = option.is_null() || option == false || option["type"] == "none";
+    (!is_disabled).then(T::default)
+}
+
+pub async fn create_index(
+    service: &dyn Service,
+    request: proto::CreateFieldIndexCollection,
+) -> Result<()> {
+    let params = request
+        .field_index_params
+        .and_then(|params| params.index_params);
+    let declared_type = request
+        .field_type
+        .and_then(|number| proto::FieldType::try_from(number).ok());
+    let index_type = require_field(
+        params.as_ref().map(get_field_type).or(declared_type),
+        "field_type",
+    )?;
+    if let Some(declared_type) = declared_type.filter(|declared_type| *declared_type != index_type)
+    {
+        return Err(Error::InvalidInput(format!(
+            "`field_type` is {declared_type:?}, but `field_index_params` is for {index_type:?}"
+        )));
+    }
+    let is_nested = params
+        .to_json()
+        .is_some_and(|json| json.get("nested").is_some());
+    reject_feature(is_nested, "`nested` in a payload index")?;
+
+    let tuning = params
+        .as_ref()
+        .map(encode_tuning)
+        .transpose()?
+        .unwrap_or_default();
+    let field_type = match index_type {
+        proto::FieldType::Keyword => FieldType::Keyword,
+        proto::FieldType::Integer => FieldType::Integer,
+        proto::FieldType::Float => FieldType::Float,
+        proto::FieldType::Bool => FieldType::Bool,
+        proto::FieldType::Datetime => FieldType::Datetime,
+        proto::FieldType::Uuid => FieldType::Uuid,
+        proto::FieldType::Geo => return Err(build_unsupported_error("geo indexes")),
+        proto::FieldType::Text => FieldType::Text(convert_text_params(match params {
+            Some(IndexParams::TextIndexParams(params)) => params,
+            _ => proto::TextIndexParams::default(),
+        })?),
+    };
+    let schema = FieldSchema { field_type, tuning };
+    service
+        .set_payload_index(
+            &request.collection_name,
+            request.field_name.parse()?,
+            Some(schema),
+        )
+        .await
+}
+
+fn convert_text_params(params: proto::TextIndexParams) -> Result<TextParams> {
+    let has_stemmer = params.stemmer.is_some_and(|stemmer| {
+        !matches!(stemmer.stemming_params, Some(StemmingParams::Disabled(_)))
+    });
+    reject_feature(has_stemmer, "`stemmer` in a text index")?;
+    reject_feature(params.stopwords.is_some(), "`stopwords` in a text index")?;
+    reject_feature(params.scoring.is_some(), "`scoring` in a text index")?;
+    reject_feature(
+        params.ascii_folding == Some(true),
+        "`ascii_folding` in a text index",
+    )?;
+    let tokenizer = match params.tokenizer.try_into() {
+        Ok(proto::TokenizerType::Unknown | proto::TokenizerType::Word) => Tokenizer::Word,
+        Ok(proto::TokenizerType::Whitespace) => Tokenizer::Whitespace,
+        Ok(proto::TokenizerType::Prefix) => Tokenizer::Prefix,
+        _ => {
+            return Err(build_unsupported_error(
+                "a `tokenizer` other than word, whitespace and prefix",
+            ));
+        }
+    };
+    Ok(TextParams {
+        tokenizer,
+        lowercase: params.lowercase.unwrap_or(true),
+        min_token_length: params.min_token_len.map(|length| length as usize),
+        max_token_length: params.max_token_len.map(|length| length as usize),
+    })
+}
+
+pub fn describe_index(schema: &FieldSchema, point_count: u64) -> Result<proto::PayloadSchemaInfo> {
+    let data_type = match schema.field_type {
+        FieldType::Keyword => proto::PayloadSchemaType::Keyword,
+        FieldType::Integer => proto::PayloadSchemaType::Integer,
+        FieldType::Float => proto::PayloadSchemaType::Float,
+        FieldType::Bool => proto::PayloadSchemaType::Bool,
+        FieldType::Datetime => proto::PayloadSchemaType::Datetime,
+        FieldType::Uuid => proto::PayloadSchemaType::Uuid,
+        FieldType::Text(_) => proto::PayloadSchemaType::Text,
+    };
+    let has_params = schema.tuning != TuningParams::default();
+    Ok(proto::PayloadSchemaInfo {
+        data_type: data_type.into(),
+        params: has_params
+            .then(|| decode_tuning(&schema.tuning))
+            .transpose()?,
+        points: Some(point_count),
+    })
+}

@@ -1,0 +1,66 @@
+//! The stored form of `TuningParams`. Only the values that a client set are stored.
+//!
+//! The same structs encode a JSON merge patch, in which an absent field keeps its stored value.
+
+use std::collections::HashMap;
+
+use liveshard_model::{Error, Result, TuningParams};
+use qdrant_client::qdrant as proto;
+use serde_json::Value;
+
+use super::{
+    json_form::{JsonEnum, JsonForm, map_messages, require_object},
+    json_messages::{DATATYPE, MEMORY, RESCORING_STRATEGY, SHARDING_METHOD},
+};
+use crate::requests::encode_payload;
+
+/// One configuration, or none if quantization is disabled. It is an array because a merge patch
+/// replaces an array, whereas it would merge the objects of two quantization methods.
+pub type StoredQuantization = Vec<proto::QuantizationConfig>;
+
+#[derive(Default)]
+pub struct CollectionTuning {
+    /// Whether `vectors` was given as a map. Frameworks branch on the form that is returned.
+    pub has_vector_map: Option<bool>,
+    pub vectors: HashMap<String, VectorTuning>,
+    /// Never holds `replication_factor`, which is part of the model.
+    pub params: Option<proto::CollectionParamsDiff>,
+    pub sharding_method: Option<i32>,
+    pub hnsw_config: Option<proto::HnswConfigDiff>,
+    pub optimizer_config: Option<proto::OptimizersConfigDiff>,
+    pub wal_config: Option<proto::WalConfigDiff>,
+    pub quantization: Option<StoredQuantization>,
+    pub rescoring_strategy: Option<i32>,
+    pub metadata: HashMap<String, proto::Value>,
+}
+
+#[derive(Default)]
+pub struct VectorTuning {
+    pub hnsw_config: Option<proto::HnswConfigDiff>,
+    pub quantization: Option<StoredQuantization>,
+    pub on_disk: Option<bool>,
+    pub memory: Option<i32>,
+    pub datatype: Option<i32>,
+}
+
+map_messages! {
+    CollectionTuning {
+        has_vector_map, vectors, params, sharding_method in SHARDING_METHOD, hnsw_config,
+        optimizer_config, wal_config, quantization, rescoring_strategy in RESCORING_STRATEGY,
+        metadata,
+    }
+    VectorTuning { hnsw_config, quantization, on_disk, memory in MEMORY, datatype in DATATYPE }
+}
+
+pub fn encode_tuning<T: JsonForm>(tuning: &T) -> Result<TuningParams> {
+    let json = tuning.to_json().unwrap_or_default();
+    // A protobuf message can lack a value that the JSON form requires. Reject it before it is
+    // stored, or every later `decode_tuning` would fail.
+    T::from_json(&json, "config")?;
+    encode_payload(require_object(&json, "config")?)
+}
+
+pub fn decode_tuning<T: JsonForm>(tuning: &TuningParams) -> Result<T> {
+    T::from_json(&Value::Object(tuning.to_object()), "tuning")
+        .map_err(|error| Error::Internal(format!("cannot decode stored parameters: {error}")))
+}

@@ -1,0 +1,145 @@
+//! The table from gRPC methods to their handlers.
+
+use std::{sync::Arc, time::Instant};
+
+use async_trait::async_trait;
+use liveshard_model::Service;
+use qdrant_client::qdrant::{
+    self as proto, collections_server::Collections, points_server::Points, qdrant_server::Qdrant,
+    snapshots_server::Snapshots,
+};
+use tonic::{Request, Response, Status};
+
+use super::{collections, encode_error, points, queries};
+use crate::{
+    PROTOCOL_VERSION, SERVER_TITLE,
+    errors::{SHARD_KEYS, build_unsupported_error},
+};
+
+pub struct Dispatcher(pub Arc<dyn Service>);
+
+/// Implements a service trait. It fills in the `time` field of each handler's response.
+macro_rules! implement_service {
+    (
+        $service:ident
+        supported { $($method:ident($request:ident) -> $response:ident = $handler:path;)* }
+        unsupported { $($missing:ident($input:ident) -> $output:ident = $feature:expr;)* }
+    ) => {
+        #[async_trait]
+        impl $service for Dispatcher {
+            $(async fn $method(
+                &self,
+                request: Request<proto::$request>,
+            ) -> Result<Response<proto::$response>, Status> {
+                let start_time = Instant::now();
+                let result = $handler(&*self.0, request.into_inner()).await;
+                let mut response = result.map_err(encode_error)?;
+                response.time = start_time.elapsed().as_secs_f64();
+                Ok(Response::new(response))
+            })*
+
+            $(async fn $missing(
+                &self,
+                _: Request<proto::$input>,
+            ) -> Result<Response<proto::$output>, Status> {
+                Err(encode_error(build_unsupported_error($feature)))
+            })*
+        }
+    };
+}
+
+#[async_trait]
+impl Qdrant for Dispatcher {
+    async fn health_check(
+        &self,
+        _: Request<proto::HealthCheckRequest>,
+    ) -> Result<Response<proto::HealthCheckReply>, Status> {
+        Ok(Response::new(proto::HealthCheckReply {
+            title: SERVER_TITLE.into(),
+            version: PROTOCOL_VERSION.into(),
+            commit: None,
+        }))
+    }
+}
+
+implement_service! {
+    Collections
+    supported {
+        get(GetCollectionInfoRequest) -> GetCollectionInfoResponse = collections::get_collection;
+        list(ListCollectionsRequest) -> ListCollectionsResponse = collections::list_collections;
+        create(CreateCollection) -> CollectionOperationResponse = collections::create_collection;
+        update(UpdateCollection) -> CollectionOperationResponse = collections::update_collection;
+        delete(DeleteCollection) -> CollectionOperationResponse = collections::delete_collection;
+        collection_exists(CollectionExistsRequest) -> CollectionExistsResponse
+            = collections::check_existence;
+        update_aliases(ChangeAliases) -> CollectionOperationResponse = collections::update_aliases;
+        list_aliases(ListAliasesRequest) -> ListAliasesResponse = collections::list_aliases;
+        list_collection_aliases(ListCollectionAliasesRequest) -> ListAliasesResponse
+            = collections::list_collection_aliases;
+        collection_cluster_info(CollectionClusterInfoRequest) -> CollectionClusterInfoResponse
+            = collections::list_replicas;
+        update_collection_cluster_setup(UpdateCollectionClusterSetupRequest)
+            -> UpdateCollectionClusterSetupResponse = collections::change_shard;
+    }
+    unsupported {
+        create_shard_key(CreateShardKeyRequest) -> CreateShardKeyResponse = SHARD_KEYS;
+        delete_shard_key(DeleteShardKeyRequest) -> DeleteShardKeyResponse = SHARD_KEYS;
+        list_shard_keys(ListShardKeysRequest) -> ListShardKeysResponse = SHARD_KEYS;
+    }
+}
+
+implement_service! {
+    Points
+    supported {
+        upsert(UpsertPoints) -> PointsOperationResponse = points::upsert_points;
+        delete(DeletePoints) -> PointsOperationResponse = points::delete_points;
+        set_payload(SetPayloadPoints) -> PointsOperationResponse = points::set_payload;
+        overwrite_payload(SetPayloadPoints) -> PointsOperationResponse = points::overwrite_payload;
+        delete_payload(DeletePayloadPoints) -> PointsOperationResponse = points::delete_payload;
+        clear_payload(ClearPayloadPoints) -> PointsOperationResponse = points::clear_payload;
+        create_field_index(CreateFieldIndexCollection) -> PointsOperationResponse
+            = points::create_index;
+        delete_field_index(DeleteFieldIndexCollection) -> PointsOperationResponse
+            = points::delete_index;
+        get(GetPoints) -> GetResponse = queries::retrieve_points;
+        scroll(ScrollPoints) -> ScrollResponse = queries::scroll_points;
+        count(CountPoints) -> CountResponse = queries::count_points;
+        query(QueryPoints) -> QueryResponse = queries::query_points;
+        query_batch(QueryBatchPoints) -> QueryBatchResponse = queries::query_batch;
+        search(SearchPoints) -> SearchResponse = queries::search_points;
+        search_batch(SearchBatchPoints) -> SearchBatchResponse = queries::search_batch;
+    }
+    unsupported {
+        update_vectors(UpdatePointVectors) -> PointsOperationResponse = "vector updates";
+        delete_vectors(DeletePointVectors) -> PointsOperationResponse = "vector updates";
+        create_vector_name(CreateVectorNameRequest) -> PointsOperationResponse
+            = "vector schema changes";
+        delete_vector_name(DeleteVectorNameRequest) -> PointsOperationResponse
+            = "vector schema changes";
+        update_batch(UpdateBatchPoints) -> UpdateBatchResponse = "mixed update batches";
+        search_groups(SearchPointGroups) -> SearchGroupsResponse = "grouped queries";
+        query_groups(QueryPointGroups) -> QueryGroupsResponse = "grouped queries";
+        recommend(RecommendPoints) -> RecommendResponse = "`recommend` queries";
+        recommend_batch(RecommendBatchPoints) -> RecommendBatchResponse = "`recommend` queries";
+        recommend_groups(RecommendPointGroups) -> RecommendGroupsResponse = "`recommend` queries";
+        discover(DiscoverPoints) -> DiscoverResponse = "`discover` queries";
+        discover_batch(DiscoverBatchPoints) -> DiscoverBatchResponse = "`discover` queries";
+        facet(FacetCounts) -> FacetResponse = "facets";
+        search_matrix_pairs(SearchMatrixPoints) -> SearchMatrixPairsResponse = "distance matrices";
+        search_matrix_offsets(SearchMatrixPoints) -> SearchMatrixOffsetsResponse
+            = "distance matrices";
+    }
+}
+
+implement_service! {
+    Snapshots
+    supported {}
+    unsupported {
+        create(CreateSnapshotRequest) -> CreateSnapshotResponse = "snapshots";
+        list(ListSnapshotsRequest) -> ListSnapshotsResponse = "snapshots";
+        delete(DeleteSnapshotRequest) -> DeleteSnapshotResponse = "snapshots";
+        create_full(CreateFullSnapshotRequest) -> CreateSnapshotResponse = "snapshots";
+        list_full(ListFullSnapshotsRequest) -> ListSnapshotsResponse = "snapshots";
+        delete_full(DeleteFullSnapshotRequest) -> DeleteSnapshotResponse = "snapshots";
+    }
+}

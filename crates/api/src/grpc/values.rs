@@ -1,0 +1,162 @@
+//! The protobuf form of ids, vectors, payloads and points.
+
+use std::collections::HashMap;
+
+use liveshard_model::{
+    Error, JsonObject, NamedVectors, Payload, Point, PointId, Record, Result, ScoredRecord, Vector,
+};
+use qdrant_client::qdrant::{
+    self as proto, point_id::PointIdOptions, value::Kind, vector, vector_output, vectors,
+    vectors_output,
+};
+use serde_json::{Number, Value};
+
+use crate::{
+    errors::{
+        INFERENCE, MULTI_VECTORS, SPARSE_VECTORS, build_unsupported_error, reject_feature,
+        require_field,
+    },
+    requests::{encode_payload, get_bare_vector, parse_uuid},
+};
+
+pub fn decode_id(id: proto::PointId) -> Result<PointId> {
+    match require_field(id.point_id_options, "point_id_options")? {
+        PointIdOptions::Num(number) => Ok(PointId::Integer(number)),
+        PointIdOptions::Uuid(text) => parse_uuid(&text),
+    }
+}
+
+pub fn decode_ids<T: FromIterator<PointId>>(ids: Vec<proto::PointId>) -> Result<T> {
+    ids.into_iter().map(decode_id).collect()
+}
+
+pub fn decode_point(point: proto::PointStruct) -> Result<Point> {
+    let options = point.vectors.and_then(|vectors| vectors.vectors_options);
+    let vectors = match require_field(options, "vectors")? {
+        vectors::VectorsOptions::Vector(vector) => [(String::new(), decode_vector(vector)?)].into(),
+        vectors::VectorsOptions::Vectors(named) => named
+            .vectors
+            .into_iter()
+            .map(|(name, vector)| Ok((name, decode_vector(vector)?)))
+            .collect::<Result<_>>()?,
+    };
+    Ok(Point {
+        id: decode_id(require_field(point.id, "id")?)?,
+        vectors,
+        payload: decode_payload(point.payload)?,
+    })
+}
+
+#[expect(deprecated, reason = "older clients send `data` instead of `dense`")]
+fn decode_vector(vector: proto::Vector) -> Result<Vector> {
+    reject_feature(vector.indices.is_some(), SPARSE_VECTORS)?;
+    reject_feature(vector.vectors_count.is_some(), MULTI_VECTORS)?;
+    match vector.vector {
+        None => Ok(vector.data.into()),
+        Some(vector::Vector::Dense(dense)) => Ok(dense.data.into()),
+        Some(vector::Vector::Sparse(_)) => Err(build_unsupported_error(SPARSE_VECTORS)),
+        Some(vector::Vector::MultiDense(_)) => Err(build_unsupported_error(MULTI_VECTORS)),
+        Some(_) => Err(build_unsupported_error(INFERENCE)),
+    }
+}
+
+pub fn decode_payload(fields: HashMap<String, proto::Value>) -> Result<Payload> {
+    encode_payload(&decode_object(fields)?)
+}
+
+/// Sorts the keys, so that the stored bytes do not depend on the iteration order of `fields`.
+fn decode_object(fields: HashMap<String, proto::Value>) -> Result<JsonObject> {
+    let mut object = JsonObject::with_capacity(fields.len());
+    for (key, value) in fields {
+        let value = decode_value(&key, value)?;
+        object.insert(key, value);
+    }
+    object.sort_keys();
+    Ok(object)
+}
+
+fn decode_value(key: &str, value: proto::Value) -> Result<Value> {
+    Ok(match value.kind {
+        None | Some(Kind::NullValue(_)) => Value::Null,
+        Some(Kind::BoolValue(boolean)) => boolean.into(),
+        Some(Kind::IntegerValue(integer)) => integer.into(),
+        Some(Kind::StringValue(text)) => text.into(),
+        Some(Kind::DoubleValue(number)) => {
+            Value::Number(Number::from_f64(number).ok_or_else(|| {
+                Error::InvalidInput(format!(
+                    "payload key `{key}` holds {number}: expected a finite number"
+                ))
+            })?)
+        }
+        Some(Kind::StructValue(object)) => decode_object(object.fields)?.into(),
+        Some(Kind::ListValue(list)) => list
+            .values
+            .into_iter()
+            .map(|element| decode_value(key, element))
+            .collect::<Result<_>>()?,
+    })
+}
+
+pub fn encode_id(id: PointId) -> proto::PointId {
+    match id {
+        PointId::Integer(number) => number.into(),
+        PointId::Uuid(uuid) => uuid.to_string().into(),
+    }
+}
+
+fn encode_vector(vector: &Vector) -> proto::VectorOutput {
+    let dense = proto::DenseVector {
+        data: vector.to_vec(),
+    };
+    proto::VectorOutput {
+        vector: Some(vector_output::Vector::Dense(dense)),
+        ..Default::default()
+    }
+}
+
+fn encode_vectors(vectors: NamedVectors) -> proto::VectorsOutput {
+    let options = match get_bare_vector(&vectors) {
+        Some(vector) => vectors_output::VectorsOptions::Vector(encode_vector(vector)),
+        None => vectors_output::VectorsOptions::Vectors(proto::NamedVectorsOutput {
+            vectors: vectors
+                .into_iter()
+                .map(|(name, vector)| (name, encode_vector(&vector)))
+                .collect(),
+        }),
+    };
+    proto::VectorsOutput {
+        vectors_options: Some(options),
+    }
+}
+
+pub fn encode_record(record: Record) -> proto::RetrievedPoint {
+    let fields = record
+        .payload
+        .map(|payload| payload.to_object())
+        .unwrap_or_default();
+    proto::RetrievedPoint {
+        id: Some(encode_id(record.id)),
+        payload: fields
+            .into_iter()
+            .map(|(key, value)| (key, value.into()))
+            .collect(),
+        vectors: record.vectors.map(encode_vectors),
+        ..Default::default()
+    }
+}
+
+pub fn encode_scored_records(records: Vec<ScoredRecord>) -> Vec<proto::ScoredPoint> {
+    let encode_scored_record = |ScoredRecord { score, record }| {
+        let version = record.version;
+        let point = encode_record(record);
+        proto::ScoredPoint {
+            id: point.id,
+            payload: point.payload,
+            vectors: point.vectors,
+            score,
+            version,
+            ..Default::default()
+        }
+    };
+    records.into_iter().map(encode_scored_record).collect()
+}

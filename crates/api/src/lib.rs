@@ -1,0 +1,21 @@
+//! Qdrant-compatible REST and gRPC servers over a [`liveshard_model::Service`].
+//!
+//! This crate checks syntax and rejects the Qdrant features that liveshard lacks. The service
+//! checks everything else: dimensions, limits and finiteness.
+//!
+//! `rest` and `grpc` each convert point requests directly to the model. Administrative requests
+//! have one implementation, in `admin`.
+
+mod admin;
+mod errors;
+mod grpc;
+mod requests;
+mod rest;
+
+pub use grpc::serve_grpc;
+pub use rest::serve_rest;
+
+const SERVER_TITLE: &str = "liveshard";
+
+/// The Qdrant version whose protocol is served. Clients compare it with their own version.
+const PROTOCOL_VERSION: &str = "1.21.0";

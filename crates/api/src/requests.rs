@@ -1,0 +1,140 @@
+//! The parts of point requests that do not depend on the protocol.
+
+use liveshard_model::{
+    Condition, Error, Filter, JsonObject, JsonPath, NamedVectors, Payload, PayloadUpdate, PointId,
+    Predicate, QueryRequest, Result, ScoredRecord, SearchEffort, Service, Vector,
+};
+
+use crate::errors::reject_feature;
+
+pub const DEFAULT_LIMIT: usize = 10;
+
+/// `serde_json` interprets an object that starts with this key as embedded JSON text, so a stored
+/// payload that contains the key might not parse again.
+const RESERVED_KEY: &str = "$serde_json::private::RawValue";
+
+fn reject_reserved_key(text: &str) -> Result<()> {
+    if text.contains(RESERVED_KEY) {
+        return Err(Error::InvalidInput(format!(
+            "the key `{RESERVED_KEY}` is reserved"
+        )));
+    }
+    Ok(())
+}
+
+fn check_object_keys(object: &JsonObject) -> Result<()> {
+    object.iter().try_for_each(|(key, value)| {
+        reject_reserved_key(key)?;
+        check_nested_keys(value)
+    })
+}
+
+fn check_nested_keys(value: &serde_json::Value) -> Result<()> {
+    match value {
+        serde_json::Value::Object(object) => check_object_keys(object),
+        serde_json::Value::Array(elements) => elements.iter().try_for_each(check_nested_keys),
+        _ => Ok(()),
+    }
+}
+
+pub fn encode_payload(object: &JsonObject) -> Result<Payload> {
+    check_object_keys(object)?;
+    Ok(Payload::from_object(object))
+}
+
+pub fn build_payload_merge(payload: Payload, key: Option<&str>) -> Result<PayloadUpdate> {
+    key.map(reject_reserved_key).transpose()?;
+    let key = key.map(str::parse).transpose()?;
+    Ok(PayloadUpdate::Merge { payload, key })
+}
+
+pub fn build_payload_replacement(payload: Payload, key: Option<&str>) -> Result<PayloadUpdate> {
+    reject_feature(key.is_some(), "`key` in a payload overwrite")?;
+    Ok(PayloadUpdate::Replace(payload))
+}
+
+pub fn parse_paths(keys: &[String]) -> Result<Vec<JsonPath>> {
+    keys.iter().map(|key| key.parse()).collect()
+}
+
+pub fn parse_uuid(text: &str) -> Result<PointId> {
+    text.parse().map(PointId::Uuid).map_err(|_| {
+        Error::InvalidInput(format!(
+            "invalid point id {text:?}: expected an unsigned integer or a UUID"
+        ))
+    })
+}
+
+/// The tests of one field condition are combined with OR.
+pub fn build_field_condition(
+    key: &str,
+    predicates: Vec<Predicate>,
+    is_empty: Option<bool>,
+    is_null: Option<bool>,
+) -> Result<Condition> {
+    let path: JsonPath = key.parse()?;
+    let build_test = |predicate| Condition::Field {
+        key: path.clone(),
+        predicate,
+    };
+    let mut should: Vec<_> = predicates.into_iter().map(build_test).collect();
+    for (expected, predicate) in [(is_empty, Predicate::IsEmpty), (is_null, Predicate::IsNull)] {
+        match expected {
+            Some(true) => should.push(build_test(predicate)),
+            Some(false) => should.push(Condition::Filter(Filter {
+                must_not: vec![build_test(predicate)],
+                ..Filter::default()
+            })),
+            None => {}
+        }
+    }
+    match should.len() {
+        0 => Err(Error::InvalidInput(format!(
+            "the condition on key `{key}` has no test: expected `match`, `range`, \
+             `values_count`, `is_empty` or `is_null`"
+        ))),
+        1 => Ok(should.remove(0)),
+        _ => Ok(Condition::Filter(Filter {
+            should,
+            ..Filter::default()
+        })),
+    }
+}
+
+pub fn select_search_effort(exact: Option<bool>, hnsw_ef: Option<u64>) -> SearchEffort {
+    match (exact, hnsw_ef) {
+        (Some(true), _) => SearchEffort::Exact,
+        (_, Some(hnsw_ef)) => SearchEffort::Scaled(hnsw_ef.try_into().unwrap_or(u32::MAX)),
+        (_, None) => SearchEffort::Default,
+    }
+}
+
+/// Responses carry a bare vector instead of a map when the unnamed vector is the only one.
+pub fn get_bare_vector(vectors: &NamedVectors) -> Option<&Vector> {
+    vectors.get("").filter(|_| vectors.len() == 1)
+}
+
+pub async fn run_single_query(
+    service: &dyn Service,
+    name: &str,
+    request: QueryRequest,
+) -> Result<Vec<ScoredRecord>> {
+    let mut results = service.query_points(name, vec![request]).await?;
+    Ok(results
+        .pop()
+        .expect("the service returns one result list per request"))
+}
+
+/// Runs a large conversion on a blocking thread, so that it does not delay the searches that share
+/// the executor thread. A small conversion costs less than the thread handoff.
+pub async fn run_conversion<T: Send + 'static>(
+    is_large: bool,
+    convert: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    if !is_large {
+        return convert();
+    }
+    tokio::task::spawn_blocking(convert)
+        .await
+        .map_err(|error| Error::Internal(format!("the conversion task failed: {error}")))?
+}

@@ -1,0 +1,174 @@
+//! The input of a handler, and the envelope around its result.
+
+use std::{fmt::Display, str::FromStr, sync::Arc, time::Instant};
+
+use axum::{
+    Json,
+    extract::{FromRequestParts, Query, RawPathParams, Request, State},
+    http::{HeaderValue, StatusCode, Uri, header},
+    response::{IntoResponse, Response},
+    routing::{MethodFilter, MethodRouter, on},
+};
+use bytes::Bytes;
+use liveshard_model::{Error, Result, Service};
+use serde::{Serialize, de::DeserializeOwned};
+use serde_json::json;
+
+use crate::{admin::json_form::JsonForm, errors::RETRY_AFTER_SECONDS, requests::run_conversion};
+
+/// Applies after decompression.
+const MAX_BODY_BYTES: usize = 32 << 20;
+
+/// A larger body is parsed on a blocking thread.
+const MAX_INLINE_BODY_BYTES: usize = 128 << 10;
+
+const INITIAL_RESPONSE_BYTES: usize = 1024;
+
+pub struct Call {
+    pub service: Arc<dyn Service>,
+    path_params: RawPathParams,
+    uri: Uri,
+    body: Bytes,
+}
+
+impl Call {
+    async fn from_request(service: Arc<dyn Service>, request: Request) -> Result<Self> {
+        let (mut parts, body) = request.into_parts();
+        let path_params = RawPathParams::from_request_parts(&mut parts, &())
+            .await
+            .map_err(|rejection| Error::InvalidInput(rejection.body_text()))?;
+        let body = axum::body::to_bytes(body, MAX_BODY_BYTES)
+            .await
+            .map_err(|error| {
+                Error::InvalidInput(format!(
+                    "cannot read the request body (at most {MAX_BODY_BYTES} bytes): {error}"
+                ))
+            })?;
+        Ok(Self {
+            service,
+            path_params,
+            uri: parts.uri,
+            body,
+        })
+    }
+
+    pub fn get_path_param(&self, name: &str) -> &str {
+        let param = self.path_params.iter().find(|(key, _)| *key == name);
+        param.expect("the route declares the parameter").1
+    }
+
+    pub fn get_collection_name(&self) -> &str {
+        self.get_path_param("name")
+    }
+
+    pub fn parse_path_param<T: FromStr<Err: Display>>(&self, name: &str) -> Result<T> {
+        parse_param(name, self.get_path_param(name))
+    }
+
+    /// Parses a boolean query parameter that defaults to false.
+    pub fn parse_flag(&self, name: &str) -> Result<bool> {
+        let Query(params) = Query::<Vec<(String, String)>>::try_from_uri(&self.uri)
+            .map_err(|rejection| Error::InvalidInput(rejection.body_text()))?;
+        let param = params.iter().find(|(key, _)| key == name);
+        param.map_or(Ok(false), |(_, text)| {
+            parse_param(name, &text.to_ascii_lowercase())
+        })
+    }
+
+    pub async fn parse_body<T: DeserializeOwned + Send + 'static>(&mut self) -> Result<T> {
+        let body = std::mem::take(&mut self.body);
+        run_conversion(body.len() > MAX_INLINE_BODY_BYTES, move || {
+            parse_json(&body)
+        })
+        .await
+    }
+
+    /// Parses the body as the JSON form of a protobuf message.
+    pub async fn parse_message<T: JsonForm>(&mut self) -> Result<T> {
+        T::from_json(&self.parse_body().await?, "body")
+    }
+}
+
+fn parse_param<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T> {
+    text.parse()
+        .map_err(|error| Error::InvalidInput(format!("invalid `{name}` {text:?}: {error}")))
+}
+
+fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    let text = str::from_utf8(body)
+        .map_err(|error| Error::InvalidInput(format!("invalid JSON body: {error}")))?;
+    serde_json::from_str(text).map_err(|error| {
+        // Tracking the path costs time per vector component, so only a failed parse repeats with it.
+        let tracked =
+            serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_str(text));
+        Error::InvalidInput(match tracked {
+            Err(tracked) if tracked.path().iter().len() > 0 => {
+                format!("invalid JSON body at `{}`: {error}", tracked.path())
+            }
+            _ => format!("invalid JSON body: {error}"),
+        })
+    })
+}
+
+/// Serves `method` with `handler`, whose result is wrapped in Qdrant's response envelope.
+pub fn bind_handler<T, F>(
+    method: MethodFilter,
+    handler: impl Fn(Call) -> F + Clone + Send + Sync + 'static,
+) -> MethodRouter<Arc<dyn Service>>
+where
+    T: Serialize,
+    F: Future<Output = Result<T>> + Send,
+{
+    on(method, move |State(service), request: Request| async move {
+        let start_time = Instant::now();
+        let result = async { handler(Call::from_request(service, request).await?).await }.await;
+        let time = start_time.elapsed().as_secs_f64();
+        result
+            .and_then(|result| encode_result(result, time))
+            .unwrap_or_else(|error| encode_error(&error, time))
+    })
+}
+
+fn encode_result<T: Serialize>(result: T, time: f64) -> Result<Response> {
+    #[derive(Serialize)]
+    struct Envelope<T> {
+        result: T,
+        status: &'static str,
+        time: f64,
+    }
+
+    let mut body = Vec::with_capacity(INITIAL_RESPONSE_BYTES);
+    serde_json::to_writer(
+        &mut body,
+        &Envelope {
+            result,
+            status: "ok",
+            time,
+        },
+    )
+    .map_err(|error| Error::Internal(format!("cannot serialize the response: {error}")))?;
+    let content_type = HeaderValue::from_static("application/json");
+    Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
+}
+
+pub fn encode_error(error: &Error, time: f64) -> Response {
+    let status = match error {
+        // `Unsupported` is not 501, because proxies and clients treat 5xx as a server failure.
+        Error::InvalidInput(_) | Error::Unsupported(_) => StatusCode::BAD_REQUEST,
+        Error::OutOfRange(_) => StatusCode::UNPROCESSABLE_ENTITY,
+        Error::NotFound(_) => StatusCode::NOT_FOUND,
+        Error::AlreadyExists(_) => StatusCode::CONFLICT,
+        Error::Overloaded(_) => StatusCode::TOO_MANY_REQUESTS,
+        Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+        Error::UnknownOutcome(_) => StatusCode::GATEWAY_TIMEOUT,
+        Error::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,
+    };
+    let body = json!({"status": {"error": error.to_string()}, "time": time});
+    let mut response = (status, Json(body)).into_response();
+    if status == StatusCode::TOO_MANY_REQUESTS {
+        response
+            .headers_mut()
+            .insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS.into());
+    }
+    response
+}

@@ -1,0 +1,124 @@
+//! Handlers for collections, payload indexes and aliases.
+
+use liveshard_model::{Error, Result};
+use qdrant_client::qdrant as proto;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::{
+    call::Call,
+    points::{UpdateResult, parse_update_status},
+};
+use crate::admin::{
+    aliases, collection_info, collections,
+    json_form::{JsonEnum, JsonForm},
+    payload_indexes::{self, FIELD_TYPE},
+};
+
+pub async fn list_collections(call: Call) -> Result<Value> {
+    let names = call.service.list_collections().await?;
+    let collections: Value = names.iter().map(|name| json!({"name": name})).collect();
+    Ok(json!({"collections": collections}))
+}
+
+pub async fn get_collection(call: Call) -> Result<impl Serialize> {
+    let info =
+        collection_info::describe_collection(&*call.service, call.get_collection_name()).await?;
+    Ok(info.to_json())
+}
+
+pub async fn check_existence(call: Call) -> Result<Value> {
+    let exists = collections::has_collection(&*call.service, call.get_collection_name()).await?;
+    Ok(json!({"exists": exists}))
+}
+
+pub async fn create_collection(mut call: Call) -> Result<bool> {
+    let request = proto::CreateCollection {
+        collection_name: call.get_collection_name().into(),
+        ..call.parse_message().await?
+    };
+    collections::create_collection(&*call.service, request).await?;
+    Ok(true)
+}
+
+pub async fn update_collection(mut call: Call) -> Result<bool> {
+    let request = proto::UpdateCollection {
+        collection_name: call.get_collection_name().into(),
+        ..call.parse_message().await?
+    };
+    collections::update_collection(&*call.service, request).await?;
+    Ok(true)
+}
+
+pub async fn delete_collection(call: Call) -> Result<bool> {
+    call.service
+        .delete_collection(call.get_collection_name())
+        .await
+}
+
+pub async fn create_index(mut call: Call) -> Result<UpdateResult> {
+    #[derive(Deserialize)]
+    struct IndexBody {
+        field_name: String,
+        #[serde(alias = "field_type")]
+        field_schema: Value,
+    }
+
+    let status = parse_update_status(&call)?;
+    let IndexBody {
+        field_name,
+        field_schema,
+    } = call.parse_body().await?;
+    let mut request = proto::CreateFieldIndexCollection {
+        collection_name: call.get_collection_name().into(),
+        field_name,
+        ..Default::default()
+    };
+    if field_schema.is_object() {
+        request.field_index_params = JsonForm::from_json(&field_schema, "field_schema")?;
+    } else {
+        request.field_type = Some(i32::from_json_name(
+            &field_schema,
+            "field_schema",
+            FIELD_TYPE,
+        )?);
+    }
+    payload_indexes::create_index(&*call.service, request).await?;
+    Ok(UpdateResult {
+        operation_id: None,
+        status,
+    })
+}
+
+pub async fn delete_index(call: Call) -> Result<UpdateResult> {
+    let status = parse_update_status(&call)?;
+    let key = call.parse_path_param("field_name")?;
+    call.service
+        .set_payload_index(call.get_collection_name(), key, None)
+        .await?;
+    Ok(UpdateResult {
+        operation_id: None,
+        status,
+    })
+}
+
+pub async fn list_aliases(call: Call) -> Result<impl Serialize> {
+    Ok(aliases::list_aliases(&*call.service, None).await?.to_json())
+}
+
+pub async fn list_collection_aliases(call: Call) -> Result<impl Serialize> {
+    let name = Some(call.get_collection_name());
+    Ok(aliases::list_aliases(&*call.service, name).await?.to_json())
+}
+
+pub async fn update_aliases(mut call: Call) -> Result<bool> {
+    let name = call.get_collection_name();
+    if name != "aliases" {
+        return Err(Error::NotFound(format!(
+            "no route matches POST /collections/{name}"
+        )));
+    }
+    let request = call.parse_message().await?;
+    aliases::update_aliases(&*call.service, request).await?;
+    Ok(true)
+}

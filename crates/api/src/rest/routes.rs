@@ -1,0 +1,133 @@
+//! The table from REST paths to their handlers.
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    extract::State,
+    http::StatusCode,
+    routing::{MethodFilter as Method, any, get},
+};
+use liveshard_model::Service;
+use serde_json::{Value, json};
+
+use super::{
+    call::{bind_handler, encode_error},
+    cluster, collections, points, queries,
+};
+use crate::{
+    PROTOCOL_VERSION, SERVER_TITLE,
+    errors::{SHARD_KEYS, build_unsupported_error},
+};
+
+/// Each path, and every path below it, reports its feature as unsupported.
+const UNSUPPORTED_PATHS: &[(&str, &str)] = &[
+    ("/snapshots", "snapshots"),
+    ("/metrics", "metrics"),
+    ("/telemetry", "telemetry"),
+    ("/issues", "issue reports"),
+    ("/quotas", "quotas"),
+    ("/cluster/settings", "cluster settings"),
+    ("/cluster/telemetry", "telemetry"),
+    ("/cluster/recover", "manual consensus recovery"),
+    ("/collections/{name}/snapshots", "snapshots"),
+    ("/collections/{name}/facet", "facets"),
+    ("/collections/{name}/optimizations", "optimization reports"),
+    ("/collections/{name}/vectors", "vector schema changes"),
+    ("/collections/{name}/points/vectors", "vector updates"),
+    ("/collections/{name}/points/batch", "mixed update batches"),
+    ("/collections/{name}/points/query/groups", "grouped queries"),
+    (
+        "/collections/{name}/points/search/groups",
+        "grouped queries",
+    ),
+    (
+        "/collections/{name}/points/search/matrix",
+        "distance matrices",
+    ),
+    (
+        "/collections/{name}/points/recommend",
+        "`recommend` queries",
+    ),
+    ("/collections/{name}/points/discover", "`discover` queries"),
+    ("/collections/{name}/shards/delete", SHARD_KEYS),
+    ("/collections/{name}/shards/{id}/snapshots", "snapshots"),
+    ("/collections/{name}/shards/{id}/snapshot", "snapshots"),
+];
+
+macro_rules! define_routes {
+    ($($method:ident $path:literal => $handler:expr;)*) => {
+        Router::new()$(.route($path, bind_handler(Method::$method, $handler)))*
+    };
+}
+
+pub fn build_router() -> Router<Arc<dyn Service>> {
+    let mut router = define_routes! {
+        GET "/cluster" => cluster::get_cluster;
+        DELETE "/cluster/peer/{peer_id}" => cluster::remove_peer;
+        PUT "/cluster/peer/{peer_id}/drain" => |call| cluster::set_draining(call, true);
+        DELETE "/cluster/peer/{peer_id}/drain" => |call| cluster::set_draining(call, false);
+        GET "/collections/{name}/cluster" => cluster::list_replicas;
+        POST "/collections/{name}/cluster" => cluster::change_shard;
+
+        GET "/collections" => collections::list_collections;
+        GET "/collections/{name}" => collections::get_collection;
+        PUT "/collections/{name}" => collections::create_collection;
+        PATCH "/collections/{name}" => collections::update_collection;
+        DELETE "/collections/{name}" => collections::delete_collection;
+        GET "/collections/{name}/exists" => collections::check_existence;
+        PUT "/collections/{name}/index" => collections::create_index;
+        DELETE "/collections/{name}/index/{field_name}" => collections::delete_index;
+        GET "/aliases" => collections::list_aliases;
+        GET "/collections/{name}/aliases" => collections::list_collection_aliases;
+        // A literal `/collections/aliases` route would shadow a collection named `aliases`.
+        POST "/collections/{name}" => collections::update_aliases;
+
+        PUT "/collections/{name}/points" => points::upsert_points;
+        POST "/collections/{name}/points/delete" => points::delete_points;
+        POST "/collections/{name}/points/payload" => points::set_payload;
+        PUT "/collections/{name}/points/payload" => points::overwrite_payload;
+        POST "/collections/{name}/points/payload/delete" => points::delete_payload;
+        POST "/collections/{name}/points/payload/clear" => points::clear_payload;
+
+        GET "/collections/{name}/points/{id}" => queries::get_point;
+        POST "/collections/{name}/points" => queries::retrieve_points;
+        POST "/collections/{name}/points/scroll" => queries::scroll_points;
+        POST "/collections/{name}/points/count" => queries::count_points;
+        POST "/collections/{name}/points/query" => queries::query_points;
+        POST "/collections/{name}/points/query/batch" => queries::query_batch;
+        POST "/collections/{name}/points/search" => queries::search_points;
+        POST "/collections/{name}/points/search/batch" => queries::search_batch;
+    };
+
+    let reject_request = |feature: &'static str| {
+        any(move || async move { encode_error(&build_unsupported_error(feature), 0.0) })
+    };
+    for (path, feature) in UNSUPPORTED_PATHS {
+        router = router
+            .route(path, reject_request(feature))
+            .route(&format!("{path}/{{*suffix}}"), reject_request(feature));
+    }
+    router
+        .route("/collections/{name}/shards", reject_request(SHARD_KEYS))
+        .route("/", get(get_version))
+        .route("/healthz", get("healthz check passed"))
+        .route("/livez", get("livez check passed"))
+        .route("/readyz", get(check_readiness))
+}
+
+async fn get_version() -> Json<Value> {
+    Json(json!({
+        "title": SERVER_TITLE,
+        "version": PROTOCOL_VERSION,
+        "liveshard_version": env!("CARGO_PKG_VERSION"),
+    }))
+}
+
+async fn check_readiness(State(service): State<Arc<dyn Service>>) -> (StatusCode, &'static str) {
+    if service.is_ready() {
+        (StatusCode::OK, "all shards are ready")
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, "the node is not ready")
+    }
+}

@@ -1,0 +1,170 @@
+//! The JSON forms that contain vectors. Components are parsed directly into `f32`.
+
+use std::{collections::BTreeMap, fmt};
+
+use liveshard_model::{NamedVectors, QueryTarget, Vector, VectorName};
+use serde::{
+    Deserialize, Deserializer,
+    de::{
+        Error, IgnoredAny, MapAccess, SeqAccess, Visitor,
+        value::{MapAccessDeserializer, SeqAccessDeserializer},
+    },
+};
+
+use super::values::{Wire, deserialize_by_shape};
+use crate::errors::{INFERENCE, MULTI_VECTORS, SPARSE_VECTORS, build_unsupported_error};
+
+const INITIAL_COMPONENT_CAPACITY: usize = 1024;
+
+const UNSUPPORTED_QUERY_KINDS: &[&str] = &[
+    "recommend",
+    "discover",
+    "context",
+    "order_by",
+    "fusion",
+    "rrf",
+    "dbsf",
+    "formula",
+    "sample",
+    "mmr",
+    "relevance_feedback",
+    "text",
+];
+
+/// An `f32` whose type error explains why an array is not a component.
+struct Component(f32);
+
+impl<'de> Deserialize<'de> for Component {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct ComponentVisitor;
+
+        impl Visitor<'_> for ComponentVisitor {
+            type Value = f32;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+                write!(
+                    formatter,
+                    "a number ({})",
+                    build_unsupported_error(MULTI_VECTORS)
+                )
+            }
+
+            fn visit_f64<E>(self, number: f64) -> Result<f32, E> {
+                Ok(number as f32)
+            }
+
+            fn visit_i64<E>(self, number: i64) -> Result<f32, E> {
+                Ok(number as f32)
+            }
+
+            fn visit_u64<E>(self, number: u64) -> Result<f32, E> {
+                Ok(number as f32)
+            }
+        }
+
+        deserializer.deserialize_f32(ComponentVisitor).map(Self)
+    }
+}
+
+fn read_vector<'de, A: SeqAccess<'de>>(mut array: A) -> Result<Vector, A::Error> {
+    let mut components = Vec::with_capacity(INITIAL_COMPONENT_CAPACITY);
+    while let Some(Component(component)) = array.next_element()? {
+        components.push(component);
+    }
+    Ok(components.into())
+}
+
+/// Fails if `key` belongs to one of the objects that Qdrant accepts instead of a dense vector.
+fn reject_vector_object_key<E: Error>(key: &str) -> Result<(), E> {
+    match key {
+        "indices" | "values" => Err(E::custom(build_unsupported_error(SPARSE_VECTORS))),
+        "model" => Err(E::custom(build_unsupported_error(INFERENCE))),
+        _ => Ok(()),
+    }
+}
+
+fn reject_vector_object<'de, A: MapAccess<'de>, T>(mut object: A) -> Result<T, A::Error> {
+    while let Some((key, IgnoredAny)) = object.next_entry::<String, _>()? {
+        reject_vector_object_key(&key)?;
+    }
+    Err(Error::custom("expected an array of numbers, got an object"))
+}
+
+deserialize_by_shape! {
+    Wire<Vector>, "an array of numbers",
+    array(array) => read_vector(array).map(Wire),
+    object(object) => reject_vector_object(object),
+}
+
+deserialize_by_shape! {
+    Wire<NamedVectors>, "a vector or an object of named vectors",
+    array(array) => Ok(Wire([(VectorName::new(), read_vector(array)?)].into())),
+    object(mut object) => {
+        let mut vectors = NamedVectors::new();
+        while let Some((name, Wire(vector))) = object.next_entry()? {
+            vectors.insert(name, vector);
+        }
+        Ok(Wire(vectors))
+    },
+}
+
+/// The `vectors` of a columnar batch.
+pub struct VectorColumns(pub BTreeMap<VectorName, Vec<Wire<Vector>>>);
+
+deserialize_by_shape! {
+    VectorColumns, "an array of vectors or an object of such arrays",
+    array(array) => {
+        let column = Vec::deserialize(SeqAccessDeserializer::new(array))?;
+        Ok(VectorColumns([(VectorName::new(), column)].into()))
+    },
+    object(object) => BTreeMap::deserialize(MapAccessDeserializer::new(object)).map(VectorColumns),
+}
+
+#[derive(Deserialize)]
+pub struct NamedVector {
+    pub name: VectorName,
+    pub vector: Wire<Vector>,
+}
+
+deserialize_by_shape! {
+    Wire<NamedVector>, "a vector or an object with `name` and `vector`",
+    array(array) => {
+        let vector = Wire(read_vector(array)?);
+        Ok(Wire(NamedVector { name: VectorName::new(), vector }))
+    },
+    object(object) => NamedVector::deserialize(MapAccessDeserializer::new(object)).map(Wire),
+}
+
+/// The operand of `nearest`.
+struct Nearest(QueryTarget);
+
+deserialize_by_shape! {
+    Nearest, "a vector or a point id",
+    array(array) => Ok(Nearest(QueryTarget::Vector(read_vector(array)?))),
+    object(object) => reject_vector_object(object),
+    id(id) => Nearest(QueryTarget::Point(id)),
+}
+
+deserialize_by_shape! {
+    Wire<QueryTarget>, "a vector, a point id or an object with `nearest`",
+    array(array) => Ok(Wire(QueryTarget::Vector(read_vector(array)?))),
+    object(object) => read_query_object(object).map(Wire),
+    id(id) => Wire(QueryTarget::Point(id)),
+}
+
+fn read_query_object<'de, A: MapAccess<'de>>(mut object: A) -> Result<QueryTarget, A::Error> {
+    let mut target = None;
+    while let Some(key) = object.next_key::<String>()? {
+        if key == "nearest" {
+            target = Some(object.next_value::<Nearest>()?.0);
+        } else if object.next_value::<Option<IgnoredAny>>()?.is_some() {
+            reject_vector_object_key(&key)?;
+            if UNSUPPORTED_QUERY_KINDS.contains(&&*key) {
+                return Err(Error::custom(build_unsupported_error(format_args!(
+                    "`{key}` queries"
+                ))));
+            }
+        }
+    }
+    target.ok_or_else(|| Error::missing_field("nearest"))
+}
