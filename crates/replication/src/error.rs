@@ -1,0 +1,60 @@
+//! Errors of group operations. The caller adds the name of the shard.
+
+use std::io;
+
+use liveshard_model::{NodeId, ReplicaId};
+use liveshard_wal::WalError;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Wal(#[from] WalError),
+    #[error("replication state of replica {replica_id} is invalid: {source}")]
+    InvalidState {
+        replica_id: ReplicaId,
+        source: io::Error,
+    },
+    #[error(
+        "checkpoint of replica {replica_id} is at index {checkpoint_index}, expected at least the \
+         purged index {purged_index}"
+    )]
+    CheckpointTooOld {
+        replica_id: ReplicaId,
+        checkpoint_index: u64,
+        purged_index: u64,
+    },
+}
+
+/// A retry with the same request id is safe after every variant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum ProposeError {
+    /// Nothing was proposed. Retry on `leader`; without one, retry after a delay or elsewhere.
+    #[error("the replica is not the leader; known leader: {leader:?}")]
+    NotLeader { leader: Option<NodeId> },
+    /// Nothing was proposed. Retry after a delay.
+    #[error("the log has too many pending bytes, or the disk is full")]
+    Overloaded,
+    /// The entry was appended and may still take effect.
+    #[error("the replica lost its leadership before the entry was applied")]
+    UnknownOutcome,
+    /// This attempt had no effect: its request id was released or belongs to an earlier process,
+    /// or its configuration change is older than the current configuration.
+    #[error("the request id or the configuration change is superseded")]
+    Superseded,
+}
+
+/// The replica must not serve the read. Another replica may be able to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum BarrierError {
+    #[error("the replica cannot reach a quorum of its voters")]
+    NoQuorum,
+    #[error("the replica is stopped, removed from its group, or waiting for a checkpoint")]
+    NotServing,
+    #[error("no leader was confirmed, or the replica did not catch up, before the deadline")]
+    Timeout,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("no eligible voter caught up and took over the leadership")]
+pub struct HandoverError;

@@ -1,0 +1,36 @@
+//! The replicated state that a group drives.
+
+use std::io;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+/// The state of one replica. One task makes all calls, in log order.
+///
+/// Commands are applied once they are committed, which can be before the local WAL has synced them.
+/// After a restart, the commands that follow the last durable checkpoint are applied again.
+#[async_trait]
+pub trait StateMachine: Send + 'static {
+    /// Applies `command` deterministically and returns the proposer's response, which should be
+    /// small because the deduplication table retains it. Indexes increase, with gaps.
+    ///
+    /// A rejected command is a response. An error is a local fault, and stops the node.
+    async fn apply_command(&mut self, index: u64, command: Bytes) -> io::Result<Bytes>;
+
+    /// Makes all applied commands visible to readers. Called after each batch, before its
+    /// proposals and read barriers complete.
+    fn publish_state(&mut self);
+
+    /// Polled after each batch and about once a second, while no checkpoint is running.
+    fn is_checkpoint_due(&self) -> bool;
+
+    /// Captures the current state, which is that at `index`. The future makes it durable together
+    /// with `replication_state`, and runs while later commands are applied. At most one runs at a
+    /// time; `index` may equal that of the previous checkpoint. A failed checkpoint is retried.
+    fn start_checkpoint(
+        &mut self,
+        index: u64,
+        replication_state: Bytes,
+    ) -> BoxFuture<'static, io::Result<()>>;
+}

@@ -1,0 +1,40 @@
+//! What the owner of a group can observe.
+
+use std::sync::Arc;
+
+use liveshard_raft::{Configuration, Member};
+
+/// The slowly changing state of a replica. Ordinary writes do not change it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct GroupStatus {
+    pub term: u64,
+    pub leader: Option<Member>,
+    pub is_leader: bool,
+    /// Whether the replica has, since it started, applied everything that a leader reported as
+    /// committed. It stays true. Reads need a barrier regardless.
+    pub has_caught_up: bool,
+    /// Whether the replica restarted and still waits for the other voters' reports (G8).
+    pub is_recovering: bool,
+    /// The configuration that defines quorums. It may be uncommitted, or only decided.
+    pub effective_configuration: Arc<Configuration>,
+    /// The last configuration that is committed, applied here and durable here. A transfer reports
+    /// its joint configuration, and is retired, by the stage of this one.
+    pub applied_configuration: Arc<Configuration>,
+    /// Set while the replica is behind the leader's purged log. The owner fetches a checkpoint at
+    /// this index or later, stops the group, installs the checkpoint, and starts the group again
+    /// with the same member.
+    pub required_checkpoint_index: Option<u64>,
+    pub is_stopped: bool,
+}
+
+/// The log indexes of a replica.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GroupProgress {
+    pub purged_index: u64,
+    pub applied_index: u64,
+    pub commit_index: u64,
+    pub durable_index: u64,
+    pub last_index: u64,
+    /// On the leader, the index through which each other member has the log durably.
+    pub match_indexes: Vec<(Member, u64)>,
+}
