@@ -48,7 +48,7 @@ impl Default for StorageOptions {
             checkpoint_interval_bytes: 64 << 20,
             max_row_file_rows: 1 << 18,
             posting_buffer_rows: 512,
-            max_segment_rows: 1 << 22,
+            max_segment_rows: 1 << 21,
             batch_rows: 512,
             max_background_jobs: 4,
             stagger_delay: Duration::from_millis(200),

@@ -6,7 +6,7 @@ use liveshard_model::{
     ContentHash, FieldType, JsonPath, Payload, PayloadSchema, PointId, Result, Statistics,
     VectorName,
 };
-use liveshard_payload_index::FieldIndex;
+use liveshard_payload_index::{FieldIndex, RowSource};
 use liveshard_rows::{Row, RowSet};
 
 use crate::{
@@ -81,6 +81,12 @@ impl View {
     /// One column per vector of the schema, in name order.
     pub fn iterate_vector_columns(&self) -> impl Iterator<Item = &VectorColumn> {
         self.columns.iter().map(Arc::as_ref)
+    }
+
+    /// The size of the payload in bytes, found without I/O.
+    pub fn get_payload_len(&self, row: Row) -> usize {
+        self.payloads
+            .get_record_len(self.payloads.get_sequence(row))
     }
 
     /// Returns the verified payload of each of `rows`. Cache misses are read in parallel.
@@ -171,5 +177,27 @@ impl View {
 
     pub(crate) fn get_column_mut(&mut self, column_index: usize) -> &mut VectorColumn {
         Arc::make_mut(&mut self.columns[column_index])
+    }
+}
+
+impl RowSource for View {
+    fn get_live_rows(&self) -> &RowSet {
+        self.get_live_rows()
+    }
+
+    fn get_field_index(&self, path: &JsonPath) -> Option<&FieldIndex> {
+        self.get_field_index(path)
+    }
+
+    fn get_vector_rows(&self, name: &str) -> Option<&RowSet> {
+        self.get_vector_column(name).map(VectorColumn::get_rows)
+    }
+
+    fn get_id(&self, row: Row) -> PointId {
+        self.get_id(row)
+    }
+
+    fn find_row(&self, id: PointId) -> Option<Row> {
+        self.find_row(id)
     }
 }

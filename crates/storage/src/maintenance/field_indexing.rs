@@ -64,7 +64,9 @@ async fn scan_payloads(
     log: &RecordLog,
     rows: &[Row],
 ) -> Result<FieldBuild> {
-    for batch in rows.chunks(replica.get_options().batch_rows) {
+    for batch in log.split_batches(rows, replica.get_options().batch_rows, |row| {
+        log.get_sequence(row)
+    }) {
         replica
             .get_runtime()
             .pass_failpoint("storage.index_fields")

@@ -89,8 +89,9 @@ impl AscendingList {
 
 /// An open record file with its footer in memory. It has at least one record.
 pub(crate) struct RecordFile {
-    pub stored_file: Arc<StoredFile>,
+    /// Closed before `stored_file` is dropped: only a file without handles is deleted in steps.
     pub handle: Arc<dyn File>,
+    pub stored_file: Arc<StoredFile>,
     pub first_sequence: u64,
     pub last_sequence: u64,
     sequences: AscendingList,
@@ -114,7 +115,7 @@ impl RecordFile {
         let mut writer = FileWriter::create(directory, class, CachePolicy::Retain).await?;
         let mut footer = Vec::with_capacity(sequences.len());
         let mut previous_sequence = 0;
-        for batch in sequences.chunks(batch_rows) {
+        for batch in log.split_batches(&sequences, batch_rows, |sequence| sequence) {
             let records = log.read_sequences(batch, ReadPriority::Bulk).await?;
             let job = move || {
                 let summaries = records

@@ -1,7 +1,7 @@
 //! The files and buffers of a record log, as one view sees them.
 
 use std::{
-    mem,
+    iter, mem,
     ops::Range,
     sync::{Arc, OnceLock},
 };
@@ -50,6 +50,7 @@ pub(crate) struct RecordLog {
 
 /// The memory that a buffered record needs besides its content.
 const RECORD_OVERHEAD_BYTES: u64 = 96;
+const MAX_BATCH_BYTES: usize = 4 << 20;
 
 impl RecordLog {
     pub fn get_sequence(&self, row: Row) -> u64 {
@@ -145,9 +146,7 @@ impl RecordLog {
                 records[output_index] = record.clone();
                 continue;
             }
-            let file = &self.files[self
-                .files
-                .partition_point(|file| file.last_sequence < sequence)];
+            let file = self.find_file(sequence);
             let (range, checksum) = file.locate_record(sequence);
             let request = RecordRequest {
                 output_index,
@@ -178,6 +177,38 @@ impl RecordLog {
             }
         }
         Ok(records)
+    }
+
+    pub fn get_record_len(&self, sequence: u64) -> usize {
+        if let Some(record) = self.find_buffered_record(sequence) {
+            return record.len();
+        }
+        let (range, _) = self.find_file(sequence).locate_record(sequence);
+        (range.end - range.start) as usize
+    }
+
+    /// Splits `items` into batches of at most `max_count`. A batch also ends once its records
+    /// reach `MAX_BATCH_BYTES`.
+    pub fn split_batches<'a, T: Copy>(
+        &self,
+        mut items: &'a [T],
+        max_count: usize,
+        get_sequence: impl Fn(T) -> u64,
+    ) -> impl Iterator<Item = &'a [T]> {
+        iter::from_fn(move || {
+            let (mut count, mut size_bytes) = (0, 0);
+            while count < items.len().min(max_count) && size_bytes < MAX_BATCH_BYTES {
+                size_bytes += self.get_record_len(get_sequence(items[count]));
+                count += 1;
+            }
+            items.split_off(..count).filter(|batch| !batch.is_empty())
+        })
+    }
+
+    fn find_file(&self, sequence: u64) -> &Arc<RecordFile> {
+        &self.files[self
+            .files
+            .partition_point(|file| file.last_sequence < sequence)]
     }
 
     fn find_buffered_record(&self, sequence: u64) -> Option<&Bytes> {
