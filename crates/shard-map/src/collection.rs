@@ -11,7 +11,7 @@ use liveshard_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Transfer;
+use crate::{Transfer, transfer::chain_members};
 
 pub const DEFAULT_REPLICATION_FACTOR: u32 = 3;
 pub const MAX_REPLICATION_FACTOR: u32 = 128;
@@ -89,13 +89,11 @@ impl Shard {
     /// Every replica whose files must be kept: `replicas`, the target of a running transfer, and
     /// the losing replica of a finishing one. They are on distinct nodes.
     pub fn iter_members(&self) -> impl Iterator<Item = Replica> + '_ {
-        let changed_replicas = self
+        let changed = self
             .transfer
             .iter()
-            .flat_map(|transfer| [transfer.added, transfer.removed])
-            .flatten()
-            .filter(|replica| !self.replicas.contains(replica));
-        self.replicas.iter().copied().chain(changed_replicas)
+            .flat_map(|transfer| [transfer.added, transfer.removed]);
+        chain_members(&self.replicas, changed)
     }
 
     pub fn find_member(&self, node_id: NodeId) -> Option<Replica> {

@@ -34,14 +34,14 @@ pub enum Command {
         node_id: NodeId,
         force: bool,
     },
-    /// Starts a change of the metadata voters to the nodes `node_ids`.
+    /// Adds, removes or replaces one voter of the metadata group.
     StartVoterChange {
-        node_ids: Vec<NodeId>,
+        added_node_id: Option<NodeId>,
+        removed_node_id: Option<NodeId>,
     },
-    /// Records the uniform configuration that the metadata group has committed.
-    FinishVoterChange {
+    AdvanceVoterChange {
         change_id: TransferId,
-        is_completed: bool,
+        event: TransferEvent,
     },
 
     /// `placement` lists the nodes of each shard, preferred leader first.

@@ -21,7 +21,7 @@ macro_rules! require {
 /// Returns a description of the first violated invariant.
 pub fn check_invariants(map: &ShardMap) -> Result<(), String> {
     let replica_ids = (map.iter_shards().flat_map(|shard| shard.iter_members()))
-        .chain(map.metadata_group.iter_members().unique())
+        .chain(map.metadata_group.iter_members())
         .map(|member| member.replica_id);
     require!("the map", replica_ids.into_iter().all_unique());
     check_changed_parts(map, None)
@@ -37,7 +37,10 @@ pub(crate) fn check_changed_parts(
     let group = &map.metadata_group;
     require!("the metadata group", is_valid_set(map, &group.voters));
     if let Some(change) = &group.change {
-        require!("the voter change", is_valid_set(map, &change.new_voters));
+        require!(
+            "the voter change",
+            is_valid_set(map, &change.compute_new_voters())
+        );
     }
     require!(
         "the map",

@@ -3,7 +3,10 @@
 use liveshard_model::{MapVersion, NodeId, TransferId};
 use serde::{Deserialize, Serialize};
 
-use crate::Replica;
+use crate::{
+    Replica, TransferStage,
+    transfer::{chain_members, replace_replica},
+};
 
 /// Chosen at random by a node before it joins. It makes a repeated join idempotent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,20 +47,31 @@ pub struct MetadataGroup {
     pub change: Option<VoterChange>,
 }
 
-/// A membership change of the metadata group. The group's own log orders it with the commands of
-/// the map, so it needs no separate decision step.
+/// One voter change of the metadata group. It has the fields and stages of a `Transfer`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoterChange {
     pub id: TransferId,
     pub started_version: MapVersion,
-    pub new_voters: Vec<Replica>,
+    pub old_voters: Vec<Replica>,
+    pub added: Option<Replica>,
+    pub removed: Option<Replica>,
+    pub stage: TransferStage,
+}
+
+impl VoterChange {
+    pub fn compute_new_voters(&self) -> Vec<Replica> {
+        replace_replica(&self.old_voters, self.removed, self.added)
+    }
 }
 
 impl MetadataGroup {
-    /// The voters, then the new voters of a change. A replica in both sets appears twice.
+    /// The voters, the target of a running change, and the losing replica of a finishing one.
     pub fn iter_members(&self) -> impl Iterator<Item = Replica> + '_ {
-        let new_voters = self.change.iter().flat_map(|change| &change.new_voters);
-        self.voters.iter().chain(new_voters).copied()
+        let changed = self
+            .change
+            .iter()
+            .flat_map(|change| [change.added, change.removed]);
+        chain_members(&self.voters, changed)
     }
 
     pub fn find_member(&self, node_id: NodeId) -> Option<Replica> {

@@ -1,6 +1,6 @@
 //! Membership changes of shards.
 
-use liveshard_model::{MapVersion, NodeId, ShardKey, TransferId};
+use liveshard_model::{Error, MapVersion, NodeId, Result, ShardKey, TransferId};
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
@@ -52,22 +52,9 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    /// Returns the replica set that results if the transfer completes. `added` takes the position
-    /// of `removed`, which keeps preferred leaders spread.
+    /// Returns the replica set that results if the transfer completes.
     pub fn compute_new_replicas(&self) -> Vec<Replica> {
-        let old_replicas = self.old_replicas.iter().copied();
-        match self.removed {
-            None => old_replicas.chain(self.added).collect(),
-            Some(removed) => old_replicas
-                .filter_map(|old| {
-                    if old == removed {
-                        self.added
-                    } else {
-                        Some(old)
-                    }
-                })
-                .collect(),
-        }
+        replace_replica(&self.old_replicas, self.removed, self.added)
     }
 
     pub fn to_request(&self) -> TransferRequest {
@@ -114,26 +101,53 @@ pub enum TransferEvent {
     Retire,
 }
 
-/// The event is not legal in the current stage.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct IllegalTransition;
-
 impl TransferStage {
     /// Returns the stage after `event` commits as `version`, or `None` if it retires the transfer.
     pub fn apply_event(
         &self,
+        transfer_id: TransferId,
         event: &TransferEvent,
         version: MapVersion,
-    ) -> Result<Option<Self>, IllegalTransition> {
+    ) -> Result<Option<Self>> {
         let outcome = match (self, event.clone()) {
             (Self::Running, TransferEvent::Complete) => TransferOutcome::Completed,
             (Self::Running, TransferEvent::Abort { reason }) => TransferOutcome::Aborted { reason },
             (Self::Finishing { .. }, TransferEvent::Retire) => return Ok(None),
-            _ => return Err(IllegalTransition),
+            _ => {
+                return Err(Error::InvalidInput(format!(
+                    "Transfer {transfer_id} is in stage {self:?}, which does not allow {event:?}"
+                )));
+            }
         };
         Ok(Some(Self::Finishing {
             outcome,
             decided_version: version,
         }))
     }
+}
+
+/// `added` takes the position of `removed`, which keeps preferred leaders spread.
+pub(crate) fn replace_replica<T: Copy + Eq>(
+    replicas: &[T],
+    removed: Option<T>,
+    added: Option<T>,
+) -> Vec<T> {
+    let replicas = replicas.iter().copied();
+    match removed {
+        None => replicas.chain(added).collect(),
+        Some(removed) => replicas
+            .filter_map(|old| if old == removed { added } else { Some(old) })
+            .collect(),
+    }
+}
+
+/// Returns `replicas`, then those of `changed` that are not among them.
+pub(crate) fn chain_members(
+    replicas: &[Replica],
+    changed: impl Iterator<Item = Option<Replica>>,
+) -> impl Iterator<Item = Replica> {
+    let others = changed
+        .flatten()
+        .filter(|replica| !replicas.contains(replica));
+    replicas.iter().copied().chain(others)
 }

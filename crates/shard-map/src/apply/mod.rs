@@ -44,11 +44,13 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
             is_counted,
         } => nodes::set_counted(map, *node_id, *is_counted),
         Command::RemoveNode { node_id, force } => nodes::remove_node(map, *node_id, *force),
-        Command::StartVoterChange { node_ids } => nodes::start_voter_change(map, node_ids),
-        Command::FinishVoterChange {
-            change_id,
-            is_completed,
-        } => nodes::finish_voter_change(map, *change_id, *is_completed),
+        Command::StartVoterChange {
+            added_node_id,
+            removed_node_id,
+        } => nodes::start_voter_change(map, *added_node_id, *removed_node_id),
+        Command::AdvanceVoterChange { change_id, event } => {
+            nodes::advance_voter_change(map, *change_id, event)
+        }
         Command::CreateCollection {
             name,
             config,

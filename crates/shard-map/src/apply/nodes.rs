@@ -1,10 +1,12 @@
 //! Commands that change the members of the cluster and of the metadata group.
 
-use itertools::Itertools;
 use liveshard_model::{Error, NodeId, Result, TransferId};
 
 use super::{edit_node, remove_entries};
-use crate::{JoinNode, NodeLocation, NodeState, ShardMap, VoterChange, map::allocate_id};
+use crate::{
+    JoinNode, NodeLocation, NodeState, ShardMap, TransferEvent, TransferStage, VoterChange,
+    map::allocate_id,
+};
 
 pub fn join_node(map: &mut ShardMap, join: &JoinNode) -> Result<()> {
     if map.find_node_by_token(join.join_token).is_some() {
@@ -91,36 +93,40 @@ fn remove_leaving_nodes(map: &mut ShardMap) {
     });
 }
 
-pub fn start_voter_change(map: &mut ShardMap, node_ids: &[NodeId]) -> Result<()> {
-    if let Some(change) = &map.metadata_group.change {
-        return Err(Error::InvalidInput(format!(
-            "Metadata voter change {} is in progress",
-            change.id
-        )));
-    }
-    if node_ids.is_empty() || !node_ids.iter().all_unique() {
-        return Err(Error::InvalidInput(format!(
-            "Expected one or more distinct metadata voters, got {node_ids:?}"
-        )));
-    }
-    let mut new_voters = Vec::new();
-    for &node_id in node_ids {
-        map.require_node(node_id)?;
-        let voter = map.metadata_group.find_member(node_id);
-        new_voters.push(voter.unwrap_or_else(|| map.allocate_replica(node_id)));
-    }
-    map.metadata_group.change = Some(VoterChange {
+pub fn start_voter_change(
+    map: &mut ShardMap,
+    added_node_id: Option<NodeId>,
+    removed_node_id: Option<NodeId>,
+) -> Result<()> {
+    let group = map.metadata_group.clone();
+    let change = VoterChange {
         id: TransferId(allocate_id(&mut map.last_ids.transfer)),
         started_version: map.version,
-        new_voters,
-    });
+        old_voters: group.voters.clone(),
+        added: added_node_id.map(|node_id| map.allocate_replica(node_id)),
+        removed: removed_node_id.and_then(|node_id| group.find_member(node_id)),
+        stage: TransferStage::Running,
+    };
+    let new_voters = change.compute_new_voters();
+    let is_valid = group.change.is_none()
+        && added_node_id
+            .is_none_or(|id| map.nodes.contains_key(&id) && group.find_member(id).is_none())
+        && removed_node_id.is_some() == change.removed.is_some()
+        && !new_voters.is_empty()
+        && new_voters != group.voters;
+    if !is_valid {
+        return Err(Error::InvalidInput(format!(
+            "Cannot add {added_node_id:?} to and remove {removed_node_id:?} from {group:?}"
+        )));
+    }
+    map.metadata_group.change = Some(change);
     Ok(())
 }
 
-pub fn finish_voter_change(
+pub fn advance_voter_change(
     map: &mut ShardMap,
     change_id: TransferId,
-    is_completed: bool,
+    event: &TransferEvent,
 ) -> Result<()> {
     let group = &mut map.metadata_group;
     let change = (group.change.take_if(|change| change.id == change_id)).ok_or_else(|| {
@@ -128,9 +134,11 @@ pub fn finish_voter_change(
             "Metadata voter change {change_id} is not in progress"
         ))
     })?;
-    if is_completed {
-        group.voters = change.new_voters;
+    let next_stage = change.stage.apply_event(change_id, event, map.version)?;
+    if *event == TransferEvent::Complete {
+        group.voters = change.compute_new_voters();
     }
+    group.change = next_stage.map(|stage| VoterChange { stage, ..change });
     remove_leaving_nodes(map);
     Ok(())
 }

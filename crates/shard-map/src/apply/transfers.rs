@@ -132,12 +132,7 @@ pub fn advance_transfer(
         .transfer
         .take_if(|transfer| transfer.id == transfer_id))
     .ok_or_else(|| Error::NotFound(format!("Shard {shard_key} has no transfer {transfer_id}")))?;
-    let next_stage = transfer.stage.apply_event(event, version).map_err(|_| {
-        Error::InvalidInput(format!(
-            "Transfer {transfer_id} is in stage {:?}, which does not allow {event:?}",
-            transfer.stage
-        ))
-    })?;
+    let next_stage = transfer.stage.apply_event(transfer_id, event, version)?;
     if *event == TransferEvent::Complete {
         shard.replicas = transfer.compute_new_replicas();
         if transfer.cause == TransferCause::Operator {

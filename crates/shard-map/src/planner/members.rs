@@ -4,7 +4,7 @@ use itertools::Itertools;
 use liveshard_model::{Error, NodeId, Result};
 
 use super::has_majority;
-use crate::{Command, Node, NodeState, Planner};
+use crate::{Command, Node, NodeState, Planner, transfer::replace_replica};
 
 fn compute_voter_count(node_count: usize) -> usize {
     match node_count {
@@ -51,11 +51,20 @@ impl Planner<'_> {
             })?;
             voters.push(candidates.remove(index));
         }
-        let node_ids = voters.iter().map(|node| node.id).collect_vec();
-        let is_changed =
-            voter_count != group.voters.len() || !node_ids.iter().all(|&id| is_voter(id));
-        (is_changed && self.has_live_majority(&node_ids))
-            .then_some(Command::StartVoterChange { node_ids })
+
+        // One change is one step toward `voters`.
+        let old_ids = group.voters.iter().map(|voter| voter.node_id).collect_vec();
+        let added_node_id = voters.iter().map(|node| node.id).find(|&id| !is_voter(id));
+        let removed_node_id = (old_ids.iter().copied())
+            .filter(|&id| voters.iter().all(|node| node.id != id))
+            .max_by_key(|&id| self.get_downtime(id));
+        let new_ids = replace_replica(&old_ids, removed_node_id, added_node_id);
+        (new_ids != old_ids && self.has_live_majority(&new_ids)).then_some(
+            Command::StartVoterChange {
+                added_node_id,
+                removed_node_id,
+            },
+        )
     }
 
     pub(super) fn plan_counted_nodes(&self) -> impl Iterator<Item = Command> {

@@ -6,17 +6,21 @@ use itertools::Itertools;
 use liveshard_model::{Error, NodeId, Result, ShardKey, ShardOperation};
 
 use super::has_majority;
-use crate::{Command, Planner, Shard, TransferCause, TransferRequest, apply::check_request};
+use crate::{
+    Command, Planner, Shard, TransferCause, TransferRequest, apply::check_request,
+    transfer::replace_replica,
+};
 
 /// How long the new replica set of a transfer may lack a live majority. In the joint
 /// configuration that blocks the shard, so the transfer cannot wait for the rebuild delay.
 const JOINT_QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
 
 fn list_new_node_ids(shard: &Shard, request: &TransferRequest) -> Vec<NodeId> {
-    let mut node_ids = shard.list_node_ids();
-    node_ids.retain(|&node_id| Some(node_id) != request.removed_node_id);
-    node_ids.extend(request.added_node_id);
-    node_ids
+    replace_replica(
+        &shard.list_node_ids(),
+        request.removed_node_id,
+        request.added_node_id,
+    )
 }
 
 impl Planner<'_> {

@@ -177,18 +177,18 @@ impl Fixture {
     /// Takes every transfer and the voter change one stage further.
     pub fn advance_changes(&mut self) -> usize {
         let initial_version = self.map.version;
+        let select_event = |stage: &TransferStage| match stage {
+            TransferStage::Running => TransferEvent::Complete,
+            TransferStage::Finishing { .. } => TransferEvent::Retire,
+        };
         for transfer in self.map.clone().iter_transfers() {
-            let event = if transfer.is_running() {
-                TransferEvent::Complete
-            } else {
-                TransferEvent::Retire
-            };
-            self.advance_transfer(transfer, event).unwrap();
+            self.advance_transfer(transfer, select_event(&transfer.stage))
+                .unwrap();
         }
         if let Some(change) = &self.map.metadata_group.change {
-            self.run_command(Command::FinishVoterChange {
+            self.run_command(Command::AdvanceVoterChange {
                 change_id: change.id,
-                is_completed: true,
+                event: select_event(&change.stage),
             });
         }
         (self.map.version.0 - initial_version.0) as usize

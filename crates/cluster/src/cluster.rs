@@ -1,0 +1,244 @@
+//! The handle through which a node reads and changes the shard map.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use liveshard_model::{Error, MapVersion, NodeId, Result, ShardKey};
+use liveshard_replication::Replication;
+use liveshard_shard_map::{Command, ShardMap};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    Membership,
+    identity::{Identity, Predecessor},
+    join::JoinRequest,
+    map_store::wait_for_map,
+    metadata::{Client, METADATA_TIMEOUT, ReplicaHost},
+    reports,
+};
+
+const LOCATION_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// One per node. Clones are cheap and share all state.
+#[derive(Clone)]
+pub struct Cluster {
+    pub(crate) membership: Arc<Membership>,
+    pub(crate) client: Arc<Client>,
+}
+
+/// Why the node cannot continue under its id.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// The node must stop. The text is for the operator.
+    Removed(String),
+    /// The node's disk is outdated (G8). When it is started again with the same arguments, it
+    /// joins as a new incarnation.
+    Rejoin,
+}
+
+impl Cluster {
+    /// Starts the tasks of the metadata group, which run until the node stops. Waits for no peer.
+    pub fn start(membership: Membership, replication: Replication) -> Self {
+        let membership = Arc::new(membership);
+        let client = Arc::new(Client::new(membership.clone(), replication));
+        let cluster = Self {
+            membership: membership.clone(),
+            client: client.clone(),
+        };
+        let runtime = &membership.runtime;
+        runtime
+            .spawn_task(ReplicaHost::new(client.clone()).run_replicas())
+            .detach();
+        runtime.spawn_task(client.serve_read_batches()).detach();
+        runtime
+            .spawn_task(cluster.clone().maintain_location())
+            .detach();
+        let server = cluster.clone();
+        membership
+            .transport
+            .register_join_handler(move |request| server.clone().admit_node(request));
+        cluster
+    }
+
+    pub fn get_node_id(&self) -> NodeId {
+        self.membership.node_id
+    }
+
+    /// Returns the node's published map, which may be stale. Never blocks.
+    pub fn load_map(&self) -> Arc<ShardMap> {
+        self.membership.load_map()
+    }
+
+    /// Follows `load_map`. A receiver can skip versions.
+    pub fn subscribe_map(&self) -> watch::Receiver<Arc<ShardMap>> {
+        self.membership.store.subscribe_map()
+    }
+
+    /// Waits without a deadline for a published map that satisfies `is_expected`.
+    pub async fn wait_for_map(&self, is_expected: impl Fn(&ShardMap) -> bool) -> Arc<ShardMap> {
+        let map = self.load_map();
+        if is_expected(&map) {
+            return map;
+        }
+        drop(map);
+        wait_for_map(&mut self.subscribe_map(), is_expected).await
+    }
+
+    /// Waits without a deadline for a published map of `version` or later.
+    pub async fn wait_for_version(&self, version: MapVersion) -> Arc<ShardMap> {
+        self.wait_for_map(|map| map.version >= version).await
+    }
+
+    /// Returns a published map that includes every change committed before this call. Concurrent
+    /// calls share one request. Fails with `Error::Unavailable` without a metadata quorum.
+    pub async fn read_linearizable_map(&self) -> Result<Arc<ShardMap>> {
+        let version = self.client.read_version().await?.version;
+        self.wait_for_committed_version(version)
+            .await
+            .map_err(Error::Unavailable)
+    }
+
+    /// Commits `command` at most once, across retries and failovers, and returns its version. On
+    /// success, and if `apply_command` rejects it, `load_map` is at least that recent afterwards.
+    ///
+    /// Except for membership commands, it requires `has_node_majority`.
+    pub async fn submit_command(&self, command: Command) -> Result<MapVersion> {
+        let is_membership_command = matches!(
+            command,
+            Command::JoinNode(_)
+                | Command::SetNodeLocation { .. }
+                | Command::SetNodeDraining { .. }
+                | Command::RemoveNode { .. }
+        );
+        if !is_membership_command {
+            self.require_node_majority().await?;
+        }
+        let outcome = self.client.submit_command(command).await?;
+        let publication = self.wait_for_committed_version(outcome.version).await;
+        outcome.result?;
+        publication.map_err(Error::UnknownOutcome)?;
+        Ok(outcome.version)
+    }
+
+    async fn wait_for_committed_version(
+        &self,
+        version: MapVersion,
+    ) -> Result<Arc<ShardMap>, String> {
+        timeout(METADATA_TIMEOUT, self.wait_for_version(version))
+            .await
+            .map_err(|_| {
+                let node_id = self.get_node_id();
+                format!(
+                    "Peer {node_id} did not receive the committed map version {version} within \
+                 {METADATA_TIMEOUT:?}"
+                )
+            })
+    }
+
+    /// Whether this node has heard from a majority of the cluster's members in the last two
+    /// seconds (G7). Cheap enough for every write.
+    pub fn has_node_majority(&self) -> bool {
+        self.membership.has_node_majority()
+    }
+
+    /// Fails with `Error::Unavailable` unless `has_node_majority` holds. A node that has just
+    /// started or resumed gets a few heartbeat intervals to establish it.
+    pub async fn require_node_majority(&self) -> Result<()> {
+        const GRACE_PERIOD: Duration = Duration::from_millis(400);
+        if poll_until(GRACE_PERIOD, || self.has_node_majority()).await {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!(
+            "Peer {} refuses writes: it cannot reach a majority of the cluster's peers",
+            self.get_node_id()
+        )))
+    }
+
+    /// Supplies the stored bytes of each serving replica, for the admission of transfers. Call it
+    /// once. `get_replica_sizes` runs every few seconds and must not block.
+    pub fn set_report_source(
+        &self,
+        get_replica_sizes: impl Fn() -> BTreeMap<ShardKey, u64> + Send + Sync + 'static,
+    ) {
+        let Membership {
+            runtime, transport, ..
+        } = &*self.membership;
+        reports::register_handler(runtime, transport, get_replica_sizes);
+    }
+
+    /// Resolves when the node must stop or restart. Exactly one task awaits it.
+    pub async fn wait_for_exit(&self) -> Exit {
+        let node_id = self.get_node_id();
+        tokio::select! {
+            biased;
+            _ = self.wait_for_map(|map| map.is_node_removed(node_id)) => Exit::Removed(format!(
+                "Peer {node_id} has been removed from its cluster, or replaced by a node with the \
+                 same address. To join as a new peer, start with an empty data directory"
+            )),
+            () = self.client.replication.wait_until_found_behind() => self.prepare_rejoin().await,
+        }
+    }
+
+    async fn prepare_rejoin(&self) -> Exit {
+        let (map, node_id) = (self.load_map(), self.get_node_id());
+        tracing::warn!(%node_id, "the data directory is outdated; rejoining as a new node");
+        let peers = map.nodes.values().filter(|node| node.id != node_id);
+        let predecessor = Predecessor {
+            cluster_id: map.cluster_id,
+            node_id,
+            peer_addresses: peers
+                .map(|node| node.location.peer_address.clone())
+                .collect(),
+        };
+        let runtime = &self.membership.runtime;
+        if let Err(error) = Identity::begin_incarnation(runtime, Some(predecessor)).await {
+            runtime.stop_node(format!("cannot write the identity file: {error}"));
+        }
+        Exit::Rejoin
+    }
+
+    async fn admit_node(self, request: JoinRequest) -> Result<Arc<ShardMap>> {
+        let cluster_id = self.load_map().cluster_id;
+        if request.cluster_id != cluster_id {
+            return Err(Error::InvalidInput(format!(
+                "The peer belongs to cluster {cluster_id}, expected {}",
+                request.cluster_id
+            )));
+        }
+        self.submit_command(Command::JoinNode(request.join)).await?;
+        Ok(self.load_map())
+    }
+
+    /// Keeps the node's address and rack in the map equal to its options.
+    async fn maintain_location(self) {
+        let (node_id, location) = (self.get_node_id(), &self.membership.options.location);
+        loop {
+            self.wait_for_map(|map| {
+                (map.nodes.get(&node_id)).is_some_and(|node| node.location != *location)
+            })
+            .await;
+            let location = location.clone();
+            if let Err(error) = self
+                .submit_command(Command::SetNodeLocation { node_id, location })
+                .await
+            {
+                tracing::warn!(%error, "cannot record the node's new address or rack");
+            }
+            sleep(LOCATION_RETRY_DELAY).await;
+        }
+    }
+}
+
+/// Returns whether `condition` held within `max_duration`.
+pub(crate) async fn poll_until(max_duration: Duration, condition: impl Fn() -> bool) -> bool {
+    const POLL_INTERVAL: Duration = Duration::from_millis(10);
+    for _ in 0..max_duration.as_millis() / POLL_INTERVAL.as_millis() {
+        if condition() {
+            return true;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    condition()
+}

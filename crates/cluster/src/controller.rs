@@ -1,0 +1,198 @@
+//! The controller loop on the metadata leader. It gathers observations, and proposes the commands
+//! that `Planner` derives from them. A new leader starts it with no state.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use liveshard_model::{MapVersion, NodeId, ShardKey};
+use liveshard_runtime::Pool;
+use liveshard_shard_map::{Command, NodeState, Observations, Planner, ShardMap};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Membership, map_store::wait_for_map, metadata::Voter, reports::collect_reports};
+
+const PLAN_INTERVAL: Duration = Duration::from_millis(100);
+const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// After this node regains the majority, the other peers get this long to reconnect before their
+/// downtime counts, because the outage may have been its own.
+const RECONNECT_GRACE_PERIOD: Duration = Duration::from_millis(1500);
+/// A rebind that is pending for this long is assumed to have lost its initiator.
+const REBIND_TIMEOUT: Duration = Duration::from_secs(30);
+const INITIAL_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_BACKOFF_EXPONENT: u32 = 6;
+
+pub(crate) async fn run_controller(voter: &Voter) {
+    let membership = &*voter.membership;
+    while voter.confirm_version().await.is_err() {
+        sleep(PLAN_INTERVAL).await;
+    }
+    let collect_all_reports = || {
+        let node_ids = membership.load_map().nodes.keys().copied().collect();
+        collect_reports(&membership.transport, node_ids)
+    };
+    let reports = Mutex::new(collect_all_reports().await);
+    let refresh_reports = async {
+        loop {
+            sleep(REPORT_INTERVAL).await;
+            *reports.lock() = collect_all_reports().await;
+        }
+    };
+    tokio::join!(refresh_reports, execute_plans(voter, &reports));
+}
+
+async fn execute_plans(voter: &Voter, reports: &Mutex<Observations>) {
+    let store = &voter.membership.store;
+    let mut maps = store.subscribe_received_map();
+    let mut controller = Controller::new(&voter.membership);
+    loop {
+        let map = store.load_received_map();
+        let observations = reports.lock().clone();
+        let commands = controller.plan_commands(map.clone(), observations).await;
+        let proposals = commands
+            .into_iter()
+            .map(|command| voter.commit_planned_command(command));
+        join_all(proposals).await;
+        let next_map = wait_for_map(&mut maps, |next_map| next_map.version > map.version);
+        let _ = timeout(PLAN_INTERVAL, next_map).await;
+    }
+}
+
+struct TargetFailures {
+    consecutive_count: u32,
+    retry_time: Instant,
+}
+
+struct Controller<'a> {
+    membership: &'a Membership,
+    previous_map: Arc<ShardMap>,
+    /// The start of the current period with a node majority.
+    majority_time: Instant,
+    /// When this controller first saw each node and each pending rebind in the map.
+    node_times: BTreeMap<NodeId, Instant>,
+    rebind_times: BTreeMap<MapVersion, Instant>,
+    failures: BTreeMap<(ShardKey, NodeId), TargetFailures>,
+}
+
+impl<'a> Controller<'a> {
+    fn new(membership: &'a Membership) -> Self {
+        Self {
+            membership,
+            previous_map: membership.store.load_received_map(),
+            majority_time: Instant::now(),
+            node_times: BTreeMap::new(),
+            rebind_times: BTreeMap::new(),
+            failures: BTreeMap::new(),
+        }
+    }
+
+    async fn plan_commands(
+        &mut self,
+        map: Arc<ShardMap>,
+        mut observations: Observations,
+    ) -> Vec<Command> {
+        let has_majority = self.membership.has_node_majority();
+        if !has_majority {
+            self.majority_time = Instant::now();
+        }
+        update_first_seen_times(&mut self.node_times, map.nodes.keys());
+        update_first_seen_times(&mut self.rebind_times, map.pending_rebinds.keys());
+        self.record_failures(&map);
+        observations.unreachable_durations = self.measure_downtimes();
+        observations.backoff_failure_counts = (self.failures.iter())
+            .filter(|(_, failures)| Instant::now() < failures.retry_time)
+            .map(|(key, failures)| (*key, failures.consecutive_count))
+            .collect();
+
+        let policy = self.membership.options.policy;
+        let plan = move || {
+            let planner = Planner {
+                map: &map,
+                observations: &observations,
+                policy,
+            };
+            if has_majority {
+                planner.plan_commands()
+            } else if map
+                .nodes
+                .values()
+                .any(|node| node.state == NodeState::Leaving)
+            {
+                // An operator's removal of a node is exempt from G7.
+                Vec::from_iter(planner.plan_voter_change())
+            } else {
+                Vec::new()
+            }
+        };
+        // A repair must not wait behind the index builds of the background pool.
+        let mut commands = self
+            .membership
+            .runtime
+            .run_blocking(Pool::Query, plan)
+            .await;
+        let expired_rebinds = (self.rebind_times.iter())
+            .filter(|(_, start_time)| has_majority && start_time.elapsed() >= REBIND_TIMEOUT);
+        commands.extend(
+            expired_rebinds.map(|(&rebind_version, _)| Command::AbortRebind { rebind_version }),
+        );
+        commands
+    }
+
+    /// Downtime runs from the last heartbeat, so a change of the leader does not reset it.
+    fn measure_downtimes(&self) -> BTreeMap<NodeId, Duration> {
+        let is_grace_period = self.majority_time.elapsed() < RECONNECT_GRACE_PERIOD;
+        let downtimes = self
+            .node_times
+            .iter()
+            .filter_map(|(&node_id, &first_seen_time)| {
+                let status = self.membership.transport.get_peer_status(node_id);
+                let downtime = if is_grace_period {
+                    Duration::ZERO
+                } else {
+                    status.last_heard.unwrap_or(first_seen_time).elapsed()
+                };
+                (!status.is_reachable).then_some((node_id, downtime))
+            });
+        downtimes.collect()
+    }
+
+    /// Counts the transfers that have been retired without their target since the previous plan.
+    fn record_failures(&mut self, map: &Arc<ShardMap>) {
+        let previous_map = std::mem::replace(&mut self.previous_map, map.clone());
+        for transfer in previous_map.iter_transfers() {
+            let (Some(added), Some(shard)) = (transfer.added, map.get_shard(transfer.shard_key))
+            else {
+                continue;
+            };
+            if shard.replicas.contains(&added) {
+                self.failures
+                    .retain(|(shard_key, _), _| *shard_key != shard.key);
+            } else if shard.find_member(added.node_id) != Some(added) {
+                let key = (shard.key, added.node_id);
+                let previous_count = self
+                    .failures
+                    .get(&key)
+                    .map_or(0, |failures| failures.consecutive_count);
+                let backoff = INITIAL_BACKOFF * (1 << previous_count.min(MAX_BACKOFF_EXPONENT));
+                let failures = TargetFailures {
+                    consecutive_count: previous_count + 1,
+                    retry_time: Instant::now() + backoff,
+                };
+                self.failures.insert(key, failures);
+            }
+        }
+        self.failures.retain(|(shard_key, node_id), _| {
+            map.get_shard(*shard_key).is_some() && map.nodes.contains_key(node_id)
+        });
+    }
+}
+
+fn update_first_seen_times<'a, K: Ord + Copy + 'a>(
+    times: &mut BTreeMap<K, Instant>,
+    keys: impl Iterator<Item = &'a K>,
+) {
+    let now = Instant::now();
+    *times = keys
+        .map(|key| (*key, times.get(key).copied().unwrap_or(now)))
+        .collect();
+}

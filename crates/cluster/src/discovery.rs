@@ -1,0 +1,258 @@
+//! Contact by address, for the cases in which the map does not lead to a node: it has lost its
+//! disk, its address has changed, or its own map is too old to name a live peer.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use liveshard_model::{ClusterId, MapVersion, NodeId};
+use liveshard_runtime::Runtime;
+use liveshard_shard_map::{JoinToken, ShardMap};
+use liveshard_transport::{Rpc, TrafficClass, Transport};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    ClusterOptions,
+    map_store::{MapStore, MapUpdate},
+};
+
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node repeats its announcement until the map has its address, so older ones can expire.
+const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Announcement {
+    pub cluster_id: ClusterId,
+    pub node_id: NodeId,
+    pub peer_address: String,
+    pub map_version: MapVersion,
+}
+
+/// Asks the process at an address for its membership. A member includes its own.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Probe(pub Option<Announcement>);
+
+impl Rpc for Probe {
+    const NAME: &'static str = "cluster.probe";
+    const CLASS: TrafficClass = TrafficClass::Control;
+    type Response = ProbeResponse;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ProbeResponse {
+    /// The node knows of no cluster. `bootstrap_token` is set if it may found one.
+    Uninitialized { bootstrap_token: Option<JoinToken> },
+    /// The node knows of a cluster and is not a member yet.
+    Joining,
+    Member {
+        announcement: Announcement,
+        /// Announced addresses that the map does not have yet.
+        changed_addresses: Vec<String>,
+        map_update: Option<MapUpdate>,
+    },
+}
+
+pub(crate) async fn probe_address(
+    transport: &Transport,
+    address: &str,
+    probe: &Probe,
+) -> Option<ProbeResponse> {
+    timeout(PROBE_TIMEOUT, transport.call_address(address, probe))
+        .await
+        .ok()?
+        .ok()
+}
+
+/// Maintains the transport's peer addresses. Announced addresses override those of the map, so
+/// that metadata voters that have all moved can still form the quorum that records the change.
+pub(crate) struct Discovery {
+    node_id: NodeId,
+    options: ClusterOptions,
+    transport: Transport,
+    store: Arc<MapStore>,
+    state: Mutex<State>,
+}
+
+struct State {
+    map: Arc<ShardMap>,
+    /// Each address with its expiry time.
+    overrides: BTreeMap<NodeId, (String, Instant)>,
+    /// Probed in the next round.
+    learned_addresses: BTreeSet<String>,
+}
+
+impl Discovery {
+    pub fn new(
+        node_id: NodeId,
+        options: ClusterOptions,
+        transport: Transport,
+        store: Arc<MapStore>,
+    ) -> Self {
+        let state = Mutex::new(State {
+            map: store.load_map(),
+            overrides: BTreeMap::new(),
+            learned_addresses: BTreeSet::new(),
+        });
+        let discovery = Self {
+            node_id,
+            options,
+            transport,
+            store,
+            state,
+        };
+        discovery.update_peers(&discovery.state.lock());
+        discovery
+    }
+
+    pub fn set_map(&self, map: &Arc<ShardMap>) {
+        let mut state = self.state.lock();
+        let previous_map = std::mem::replace(&mut state.map, map.clone());
+        if !previous_map.nodes.ptr_eq(&map.nodes) {
+            self.update_peers(&state);
+        }
+    }
+
+    fn update_peers(&self, state: &State) {
+        let addresses = state.map.nodes.values().map(|node| {
+            let announced_address = state.overrides.get(&node.id).map(|(address, _)| address);
+            (
+                node.id,
+                announced_address
+                    .unwrap_or(&node.location.peer_address)
+                    .clone(),
+            )
+        });
+        self.transport.set_peers(addresses.collect());
+    }
+
+    fn create_announcement(&self) -> Announcement {
+        Announcement {
+            cluster_id: self.store.load_map().cluster_id,
+            node_id: self.node_id,
+            peer_address: self.options.location.peer_address.clone(),
+            map_version: self.store.get_received_version(),
+        }
+    }
+
+    /// Returns false for an announcement from another cluster.
+    fn record_announcement(&self, announcement: &Announcement) -> bool {
+        let Announcement {
+            node_id,
+            peer_address,
+            ..
+        } = announcement;
+        let mut state = self.state.lock();
+        if announcement.cluster_id != state.map.cluster_id {
+            return false;
+        }
+        if announcement.map_version > self.store.get_received_version() {
+            state.learned_addresses.insert(peer_address.clone());
+        }
+        let is_changed = (state.map.nodes.get(node_id))
+            .is_some_and(|node| node.location.peer_address != *peer_address);
+        let previous_address = state.overrides.remove(node_id).map(|(address, _)| address);
+        if is_changed {
+            let expiry_time = Instant::now() + ANNOUNCEMENT_LIFETIME;
+            state
+                .overrides
+                .insert(*node_id, (peer_address.clone(), expiry_time));
+        }
+        if previous_address.as_ref() != is_changed.then_some(peer_address) {
+            self.update_peers(&state);
+        }
+        true
+    }
+
+    pub fn answer_probe(&self, Probe(sender): Probe) -> ProbeResponse {
+        let map_update = sender
+            .filter(|sender| self.record_announcement(sender))
+            .and_then(|sender| self.store.create_update(sender.map_version));
+        let state = self.state.lock();
+        ProbeResponse::Member {
+            announcement: self.create_announcement(),
+            changed_addresses: state
+                .overrides
+                .values()
+                .map(|(address, _)| address.clone())
+                .collect(),
+            map_update,
+        }
+    }
+
+    pub async fn probe_peers(self: Arc<Self>, runtime: Runtime) {
+        loop {
+            let previous_version = self.store.load_map().version;
+            sleep(PROBE_INTERVAL).await;
+            let mut addresses = self.list_probe_addresses(previous_version);
+            addresses.append(&mut self.begin_round());
+            addresses.remove(&self.options.location.peer_address);
+            // A silent address must not delay the next round. `PROBE_TIMEOUT` bounds the tasks.
+            for address in addresses {
+                runtime
+                    .spawn_task(self.clone().exchange_announcements(address))
+                    .detach();
+            }
+        }
+    }
+
+    /// Removes the expired overrides and takes the learned addresses.
+    fn begin_round(&self) -> BTreeSet<String> {
+        let mut state = self.state.lock();
+        let override_count = state.overrides.len();
+        state
+            .overrides
+            .retain(|_, (_, expiry_time)| *expiry_time > Instant::now());
+        if state.overrides.len() < override_count {
+            self.update_peers(&state);
+        }
+        std::mem::take(&mut state.learned_addresses)
+    }
+
+    /// Returns no address while all members are reachable and have `previous_version`.
+    fn list_probe_addresses(&self, previous_version: MapVersion) -> BTreeSet<String> {
+        let map = self.store.load_map();
+        let is_reachable = |node_id| self.transport.get_peer_status(node_id).is_reachable;
+        let has_moved = (map.nodes.get(&self.node_id))
+            .is_some_and(|node| node.location.peer_address != self.options.location.peer_address);
+        let is_isolated = !(map.metadata_group.voters.iter())
+            .any(|voter| voter.node_id != self.node_id && is_reachable(voter.node_id));
+        let is_voter = map.metadata_group.find_member(self.node_id).is_some();
+
+        let mut addresses = BTreeSet::new();
+        if has_moved || is_isolated || is_voter {
+            let nodes = map.nodes.values().filter(|node| {
+                let status = self.transport.get_peer_status(node.id);
+                has_moved || !status.is_reachable || status.gauges.map_version < previous_version
+            });
+            addresses.extend(nodes.map(|node| node.location.peer_address.clone()));
+        }
+        if (has_moved || is_isolated) && !addresses.is_empty() {
+            addresses.extend(self.options.join_addresses.iter().cloned());
+        }
+        addresses
+    }
+
+    async fn exchange_announcements(self: Arc<Self>, address: String) {
+        let probe = Probe(Some(self.create_announcement()));
+        if let Some(ProbeResponse::Member {
+            announcement,
+            changed_addresses,
+            map_update,
+        }) = probe_address(&self.transport, &address, &probe).await
+            && self.record_announcement(&announcement)
+        {
+            self.state
+                .lock()
+                .learned_addresses
+                .extend(changed_addresses);
+            if let Some(update) = map_update {
+                self.store.receive_update(update);
+            }
+        }
+    }
+}

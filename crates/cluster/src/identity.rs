@@ -1,0 +1,63 @@
+//! The file that ties a data directory to one node incarnation.
+
+use std::{io, path::Path, sync::Arc};
+
+use liveshard_model::{ClusterId, NodeId};
+use liveshard_runtime::{FileFormat, Runtime};
+use liveshard_shard_map::{JoinToken, ShardMap};
+use serde::{Deserialize, Serialize};
+
+const PATH: &str = "node";
+const FORMAT: FileFormat = FileFormat {
+    magic: *b"LSHDNODE",
+    version: 1,
+};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Identity {
+    /// Stored before the first join request, so that a restart repeats the same join.
+    Joining(JoinIntent),
+    Member {
+        node_id: NodeId,
+        /// A map that contains the node, for use while no newer one is cached.
+        initial_map: Arc<ShardMap>,
+    },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct JoinIntent {
+    pub join_token: JoinToken,
+    pub predecessor: Option<Predecessor>,
+}
+
+/// The incarnation that owned this data directory until it was found to be outdated (G8).
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Predecessor {
+    pub cluster_id: ClusterId,
+    pub node_id: NodeId,
+    pub peer_addresses: Vec<String>,
+}
+
+impl Identity {
+    pub async fn read_file(runtime: &Runtime) -> io::Result<Option<Self>> {
+        FORMAT.read_file(runtime, Path::new(PATH)).await
+    }
+
+    pub async fn write_file(&self, runtime: &Runtime) -> io::Result<()> {
+        FORMAT.write_file(runtime, Path::new(PATH), self).await
+    }
+
+    /// Durably replaces the identity by that of a new incarnation.
+    pub async fn begin_incarnation(
+        runtime: &Runtime,
+        predecessor: Option<Predecessor>,
+    ) -> io::Result<Self> {
+        let join_token = JoinToken(runtime.generate_random_u64());
+        let identity = Self::Joining(JoinIntent {
+            join_token,
+            predecessor,
+        });
+        identity.write_file(runtime).await?;
+        Ok(identity)
+    }
+}

@@ -1,0 +1,198 @@
+//! How a node without an identity founds a cluster or joins one (G8).
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use liveshard_model::{ClusterId, Error, Result};
+use liveshard_runtime::Runtime;
+use liveshard_shard_map::{JoinNode, ShardMap};
+use liveshard_transport::{Rpc, TrafficClass, Transport};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    ClusterOptions,
+    discovery::{Announcement, PROBE_INTERVAL, Probe, ProbeResponse, probe_address},
+    identity::JoinIntent,
+    metadata::Checkpoint,
+};
+
+/// How long a node that has no other peer to ask waits for the probes of former members.
+const FORMER_MEMBER_TIMEOUT: Duration = PROBE_INTERVAL.saturating_mul(4);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(15);
+const LOG_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Asks a member to submit `join`. The response is a map that contains the new node.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct JoinRequest {
+    pub cluster_id: ClusterId,
+    pub join: JoinNode,
+}
+
+impl Rpc for JoinRequest {
+    const NAME: &'static str = "cluster.join";
+    const CLASS: TrafficClass = TrafficClass::Control;
+    type Response = Result<Arc<ShardMap>>;
+}
+
+pub(crate) struct Joiner {
+    options: ClusterOptions,
+    transport: Transport,
+    intent: JoinIntent,
+    /// The addresses at which members have been seen. Once there is one, the node never founds
+    /// a cluster.
+    member_addresses: Mutex<BTreeSet<String>>,
+}
+
+enum RoundOutcome {
+    Joined(Arc<ShardMap>),
+    /// Every probed peer is uninitialized, and none has precedence as the founder.
+    NoCluster,
+}
+
+impl Joiner {
+    pub fn new(options: ClusterOptions, transport: Transport, intent: JoinIntent) -> Self {
+        let member_addresses =
+            (intent.predecessor.iter()).flat_map(|predecessor| predecessor.peer_addresses.clone());
+        Self {
+            options,
+            transport,
+            member_addresses: Mutex::new(member_addresses.collect()),
+            intent,
+        }
+    }
+
+    pub fn answer_probe(&self, Probe(sender): Probe) -> ProbeResponse {
+        let mut member_addresses = self.member_addresses.lock();
+        // A node that cannot found a cluster joins only the one that the operator has named.
+        if self.options.bootstrap || self.options.join_addresses.is_empty() {
+            member_addresses.extend(sender.map(|sender| sender.peer_address));
+        }
+        if member_addresses.is_empty() {
+            let bootstrap_token = self.options.bootstrap.then_some(self.intent.join_token);
+            ProbeResponse::Uninitialized { bootstrap_token }
+        } else {
+            ProbeResponse::Joining
+        }
+    }
+
+    /// Returns a map that contains this node. It waits for its peers without a deadline, because
+    /// nodes start in any order.
+    pub async fn obtain_membership(&self, runtime: &Runtime) -> Result<Arc<ShardMap>> {
+        let ClusterOptions {
+            location,
+            bootstrap,
+            join_addresses,
+            ..
+        } = &self.options;
+        let start_time = Instant::now();
+        let mut log_time = start_time;
+        loop {
+            let is_wait_over = start_time.elapsed() >= FORMER_MEMBER_TIMEOUT;
+            let reason = match self.run_round().await {
+                Ok(RoundOutcome::Joined(map)) => return Ok(map),
+                Ok(RoundOutcome::NoCluster) if is_wait_over && *bootstrap => {
+                    let cluster_id = ClusterId(runtime.generate_random_u64());
+                    tracing::info!(%cluster_id, "founding a cluster");
+                    let map = Arc::new(ShardMap::new(
+                        cluster_id,
+                        self.intent.join_token,
+                        location.clone(),
+                    ));
+                    Checkpoint::from_founding_map(map.clone())
+                        .write_file(runtime)
+                        .await?;
+                    return Ok(map);
+                }
+                Ok(RoundOutcome::NoCluster) if is_wait_over && join_addresses.is_empty() => {
+                    return Err(Error::InvalidInput(
+                        "The data directory belongs to no cluster. Pass --bootstrap to found one, \
+                         or --join with the peer address of a member"
+                            .into(),
+                    ));
+                }
+                Ok(RoundOutcome::NoCluster) => "No listed peer is a cluster member".into(),
+                Err(error) => error.to_string(),
+            };
+            if log_time.elapsed() >= LOG_INTERVAL {
+                log_time = Instant::now();
+                tracing::warn!(reason, "waiting to join a cluster");
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn run_round(&self) -> Result<RoundOutcome> {
+        let mut addresses = self.member_addresses.lock().clone();
+        addresses.extend(self.options.join_addresses.iter().cloned());
+        let mut responses: FuturesUnordered<_> = (addresses.into_iter())
+            .map(|address| async move {
+                (
+                    probe_address(&self.transport, &address, &Probe(None)).await,
+                    address,
+                )
+            })
+            .collect();
+
+        let mut objections = Vec::new();
+        while let Some((response, address)) = responses.next().await {
+            let objection = match response {
+                Some(ProbeResponse::Member { announcement, .. }) => {
+                    if (self.intent.predecessor.iter())
+                        .all(|old| old.cluster_id == announcement.cluster_id)
+                    {
+                        self.member_addresses.lock().insert(address.clone());
+                        return self
+                            .request_join(&address, &announcement)
+                            .await
+                            .map(RoundOutcome::Joined);
+                    }
+                    "belongs to another cluster"
+                }
+                Some(ProbeResponse::Uninitialized {
+                    bootstrap_token: Some(token),
+                }) if token.0 < self.intent.join_token.0 => "has precedence as the founder",
+                Some(ProbeResponse::Uninitialized { .. }) => continue,
+                Some(ProbeResponse::Joining) => "is joining a cluster",
+                None => "does not answer",
+            };
+            objections.push(format!("Peer {address} {objection}"));
+        }
+        if objections.is_empty() && self.member_addresses.lock().is_empty() {
+            return Ok(RoundOutcome::NoCluster);
+        }
+        objections.push("No cluster member is reachable".into());
+        Err(Error::Unavailable(objections.join(". ")))
+    }
+
+    async fn request_join(&self, address: &str, member: &Announcement) -> Result<Arc<ShardMap>> {
+        let request = JoinRequest {
+            cluster_id: member.cluster_id,
+            join: JoinNode {
+                join_token: self.intent.join_token,
+                location: self.options.location.clone(),
+                predecessor_id: self
+                    .intent
+                    .predecessor
+                    .as_ref()
+                    .map(|predecessor| predecessor.node_id),
+                observed_version: member.map_version,
+            },
+        };
+        let reason =
+            match timeout(JOIN_TIMEOUT, self.transport.call_address(address, &request)).await {
+                Ok(Ok(Ok(map))) if map.find_node_by_token(self.intent.join_token).is_some() => {
+                    return Ok(map);
+                }
+                Ok(Ok(Ok(_))) => "another node has joined with the same address".into(),
+                Ok(Ok(Err(error))) => error.to_string(),
+                Ok(Err(error)) => error.to_string(),
+                Err(error) => error.to_string(),
+            };
+        Err(Error::Unavailable(format!(
+            "The join through {address} failed: {reason}"
+        )))
+    }
+}

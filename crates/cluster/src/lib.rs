@@ -1,0 +1,25 @@
+//! Cluster membership and agreement on the shard map: node identity, the metadata Raft group,
+//! delivery of map versions to every node, and the controller.
+//!
+//! A node calls [`join_cluster`], then opens its WAL and starts replication, then calls
+//! [`Cluster::start`].
+//!
+//! The failpoint `cluster.publish_map` delays the publication of received map versions.
+
+mod cluster;
+mod controller;
+mod discovery;
+mod distribution;
+mod identity;
+mod join;
+mod map_store;
+mod membership;
+mod metadata;
+mod operations;
+mod options;
+mod outdated_data;
+mod reports;
+
+pub use cluster::{Cluster, Exit};
+pub use membership::{Membership, join_cluster};
+pub use options::ClusterOptions;

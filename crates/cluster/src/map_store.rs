@@ -1,0 +1,177 @@
+//! A node's copy of the shard map: the newest known version, its publication and its cache file.
+
+use std::{collections::VecDeque, path::Path, sync::Arc, time::Duration};
+
+use arc_swap::ArcSwap;
+use liveshard_model::MapVersion;
+use liveshard_runtime::{FileFormat, Runtime};
+use liveshard_shard_map::{Command, ShardMap, apply_command};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{sync::watch, time::sleep};
+
+/// A node that is further behind receives the whole map.
+const HISTORY_LENGTH: usize = 256;
+const CACHE_PATH: &str = "shard-map";
+const CACHE_FORMAT: FileFormat = FileFormat {
+    magic: *b"LSHDSMAP",
+    version: 1,
+};
+/// Bounds the rate of the cache's fsyncs, which compete with those of the WAL.
+const CACHE_WRITE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Committed versions in transit between nodes.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum MapUpdate {
+    /// The commands that produce the versions after `base_version`.
+    Commands {
+        base_version: MapVersion,
+        commands: Vec<Arc<Command>>,
+    },
+    Snapshot(Arc<ShardMap>),
+}
+
+pub(crate) struct MapStore {
+    /// The commands that led to `received`, oldest first. The lock serializes updates.
+    history: Mutex<VecDeque<Arc<Command>>>,
+    received: watch::Sender<Arc<ShardMap>>,
+    published: ArcSwap<ShardMap>,
+    publications: watch::Sender<Arc<ShardMap>>,
+}
+
+impl MapStore {
+    /// Starts from the cached map if it is intact and newer than `initial_map`.
+    pub async fn open_store(runtime: &Runtime, initial_map: Arc<ShardMap>) -> Self {
+        let cached_map = CACHE_FORMAT.read_file(runtime, Path::new(CACHE_PATH)).await;
+        let map = cached_map
+            .inspect_err(|error| tracing::warn!(%error, "ignoring the cached shard map"))
+            .unwrap_or_default()
+            .filter(|map: &Arc<ShardMap>| {
+                map.cluster_id == initial_map.cluster_id && map.version > initial_map.version
+            })
+            .unwrap_or(initial_map);
+        Self {
+            history: Mutex::default(),
+            received: watch::Sender::new(map.clone()),
+            published: ArcSwap::new(map.clone()),
+            publications: watch::Sender::new(map),
+        }
+    }
+
+    /// Takes the versions of `update` that directly follow the newest known one. Updates may
+    /// arrive repeatedly and in any order.
+    pub fn receive_update(&self, update: MapUpdate) {
+        let mut history = self.history.lock();
+        let mut map = self.received.borrow().clone();
+        let known_version = map.version;
+        match update {
+            MapUpdate::Snapshot(snapshot) if snapshot.version > known_version => {
+                history.clear();
+                map = snapshot;
+            }
+            MapUpdate::Commands {
+                base_version,
+                commands,
+            } if base_version <= known_version => {
+                let known_count = (known_version.0 - base_version.0) as usize;
+                for command in commands.into_iter().skip(known_count) {
+                    let next_map = apply_command(&map, &command);
+                    map = Arc::new(next_map.expect("the command succeeded on a metadata voter"));
+                    if history.len() == HISTORY_LENGTH {
+                        history.pop_front();
+                    }
+                    history.push_back(command);
+                }
+            }
+            _ => {}
+        }
+        if map.version > known_version {
+            self.received.send_replace(map);
+        }
+    }
+
+    pub fn receive_snapshot(&self, map: Arc<ShardMap>) {
+        self.receive_update(MapUpdate::Snapshot(map));
+    }
+
+    /// Returns the versions after `base_version`, if there are any.
+    pub fn create_update(&self, base_version: MapVersion) -> Option<MapUpdate> {
+        let history = self.history.lock();
+        let map = self.received.borrow().clone();
+        if map.version <= base_version {
+            return None;
+        }
+        let missing_count = (map.version.0 - base_version.0) as usize;
+        Some(match history.len().checked_sub(missing_count) {
+            Some(start) => MapUpdate::Commands {
+                base_version,
+                commands: history.range(start..).cloned().collect(),
+            },
+            None => MapUpdate::Snapshot(map),
+        })
+    }
+
+    pub fn get_received_version(&self) -> MapVersion {
+        self.received.borrow().version
+    }
+
+    /// The metadata group acts on received maps, so it does not depend on their publication.
+    pub fn load_received_map(&self) -> Arc<ShardMap> {
+        self.received.borrow().clone()
+    }
+
+    pub fn subscribe_received_map(&self) -> watch::Receiver<Arc<ShardMap>> {
+        self.received.subscribe()
+    }
+
+    pub fn load_map(&self) -> Arc<ShardMap> {
+        self.published.load_full()
+    }
+
+    pub fn subscribe_map(&self) -> watch::Receiver<Arc<ShardMap>> {
+        self.publications.subscribe()
+    }
+
+    /// Publishes the newest received version, after passing it to `prepare_publication`.
+    pub async fn publish_maps(
+        &self,
+        runtime: &Runtime,
+        prepare_publication: impl Fn(&Arc<ShardMap>),
+    ) {
+        let mut received = self.received.subscribe();
+        loop {
+            let version = self.load_map().version;
+            wait_for_map(&mut received, |map| map.version > version).await;
+            runtime.pass_failpoint("cluster.publish_map").await;
+            let map = received.borrow().clone();
+            prepare_publication(&map);
+            self.published.store(map.clone());
+            self.publications.send_replace(map);
+        }
+    }
+
+    /// Writes published maps to the cache file. Nothing waits for these writes.
+    pub async fn persist_maps(&self, runtime: &Runtime) {
+        let mut publications = self.subscribe_map();
+        let mut cached_version = MapVersion(0);
+        loop {
+            let map = wait_for_map(&mut publications, |map| map.version > cached_version).await;
+            match CACHE_FORMAT
+                .write_file(runtime, Path::new(CACHE_PATH), &map)
+                .await
+            {
+                Ok(()) => cached_version = map.version,
+                Err(error) => tracing::warn!(%error, "cannot write the cached shard map"),
+            }
+            sleep(CACHE_WRITE_INTERVAL).await;
+        }
+    }
+}
+
+pub(crate) async fn wait_for_map(
+    maps: &mut watch::Receiver<Arc<ShardMap>>,
+    is_expected: impl Fn(&ShardMap) -> bool,
+) -> Arc<ShardMap> {
+    let map = maps.wait_for(|map| is_expected(map)).await;
+    map.expect("the caller keeps the map store alive").clone()
+}

@@ -1,0 +1,182 @@
+//! A node's identity, its map and its view of the other members. None of them needs the metadata
+//! group, so a restarted node serves while that group has no quorum.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use liveshard_model::{NodeId, Result};
+use liveshard_runtime::Runtime;
+use liveshard_shard_map::ShardMap;
+use liveshard_transport::Transport;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{
+    ClusterOptions,
+    discovery::{Discovery, ProbeResponse},
+    distribution,
+    identity::Identity,
+    join::Joiner,
+    map_store::MapStore,
+    outdated_data,
+};
+
+/// How long a heartbeat counts toward the node majority. G7 allows 2 s.
+const MAJORITY_WINDOW: Duration = Duration::from_millis(1900);
+
+/// The result of `join_cluster`, which `Cluster::start` consumes.
+pub struct Membership {
+    pub(crate) node_id: NodeId,
+    pub(crate) options: ClusterOptions,
+    pub(crate) runtime: Runtime,
+    pub(crate) transport: Transport,
+    pub(crate) store: Arc<MapStore>,
+    majority_expiry_time: Mutex<Instant>,
+}
+
+/// Loads the node's identity. If it has none, founds or joins a cluster first. From then on, and
+/// until the node stops, the map and the peers of `transport` are kept up to date.
+///
+/// Call it before anything else opens the data directory: after `Exit::Rejoin`, it moves the WAL
+/// and the replicas of the previous incarnation away.
+pub async fn join_cluster(
+    options: &ClusterOptions,
+    runtime: &Runtime,
+    transport: &Transport,
+) -> Result<Membership> {
+    let identity = match Identity::read_file(runtime).await? {
+        Some(identity) => identity,
+        None => Identity::begin_incarnation(runtime, None).await?,
+    };
+    let responders = Arc::new(ProbeResponders::default());
+    responders.clone().register_handler(transport);
+    let (node_id, initial_map) = match identity {
+        Identity::Member {
+            node_id,
+            initial_map,
+        } => (node_id, initial_map),
+        Identity::Joining(intent) => {
+            let joiner = (responders.joiner)
+                .get_or_init(|| Joiner::new(options.clone(), transport.clone(), intent.clone()));
+            let map = joiner.obtain_membership(runtime).await?;
+            let node_id = map
+                .find_node_by_token(intent.join_token)
+                .expect("the node has joined")
+                .id;
+            if let Some(predecessor) = intent.predecessor {
+                outdated_data::quarantine_files(runtime, predecessor.node_id).await?;
+            }
+            Identity::Member {
+                node_id,
+                initial_map: map.clone(),
+            }
+            .write_file(runtime)
+            .await?;
+            tracing::info!(%node_id, cluster_id = %map.cluster_id, "joined the cluster");
+            (node_id, map)
+        }
+    };
+
+    let store = Arc::new(MapStore::open_store(runtime, initial_map).await);
+    let map = store.load_map();
+    distribution::register_handlers(transport, &store);
+    transport.set_map_version(map.version);
+    transport.set_identity(map.cluster_id, node_id);
+    let membership = Membership {
+        node_id,
+        options: options.clone(),
+        runtime: runtime.clone(),
+        transport: transport.clone(),
+        store,
+        majority_expiry_time: Mutex::new(Instant::now()),
+    };
+    responders
+        .discovery
+        .get_or_init(|| membership.spawn_tasks());
+    Ok(membership)
+}
+
+/// The transport has one probe handler for both phases of a start.
+#[derive(Default)]
+struct ProbeResponders {
+    joiner: OnceLock<Joiner>,
+    discovery: OnceLock<Arc<Discovery>>,
+}
+
+impl ProbeResponders {
+    fn register_handler(self: Arc<Self>, transport: &Transport) {
+        transport.register_join_handler(move |probe| {
+            std::future::ready(match (self.discovery.get(), self.joiner.get()) {
+                (Some(discovery), _) => discovery.answer_probe(probe),
+                (None, Some(joiner)) => joiner.answer_probe(probe),
+                (None, None) => ProbeResponse::Joining,
+            })
+        });
+    }
+}
+
+impl Membership {
+    pub fn get_node_id(&self) -> NodeId {
+        self.node_id
+    }
+
+    pub fn load_map(&self) -> Arc<ShardMap> {
+        self.store.load_map()
+    }
+
+    fn spawn_tasks(&self) -> Arc<Discovery> {
+        let (runtime, transport, store) = (
+            self.runtime.clone(),
+            self.transport.clone(),
+            self.store.clone(),
+        );
+        let discovery = Arc::new(Discovery::new(
+            self.node_id,
+            self.options.clone(),
+            transport.clone(),
+            store.clone(),
+        ));
+        let responder = discovery.clone();
+        let maintain_map = async move {
+            tokio::join!(
+                store.publish_maps(&runtime, |map| {
+                    discovery.set_map(map);
+                    transport.set_map_version(map.version);
+                }),
+                store.persist_maps(&runtime),
+                distribution::fetch_missed_versions(&runtime, &transport, &store),
+                discovery.clone().probe_peers(runtime.clone()),
+                outdated_data::reclaim_files(&runtime, &store),
+            )
+        };
+        self.runtime.spawn_task(maintain_map).detach();
+        responder
+    }
+
+    pub(crate) fn is_reachable(&self, node_id: NodeId) -> bool {
+        self.transport.get_peer_status(node_id).is_reachable
+    }
+
+    /// A majority that was heard in the last half window stays valid for another half, so most
+    /// calls do not visit the members.
+    pub(crate) fn has_node_majority(&self) -> bool {
+        let now = Instant::now();
+        if now < *self.majority_expiry_time.lock() {
+            return true;
+        }
+        let map = self.load_map();
+        let is_majority_heard_within = |window| {
+            map.has_node_majority(|node_id| {
+                let last_heard = self.transport.get_peer_status(node_id).last_heard;
+                last_heard.is_some_and(|time| now < time + window)
+            })
+        };
+        if is_majority_heard_within(MAJORITY_WINDOW / 2) {
+            *self.majority_expiry_time.lock() = now + MAJORITY_WINDOW / 2;
+            return true;
+        }
+        is_majority_heard_within(MAJORITY_WINDOW)
+    }
+}

@@ -1,0 +1,225 @@
+//! The requests that the metadata leader serves.
+
+use std::{sync::Arc, time::Duration};
+
+use arc_swap::ArcSwapOption;
+use liveshard_model::{MapVersion, NodeId};
+use liveshard_replication::{Group, ProposeError, Replication, RequestId};
+use liveshard_shard_map::{Command, Replica};
+use liveshard_transport::{Rpc, TrafficClass, Transport};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::{
+    state_machine::{Checkpoint, CommandOutcome},
+    to_member,
+};
+use crate::{Membership, map_store::wait_for_map};
+
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The request may be sent again, preferably to `leader`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Refusal {
+    pub reason: String,
+    pub leader: Option<NodeId>,
+    pub is_outcome_unknown: bool,
+}
+
+impl Refusal {
+    pub fn new(reason: impl ToString) -> Self {
+        Self {
+            reason: reason.to_string(),
+            leader: None,
+            is_outcome_unknown: false,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct SubmitCommand {
+    pub request_id: RequestId,
+    pub command: Command,
+}
+
+impl Rpc for SubmitCommand {
+    const NAME: &'static str = "cluster.submit_command";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = Result<CommandOutcome, Refusal>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadVersion;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ConfirmedVersion {
+    /// At least every version that was committed before the request.
+    pub version: MapVersion,
+    pub term: u64,
+    pub leader_id: NodeId,
+}
+
+impl Rpc for ReadVersion {
+    const NAME: &'static str = "cluster.read_version";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = Result<ConfirmedVersion, Refusal>;
+}
+
+/// Requests a new checkpoint for a current member.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FetchCheckpoint(pub Replica);
+
+impl Rpc for FetchCheckpoint {
+    const NAME: &'static str = "cluster.fetch_checkpoint";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = Result<Checkpoint, Refusal>;
+}
+
+/// The node's running replica of the metadata group.
+pub(crate) struct Voter {
+    pub membership: Arc<Membership>,
+    pub replication: Replication,
+    pub group: Group,
+}
+
+pub(super) type VoterSlot = Arc<ArcSwapOption<Voter>>;
+
+pub(super) fn register_handlers(transport: &Transport, slot: &VoterSlot) {
+    register_leader_handler(
+        transport,
+        slot,
+        |voter, request: SubmitCommand| async move {
+            let result = voter.propose_command(Some(request.request_id), &request.command);
+            result.await.map_err(|error| Refusal {
+                is_outcome_unknown: error == ProposeError::UnknownOutcome,
+                ..Refusal::new(error)
+            })
+        },
+    );
+    register_leader_handler(transport, slot, |voter, ReadVersion| async move {
+        voter.confirm_version().await
+    });
+    register_leader_handler(
+        transport,
+        slot,
+        |voter, FetchCheckpoint(replica)| async move { voter.export_checkpoint(replica).await },
+    );
+}
+
+fn register_leader_handler<R, T, F>(
+    transport: &Transport,
+    slot: &VoterSlot,
+    handler: fn(Arc<Voter>, R) -> F,
+) where
+    R: Rpc<Response = Result<T, Refusal>>,
+    F: Future<Output = R::Response> + Send + 'static,
+{
+    let slot = slot.clone();
+    transport.register_handler(move |_, request| {
+        let voter = slot.load_full();
+        async move {
+            let voter = voter.ok_or_else(|| Refusal::new("it has no running metadata replica"))?;
+            let status = voter.group.get_status();
+            if !status.is_leader {
+                return Err(Refusal {
+                    leader: status.leader.map(|leader| leader.node_id),
+                    ..Refusal::new("it is not the metadata leader")
+                });
+            }
+            handler(voter, request).await
+        }
+    });
+}
+
+impl Voter {
+    async fn propose_command(
+        &self,
+        request_id: Option<RequestId>,
+        command: &Command,
+    ) -> Result<CommandOutcome, ProposeError> {
+        let entry = postcard::to_stdvec(command).expect("a command supports postcard");
+        let applied = self.group.propose_command(request_id, entry.into()).await?;
+        Ok(postcard::from_bytes(&applied.response).expect("the state machine encoded an outcome"))
+    }
+
+    /// Proposes a command that the leader derives from the map, and derives again after a failure.
+    /// Returns whether it succeeded.
+    pub async fn commit_planned_command(&self, command: Command) -> bool {
+        let reason = match self.propose_command(None, &command).await {
+            Ok(CommandOutcome {
+                version,
+                result: Ok(()),
+            }) => {
+                tracing::info!(%version, ?command, "the controller changed the shard map");
+                return true;
+            }
+            Ok(CommandOutcome {
+                result: Err(error), ..
+            }) => error.to_string(),
+            Err(error) => error.to_string(),
+        };
+        tracing::debug!(?command, reason, "a controller command failed");
+        false
+    }
+
+    pub async fn confirm_version(&self) -> Result<ConfirmedVersion, Refusal> {
+        let deadline = Instant::now() + BARRIER_TIMEOUT;
+        let outcomes = self
+            .replication
+            .wait_for_read_barrier(&[&self.group], deadline)
+            .await;
+        outcomes[0].map_err(Refusal::new)?;
+        Ok(ConfirmedVersion {
+            version: self.membership.store.get_received_version(),
+            term: self.group.get_status().term,
+            leader_id: self.membership.node_id,
+        })
+    }
+
+    async fn export_checkpoint(&self, replica: Replica) -> Result<Checkpoint, Refusal> {
+        // Without the barrier, a deposed leader could recreate a destroyed replica (F18).
+        self.confirm_version().await?;
+        let configuration = self.group.get_status().effective_configuration;
+        if !configuration.has_member(to_member(replica)) {
+            return Err(Refusal::new(format!(
+                "replica {} is not in the metadata group",
+                replica.replica_id
+            )));
+        }
+        let create_stop_refusal = || Refusal::new("its metadata replica has stopped");
+        self.group
+            .create_checkpoint()
+            .await
+            .ok_or_else(create_stop_refusal)?;
+        let checkpoint = Checkpoint::read_file(&self.membership.runtime).await;
+        let checkpoint = checkpoint
+            .map_err(Refusal::new)?
+            .ok_or_else(create_stop_refusal)?;
+        Ok(Checkpoint {
+            replica,
+            ..checkpoint
+        })
+    }
+
+    /// Sends every new version to all other nodes.
+    pub(super) async fn broadcast_versions(&self) {
+        let Membership {
+            node_id,
+            transport,
+            store,
+            ..
+        } = &*self.membership;
+        let mut maps = store.subscribe_received_map();
+        let mut sent_version = store.get_received_version();
+        loop {
+            let map = wait_for_map(&mut maps, |map| map.version > sent_version).await;
+            let update = store
+                .create_update(sent_version)
+                .expect("the store has a newer version");
+            for peer_id in map.nodes.keys().filter(|peer_id| *peer_id != node_id) {
+                transport.send_message(*peer_id, &update);
+            }
+            sent_version = map.version;
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! The Raft group that orders the commands of the shard map.
+
+mod client;
+mod leader;
+mod replica;
+mod state_machine;
+mod voter_change;
+
+pub(crate) use client::{Client, METADATA_TIMEOUT};
+pub(crate) use leader::Voter;
+use liveshard_replication::Member;
+use liveshard_shard_map::Replica;
+pub(crate) use replica::ReplicaHost;
+pub(crate) use state_machine::Checkpoint;
+
+fn to_member(
+    Replica {
+        replica_id,
+        node_id,
+    }: Replica,
+) -> Member {
+    Member {
+        replica_id,
+        node_id,
+    }
+}

@@ -1,0 +1,193 @@
+//! Installs, runs and destroys the node's metadata replica as the map directs.
+
+use std::{error::Error, sync::Arc, time::Duration};
+
+use liveshard_replication::{Decision, Group, InitialState};
+use liveshard_shard_map::{Replica, TransferStage};
+use tokio::time::sleep;
+
+use super::{
+    Checkpoint, Client, Voter,
+    leader::{self, FetchCheckpoint, VoterSlot},
+    state_machine::MapStateMachine,
+    to_member,
+    voter_change::drive_voter_changes,
+};
+use crate::{Membership, controller::run_controller, map_store::wait_for_map};
+
+const INSTALL_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+type FatalError = Box<dyn Error + Send + Sync>;
+
+pub(crate) struct ReplicaHost {
+    membership: Arc<Membership>,
+    client: Arc<Client>,
+    slot: VoterSlot,
+}
+
+impl ReplicaHost {
+    pub fn new(client: Arc<Client>) -> Self {
+        let (membership, slot) = (client.membership.clone(), VoterSlot::default());
+        leader::register_handlers(&membership.transport, &slot);
+        Self {
+            membership,
+            client,
+            slot,
+        }
+    }
+
+    /// Runs until the node stops.
+    pub async fn run_replicas(self) {
+        loop {
+            if let Err(error) = self.run_replica().await {
+                (self.membership.runtime)
+                    .stop_node(format!("the metadata replica failed: {error}"));
+            }
+        }
+    }
+
+    /// Covers the lifetime of one replica id.
+    async fn run_replica(&self) -> Result<(), FatalError> {
+        let Membership {
+            node_id,
+            runtime,
+            store,
+            ..
+        } = &*self.membership;
+        let mut maps = store.subscribe_received_map();
+        // The log and the vote are in the WAL, so a damaged checkpoint can be fetched again.
+        let mut checkpoint = (Checkpoint::read_file(runtime).await)
+            .inspect_err(|error| tracing::error!(%error, "cannot read the metadata checkpoint"))
+            .unwrap_or_default()
+            .filter(|checkpoint| checkpoint.map.cluster_id == store.load_map().cluster_id);
+        let replica = match &checkpoint {
+            Some(checkpoint) => {
+                store.receive_snapshot(checkpoint.map.clone());
+                checkpoint.replica
+            }
+            None => {
+                let map = wait_for_map(&mut maps, |map| {
+                    map.metadata_group.find_member(*node_id).is_some()
+                })
+                .await;
+                map.metadata_group
+                    .find_member(*node_id)
+                    .expect("the map has a member on this node")
+            }
+        };
+
+        // The received map is at least as new as one that contained `replica`.
+        let wait_for_retirement = async || {
+            let mut maps = store.subscribe_received_map();
+            wait_for_map(&mut maps, |map| {
+                map.metadata_group.find_member(*node_id) != Some(replica)
+            })
+            .await
+        };
+        loop {
+            let checkpoint = tokio::select! {
+                biased;
+                _ = wait_for_retirement() => break,
+                Some(checkpoint) = async { checkpoint.take() } => checkpoint,
+                checkpoint = self.fetch_checkpoint(replica) => {
+                    if let Err(error) = checkpoint.write_file(runtime).await {
+                        tracing::warn!(%error, "cannot store the metadata checkpoint");
+                        sleep(INSTALL_RETRY_DELAY).await;
+                        continue;
+                    }
+                    checkpoint
+                }
+            };
+            let voter = Arc::new(self.start_voter(checkpoint).await?);
+            let mut statuses = voter.group.subscribe_status();
+            self.slot.store(Some(voter.clone()));
+            tokio::select! {
+                _ = wait_for_retirement() => {}
+                _ = statuses.wait_for(|status| status.required_checkpoint_index.is_some()) => {}
+                () = self.report_decisions(&voter.group) => {}
+                () = run_leader_tasks(&voter) => {}
+            }
+            self.slot.store(None);
+            self.client.replication.stop_group(replica.replica_id).await;
+        }
+        Checkpoint::remove_file(runtime).await?;
+        self.client
+            .replication
+            .destroy_group(replica.replica_id)
+            .await;
+        Ok(())
+    }
+
+    async fn fetch_checkpoint(&self, replica: Replica) -> Checkpoint {
+        loop {
+            match self.client.call_leader(&FetchCheckpoint(replica)).await {
+                Ok(checkpoint) => return checkpoint,
+                Err(error) => tracing::warn!(%error, "cannot fetch the metadata checkpoint"),
+            }
+            sleep(INSTALL_RETRY_DELAY).await;
+        }
+    }
+
+    async fn start_voter(&self, checkpoint: Checkpoint) -> Result<Voter, FatalError> {
+        let Membership { runtime, store, .. } = &*self.membership;
+        store.receive_snapshot(checkpoint.map.clone());
+        let state_machine = MapStateMachine::new(runtime.clone(), store.clone(), &checkpoint);
+        let member = to_member(checkpoint.replica);
+        let initial_state = match checkpoint.replication_state {
+            Some(replication_state) => InitialState::Checkpoint { replication_state },
+            None => InitialState::Founding {
+                voters: vec![member],
+            },
+        };
+        let replication = self.client.replication.clone();
+        let group = replication
+            .start_group(member, initial_state, state_machine)
+            .await?;
+        Ok(Voter {
+            membership: self.membership.clone(),
+            replication,
+            group,
+        })
+    }
+
+    async fn report_decisions(&self, group: &Group) {
+        let mut maps = self.membership.store.subscribe_received_map();
+        let mut map = self.membership.store.load_received_map();
+        loop {
+            if let Some(change) = &map.metadata_group.change
+                && let TransferStage::Finishing {
+                    decided_version, ..
+                } = change.stage
+            {
+                group.set_decision(Decision {
+                    transfer_id: change.id,
+                    map_version: decided_version,
+                    voters: map
+                        .metadata_group
+                        .voters
+                        .iter()
+                        .copied()
+                        .map(to_member)
+                        .collect(),
+                });
+            }
+            map = wait_for_map(&mut maps, |next_map| next_map.version > map.version).await;
+        }
+    }
+}
+
+/// Runs the leader's tasks during each term in which `voter` leads.
+async fn run_leader_tasks(voter: &Voter) {
+    let mut statuses = voter.group.subscribe_status();
+    while let Ok(term) =
+        (statuses.wait_for(|status| status.is_leader).await).map(|status| status.term)
+    {
+        tracing::info!(term, "this node is the metadata leader");
+        tokio::select! {
+            _ = statuses.wait_for(|status| !status.is_leader || status.term != term) => {}
+            () = voter.broadcast_versions() => {}
+            () = drive_voter_changes(voter) => {}
+            () = run_controller(voter) => {}
+        }
+    }
+}

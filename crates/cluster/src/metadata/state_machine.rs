@@ -1,0 +1,135 @@
+//! Applies the metadata log to the shard map, and stores checkpoints of the result.
+
+use std::{io, path::Path, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use liveshard_model::{MapVersion, Result};
+use liveshard_replication::StateMachine;
+use liveshard_runtime::{FileFormat, Runtime};
+use liveshard_shard_map::{Replica, ShardMap, apply_command};
+use serde::{Deserialize, Serialize};
+
+use crate::map_store::{MapStore, MapUpdate};
+
+const DIRECTORY: &str = "metadata";
+const PATH: &str = "metadata/checkpoint";
+const FORMAT: FileFormat = FileFormat {
+    magic: *b"LSHDMETA",
+    version: 1,
+};
+const COMMANDS_PER_CHECKPOINT: u64 = 256;
+
+/// The stored state of the node's metadata replica. The file exists from before the replica first
+/// starts until it is destroyed.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub replica: Replica,
+    pub map: Arc<ShardMap>,
+    /// `None` while the founding replica has applied nothing.
+    pub replication_state: Option<Bytes>,
+}
+
+impl Checkpoint {
+    pub fn from_founding_map(map: Arc<ShardMap>) -> Self {
+        Self {
+            replica: map.metadata_group.voters[0],
+            map,
+            replication_state: None,
+        }
+    }
+
+    pub async fn read_file(runtime: &Runtime) -> io::Result<Option<Self>> {
+        FORMAT.read_file(runtime, Path::new(PATH)).await
+    }
+
+    pub async fn write_file(&self, runtime: &Runtime) -> io::Result<()> {
+        runtime
+            .get_disk()
+            .create_directory(Path::new(DIRECTORY))
+            .await?;
+        FORMAT.write_file(runtime, Path::new(PATH), self).await
+    }
+
+    pub async fn remove_file(runtime: &Runtime) -> io::Result<()> {
+        let disk = runtime.get_disk();
+        match disk.remove_file(Path::new(PATH)).await {
+            Ok(()) => disk.sync_directory(Path::new(DIRECTORY)).await,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CommandOutcome {
+    /// The version that the command produced, or the one that rejected it.
+    pub version: MapVersion,
+    pub result: Result<()>,
+}
+
+pub(super) struct MapStateMachine {
+    runtime: Runtime,
+    store: Arc<MapStore>,
+    replica: Replica,
+    /// The state at the applied index. `store` can be ahead of it.
+    map: Arc<ShardMap>,
+    uncheckpointed_count: u64,
+}
+
+impl MapStateMachine {
+    pub fn new(runtime: Runtime, store: Arc<MapStore>, checkpoint: &Checkpoint) -> Self {
+        Self {
+            runtime,
+            store,
+            replica: checkpoint.replica,
+            map: checkpoint.map.clone(),
+            uncheckpointed_count: 0,
+        }
+    }
+}
+
+#[async_trait]
+impl StateMachine for MapStateMachine {
+    async fn apply_command(&mut self, _index: u64, command: Bytes) -> io::Result<Bytes> {
+        let command = postcard::from_bytes(&command).map_err(io::Error::other)?;
+        self.uncheckpointed_count += 1;
+        let result = apply_command(&self.map, &command).map(|next_map| {
+            self.store.receive_update(MapUpdate::Commands {
+                base_version: self.map.version,
+                commands: vec![Arc::new(command)],
+            });
+            self.map = Arc::new(next_map);
+        });
+        let outcome = CommandOutcome {
+            version: self.map.version,
+            result,
+        };
+        Ok(postcard::to_stdvec(&outcome)
+            .map_err(io::Error::other)?
+            .into())
+    }
+
+    /// `apply_command` has passed each version to the store.
+    fn publish_state(&mut self) {}
+
+    fn is_checkpoint_due(&self) -> bool {
+        self.uncheckpointed_count >= COMMANDS_PER_CHECKPOINT
+    }
+
+    fn start_checkpoint(
+        &mut self,
+        _index: u64,
+        replication_state: Bytes,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        self.uncheckpointed_count = 0;
+        let runtime = self.runtime.clone();
+        let checkpoint = Checkpoint {
+            replica: self.replica,
+            map: self.map.clone(),
+            replication_state: Some(replication_state),
+        };
+        Box::pin(async move { checkpoint.write_file(&runtime).await })
+    }
+}

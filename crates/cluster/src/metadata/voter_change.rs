@@ -1,0 +1,84 @@
+//! The leader's steps in a voter change of the metadata group: learner, joint configuration,
+//! decision and retirement, as in a transfer of a shard.
+
+use std::time::Duration;
+
+use liveshard_replication::{Change, ChangeStep, ProposeError, Stage};
+use liveshard_shard_map::{Command, TransferEvent, TransferStage, VoterChange};
+use tokio::time::{sleep, timeout};
+
+use super::{Voter, to_member};
+use crate::map_store::wait_for_map;
+
+/// How long a new voter may take to install the map and catch up.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) async fn drive_voter_changes(voter: &Voter) {
+    let mut maps = voter.membership.store.subscribe_received_map();
+    loop {
+        let map = wait_for_map(&mut maps, |map| map.metadata_group.change.is_some()).await;
+        let change = map
+            .metadata_group
+            .change
+            .as_ref()
+            .expect("the map has a change");
+        tokio::select! {
+            _ = wait_for_map(&mut maps, |next| next.metadata_group != map.metadata_group) => {}
+            () = advance_stage(voter, change) => {}
+        }
+    }
+}
+
+/// Retries until the caller observes the next stage.
+async fn advance_stage(voter: &Voter, change: &VoterChange) {
+    loop {
+        if let Some(event) = run_stage(voter, change).await {
+            let change_id = change.id;
+            voter
+                .commit_planned_command(Command::AdvanceVoterChange { change_id, event })
+                .await;
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn run_stage(voter: &Voter, change: &VoterChange) -> Option<TransferEvent> {
+    match change.stage {
+        TransferStage::Running => {
+            match timeout(CATCH_UP_TIMEOUT, enter_joint_configuration(voter, change)).await {
+                Ok(result) => result.is_ok().then_some(TransferEvent::Complete),
+                Err(_) => Some(TransferEvent::Abort {
+                    reason: format!("The new voters did not catch up within {CATCH_UP_TIMEOUT:?}"),
+                }),
+            }
+        }
+        TransferStage::Finishing { .. } => {
+            let mut statuses = voter.group.subscribe_status();
+            let finished = statuses.wait_for(|status| {
+                status.applied_configuration.get_stage(change.id) == Some(Stage::Finished)
+            });
+            finished.await.is_ok().then_some(TransferEvent::Retire)
+        }
+    }
+}
+
+async fn enter_joint_configuration(
+    voter: &Voter,
+    change: &VoterChange,
+) -> Result<(), ProposeError> {
+    let add_learner = change.added.map(to_member).map(ChangeStep::AddLearner);
+    let new_voters = change.compute_new_voters().into_iter().map(to_member);
+    for step in add_learner
+        .into_iter()
+        .chain([ChangeStep::EnterJoint(new_voters.collect())])
+    {
+        let change = Change {
+            transfer_id: change.id,
+            map_version: change.started_version,
+            step,
+        };
+        voter.group.change_configuration(change).await?;
+    }
+    Ok(())
+}

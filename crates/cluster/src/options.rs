@@ -1,0 +1,15 @@
+//! The settings of a cluster member.
+
+use liveshard_shard_map::{ControllerPolicy, NodeLocation};
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    /// The advertised peer address and the rack. Both may change across restarts.
+    pub location: NodeLocation,
+    /// Whether a node with an empty data directory may found a cluster.
+    pub bootstrap: bool,
+    /// Peer addresses of other nodes. The list may include this node.
+    pub join_addresses: Vec<String>,
+    /// Applies while this node is the metadata leader.
+    pub policy: ControllerPolicy,
+}

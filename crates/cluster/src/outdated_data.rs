@@ -1,0 +1,42 @@
+//! The files of a predecessor whose disk was found to be outdated (G8).
+//!
+//! They are never served again. They are kept until the predecessor's replicas are rebuilt,
+//! because they may be the only copy of a shard that cannot be rebuilt.
+
+use std::{io, path::Path};
+
+use liveshard_model::NodeId;
+use liveshard_runtime::Runtime;
+
+use crate::map_store::{MapStore, wait_for_map};
+
+const DIRECTORY: &str = "outdated";
+/// The entries of the data directory that belong to one incarnation.
+const INCARNATION_PATHS: [&str; 5] = ["metadata", "replicas", "staging", "wal", "wal-stamps"];
+
+/// Durably moves the predecessor's files to `outdated/<predecessor_id>/`. Idempotent.
+pub(crate) async fn quarantine_files(runtime: &Runtime, predecessor_id: NodeId) -> io::Result<()> {
+    let disk = runtime.get_disk();
+    let directory = Path::new(DIRECTORY).join(predecessor_id.to_string());
+    disk.create_directory(&directory).await?;
+    for path in INCARNATION_PATHS.map(Path::new) {
+        if disk.has_path(path).await? {
+            disk.rename_path(path, &directory.join(path)).await?;
+        }
+    }
+    disk.sync_directory(&directory).await?;
+    disk.sync_directory(Path::new("")).await
+}
+
+/// Deletes the quarantined files once no shard has a replica on a removed node.
+pub(crate) async fn reclaim_files(runtime: &Runtime, store: &MapStore) {
+    let directory = Path::new(DIRECTORY);
+    if let Ok(true) = runtime.get_disk().has_path(directory).await {
+        wait_for_map(&mut store.subscribe_map(), |map| {
+            (map.iter_shards().flat_map(|shard| shard.iter_members()))
+                .all(|member| !map.is_node_removed(member.node_id))
+        })
+        .await;
+        runtime.get_reclaimer().enqueue_removal(directory.into());
+    }
+}

@@ -1,0 +1,65 @@
+//! Reports of free disk space and replica sizes, by which transfers are admitted.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::future::join_all;
+use liveshard_model::{NodeId, ShardKey};
+use liveshard_runtime::Runtime;
+use liveshard_shard_map::Observations;
+use liveshard_transport::{Rpc, TrafficClass, Transport};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct FetchReport;
+
+#[derive(Serialize, Deserialize)]
+struct NodeReport {
+    free_byte_count: u64,
+    replica_byte_counts: BTreeMap<ShardKey, u64>,
+}
+
+impl Rpc for FetchReport {
+    const NAME: &'static str = "cluster.fetch_report";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+    type Response = NodeReport;
+}
+
+pub(crate) fn register_handler(
+    runtime: &Runtime,
+    transport: &Transport,
+    get_replica_sizes: impl Fn() -> BTreeMap<ShardKey, u64> + Send + Sync + 'static,
+) {
+    let disk = runtime.get_disk().clone();
+    transport.register_handler(move |_, FetchReport| {
+        let (disk, replica_byte_counts) = (disk.clone(), get_replica_sizes());
+        async move {
+            NodeReport {
+                free_byte_count: disk.get_space().await.map_or(0, |space| space.free_bytes),
+                replica_byte_counts,
+            }
+        }
+    });
+}
+
+/// Returns observations that hold the disk usage of those `node_ids` that answer in time. The size
+/// of a shard is that of its largest replica.
+pub(crate) async fn collect_reports(transport: &Transport, node_ids: Vec<NodeId>) -> Observations {
+    let calls = (node_ids.iter())
+        .map(|&node_id| timeout(REPORT_TIMEOUT, transport.call(node_id, &FetchReport)));
+    let responses = join_all(calls).await;
+    let mut observations = Observations::default();
+    for (node_id, response) in node_ids.into_iter().zip(responses) {
+        let Ok(Ok(report)) = response else { continue };
+        observations
+            .free_byte_counts
+            .insert(node_id, report.free_byte_count);
+        for (shard_key, byte_count) in report.replica_byte_counts {
+            let largest = observations.shard_byte_counts.entry(shard_key).or_default();
+            *largest = byte_count.max(*largest);
+        }
+    }
+    observations
+}
