@@ -87,7 +87,32 @@ impl Filter {
         }
     }
 
-    pub(crate) fn iterate_conditions_mut(&mut self) -> impl Iterator<Item = &mut Condition> {
+    /// The number of conditions, ids, match values and words, which determines the cost of
+    /// preparing the filter for an index.
+    pub fn count_terms(&self) -> usize {
+        let count_operands = |condition: &Condition| match condition {
+            Condition::Field { predicate, .. } => match predicate {
+                Predicate::MatchAny(operands) | Predicate::MatchExcept(operands) => operands.len(),
+                Predicate::MatchText { text, .. } => text.split_whitespace().count(),
+                _ => 0,
+            },
+            Condition::HasId(ids) => ids.len(),
+            Condition::HasVector(_) => 0,
+            Condition::Nested { filter, .. } | Condition::Filter(filter) => filter.count_terms(),
+        };
+        self.iterate_conditions()
+            .map(|condition| 1 + count_operands(condition))
+            .sum()
+    }
+
+    pub(crate) fn iterate_conditions(&self) -> impl Iterator<Item = &Condition> {
+        [&self.must, &self.should, &self.must_not]
+            .into_iter()
+            .chain(self.min_should.as_ref().map(|clause| &clause.conditions))
+            .flatten()
+    }
+
+    fn iterate_conditions_mut(&mut self) -> impl Iterator<Item = &mut Condition> {
         [&mut self.must, &mut self.should, &mut self.must_not]
             .into_iter()
             .chain(

@@ -50,10 +50,10 @@ pub const BATCH_RESULT_COUNT: Limit =
 pub const FILTER_DEPTH: Limit = Limit::new("the nesting depth of a filter", 0, 32);
 pub const FILTER_CONDITION_COUNT: Limit =
     Limit::new("the number of conditions in a filter", 0, 65_536);
-pub const FILTER_OPERAND_COUNT: Limit = Limit::new(
-    "the number of ids and match values in a filter",
+pub const FILTER_TERM_COUNT: Limit = Limit::new(
+    "the number of conditions, ids and match values in a filter",
     0,
-    1_000_000,
+    1 << 20,
 );
 pub const MATCH_TEXT_BYTE_COUNT: Limit = Limit::new("the size of match.text in bytes", 0, 65_536);
 
@@ -63,6 +63,12 @@ pub const PATH_COUNT: Limit = Limit::new("the number of payload keys in a reques
 /// Applies to a payload in a request. The top-level object has depth 1.
 pub const PAYLOAD_DEPTH: Limit = Limit::new("the nesting depth of a payload", 0, 64);
 pub const PAYLOAD_BYTE_COUNT: Limit = Limit::new("the size of a payload in bytes", 0, 32 << 20);
+
+pub const MERGED_PAYLOAD_BYTE_COUNT: Limit = Limit::new(
+    "the combined size in bytes of a stored payload and the values set in it",
+    0,
+    64 << 20,
+);
 
 // An update writes a request payload at the end of a path and never moves stored values, so this
 // sum bounds the depth of every stored payload. `serde_json` parses a depth of up to 127.

@@ -3,10 +3,33 @@
 
 use serde_json::Value;
 
-use crate::{JsonObject, PathStep, Payload, PayloadUpdate};
+use crate::{JsonObject, JsonPath, PathStep, Payload, PayloadUpdate, Result, limits};
 
 impl PayloadUpdate {
-    /// Returns the updated payload. A validated update cannot fail.
+    /// Fails with `Error::OutOfRange` if the updated payload could exceed its size limit. Merges
+    /// accumulate, and a key with `[]` copies the new values into every element of an array.
+    pub fn check_result_size(&self, stored: &Payload) -> Result<()> {
+        let Self::Merge { payload, key } = self else {
+            return Ok(());
+        };
+        let mut added_byte_count = payload.as_bytes().len();
+        if let Some(key) = key {
+            // Each key step can add `,"key":{}`, and JSON escapes a byte as at most 6.
+            added_byte_count += 6 * (key.to_string().len() + key.steps.len());
+            if key.steps.contains(&PathStep::EveryElement) {
+                let object = stored.to_object();
+                let value_counts = (1..=key.steps.len()).map(|step_count| {
+                    let steps = key.steps[..step_count].to_vec();
+                    JsonPath { steps }.find_values(&object).len()
+                });
+                added_byte_count *= value_counts.fold(1, usize::max);
+            }
+        }
+        limits::MERGED_PAYLOAD_BYTE_COUNT.check_value(stored.as_bytes().len() + added_byte_count)
+    }
+
+    /// Returns the updated payload. The update must have passed validation and
+    /// `check_result_size`.
     pub fn apply_to_payload(&self, stored: &Payload) -> Payload {
         match self {
             Self::Replace(payload) => payload.clone(),

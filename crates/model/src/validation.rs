@@ -54,12 +54,6 @@ impl UpdateCollection {
     }
 }
 
-#[derive(Default)]
-struct FilterSize {
-    condition_count: usize,
-    operand_count: usize,
-}
-
 impl CollectionConfig {
     /// Fails with `Error::InvalidInput` if the collection has no vector called `name`.
     pub fn get_vector_params(&self, name: &str) -> Result<VectorParams> {
@@ -132,7 +126,8 @@ impl CollectionConfig {
     }
 
     pub fn prepare_filter(&self, filter: &mut Filter) -> Result<()> {
-        validate_filter(filter, 1, &mut FilterSize::default())?;
+        validate_filter(filter, 1, &mut 0)?;
+        limits::FILTER_TERM_COUNT.check_value(filter.count_terms())?;
         filter.bind_text_params(&self.payload_schema);
         Ok(())
     }
@@ -249,17 +244,14 @@ fn validate_write_size(point_count: usize) -> Result<()> {
     limits::BATCH_POINT_COUNT.check_value(point_count)
 }
 
-fn validate_filter(filter: &mut Filter, depth: usize, size: &mut FilterSize) -> Result<()> {
+fn validate_filter(filter: &Filter, depth: usize, condition_count: &mut usize) -> Result<()> {
     limits::FILTER_DEPTH.check_value(depth)?;
-    for condition in filter.iterate_conditions_mut() {
-        size.condition_count += 1;
+    for condition in filter.iterate_conditions() {
+        *condition_count += 1;
         match condition {
             Condition::Field { key, predicate } => {
                 key.validate()?;
-                match &*predicate {
-                    Predicate::MatchAny(operands) | Predicate::MatchExcept(operands) => {
-                        size.operand_count += operands.len();
-                    }
+                match predicate {
                     Predicate::MatchText { text, .. } => {
                         limits::MATCH_TEXT_BYTE_COUNT.check_value(text.len())?
                     }
@@ -275,17 +267,15 @@ fn validate_filter(filter: &mut Filter, depth: usize, size: &mut FilterSize) -> 
                     _ => {}
                 }
             }
-            Condition::HasId(ids) => size.operand_count += ids.len(),
-            Condition::HasVector(_) => {}
+            Condition::HasId(_) | Condition::HasVector(_) => {}
             Condition::Nested { key, filter } => {
                 key.validate()?;
-                validate_filter(filter, depth + 1, size)?;
+                validate_filter(filter, depth + 1, condition_count)?;
             }
-            Condition::Filter(filter) => validate_filter(filter, depth + 1, size)?,
+            Condition::Filter(filter) => validate_filter(filter, depth + 1, condition_count)?,
         }
     }
-    limits::FILTER_CONDITION_COUNT.check_value(size.condition_count)?;
-    limits::FILTER_OPERAND_COUNT.check_value(size.operand_count)
+    limits::FILTER_CONDITION_COUNT.check_value(*condition_count)
 }
 
 fn validate_paths(paths: &[JsonPath]) -> Result<()> {

@@ -90,3 +90,20 @@ fn projection_follows_paths() {
         }
     }
 }
+
+#[test]
+fn size_limit_counts_one_copy_per_array_element() {
+    let stored = parse_payload(&format!(r#"{{"a":{:?}}}"#, [0; 100]));
+    let payload = parse_payload(&format!(r#"{{"x":"{}"}}"#, "x".repeat(1 << 20)));
+    for (key, is_accepted) in [("", true), ("a[0]", true), ("a[]", false), ("a[].b", false)] {
+        let update = PayloadUpdate::Merge {
+            payload: payload.clone(),
+            key: parse_paths(key).pop(),
+        };
+        assert_eq!(
+            update.check_result_size(&stored).is_ok(),
+            is_accepted,
+            "{key}"
+        );
+    }
+}
