@@ -12,6 +12,9 @@ use crate::{
 /// narrow the filter to fewer than one row in this many.
 const SPARSE_ROW_RATIO: usize = 512;
 
+/// The approximate cost of the bitset operations of one condition, per 64 rows.
+const WORD_COST_NS: usize = 2;
+
 /// A `CompiledFilter` bound to the indexes of one shard.
 pub struct BoundFilter<'a> {
     expression: Expression<RowTest<'a>>,
@@ -75,10 +78,17 @@ impl<'a> BoundFilter<'a> {
             .get_superset_len()
             .unwrap_or(row_count)
             .min(row_count);
+        let word_count = if self.is_sparse(max_row_count) {
+            0
+        } else {
+            row_count / 64
+        };
+        let cost_ns =
+            word_count * WORD_COST_NS + self.expression.estimate_cost_ns(max_row_count, word_count);
         Estimate {
             possible_count,
             unverified_count: possible_count - certain_count,
-            materialization_cost_ns: self.expression.estimate_cost_ns(max_row_count) as f64,
+            materialization_cost_ns: cost_ns as f64,
         }
     }
 
@@ -89,9 +99,7 @@ impl<'a> BoundFilter<'a> {
                 (self.live_rows.clone(), self.live_rows.clone())
             }
             expression => match expression.get_superset_len() {
-                Some(row_count) if row_count <= self.live_rows.len() / SPARSE_ROW_RATIO => {
-                    self.find_sparse_matches(row_count)
-                }
+                Some(row_count) if self.is_sparse(row_count) => self.find_sparse_matches(row_count),
                 _ => self.find_dense_matches(),
             },
         };
@@ -99,6 +107,10 @@ impl<'a> BoundFilter<'a> {
             possible_rows,
             unverified_rows,
         }
+    }
+
+    fn is_sparse(&self, superset_len: usize) -> bool {
+        superset_len <= self.live_rows.len() / SPARSE_ROW_RATIO
     }
 
     /// `row` must be a possible match.
@@ -165,16 +177,18 @@ impl Expression<RowTest<'_>> {
     }
 
     /// Each leaf is enumerated or tested on `max_row_count` rows, whichever is cheaper.
-    fn estimate_cost_ns(&self, max_row_count: usize) -> usize {
+    fn estimate_cost_ns(&self, max_row_count: usize, word_count: usize) -> usize {
         match self {
             Self::Constant(_) => 0,
-            Self::Leaf(test) => test
-                .estimate_cost_ns()
-                .min(max_row_count * ROW_TEST_COST_NS),
-            Self::Not(operand) => operand.estimate_cost_ns(max_row_count),
+            Self::Leaf(test) => {
+                test.estimate_cost_ns()
+                    .min(max_row_count * ROW_TEST_COST_NS)
+                    + word_count * WORD_COST_NS
+            }
+            Self::Not(operand) => operand.estimate_cost_ns(max_row_count, word_count),
             Self::AtLeast { operands, .. } => operands
                 .iter()
-                .map(|operand| operand.estimate_cost_ns(max_row_count))
+                .map(|operand| operand.estimate_cost_ns(max_row_count, word_count))
                 .sum(),
         }
     }

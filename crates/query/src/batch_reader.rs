@@ -1,0 +1,101 @@
+//! Batched reads of the vectors and payloads of rows of several shards.
+
+use futures::future::try_join_all;
+use liveshard_index::Candidate;
+use liveshard_model::{Payload, Result};
+use liveshard_rows::{Row, RowSet};
+use liveshard_storage::{StoredVector, View};
+
+use crate::Views;
+
+/// Cached data is read on the executor thread. These limits keep one batch under about 300 µs.
+const MAX_BATCH_BYTE_COUNT: usize = 1 << 20;
+const MAX_BATCH_ROW_COUNT: usize = 192;
+
+/// Splits a sequence of rows into batches, and yields to other tasks between them.
+pub(crate) struct Batches<'a> {
+    rows: Box<dyn Iterator<Item = Candidate> + Send + 'a>,
+    is_first: bool,
+}
+
+impl<'a> Batches<'a> {
+    pub fn new(rows: impl Iterator<Item = Candidate> + Send + 'a) -> Self {
+        Self {
+            rows: Box::new(rows.fuse()),
+            is_first: true,
+        }
+    }
+
+    /// `get_byte_count` returns the size of the data that the caller reads for a row.
+    pub async fn take_batch(
+        &mut self,
+        get_byte_count: impl Fn(Candidate) -> usize,
+    ) -> Option<Vec<Candidate>> {
+        let mut batch = Vec::with_capacity(self.rows.size_hint().0.min(MAX_BATCH_ROW_COUNT));
+        let mut byte_count = 0;
+        while batch.len() < MAX_BATCH_ROW_COUNT
+            && byte_count < MAX_BATCH_BYTE_COUNT
+            && let Some(candidate) = self.rows.next()
+        {
+            byte_count += get_byte_count(candidate);
+            batch.push(candidate);
+        }
+        if batch.is_empty() {
+            return None;
+        }
+        if !std::mem::take(&mut self.is_first) {
+            tokio::task::yield_now().await;
+        }
+        Some(batch)
+    }
+}
+
+pub(crate) fn iterate_shard_rows(
+    shard_index: usize,
+    rows: &RowSet,
+) -> impl Iterator<Item = Candidate> {
+    rows.iter().map(move |row| Candidate { shard_index, row })
+}
+
+pub(crate) fn get_payload_len(views: &Views, candidate: Candidate) -> usize {
+    views[candidate.shard_index].get_payload_len(candidate.row)
+}
+
+/// Returns the payloads in the order of `batch`.
+pub(crate) async fn read_payloads(views: &Views, batch: &[Candidate]) -> Result<Vec<Payload>> {
+    let mut reads = Vec::new();
+    for (view, rows) in group_by_shard(views, batch) {
+        reads.push(async move { view.read_payloads(&rows).await });
+    }
+    Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+}
+
+/// Returns the vectors in the order of `batch`. Every row must have the vector called `name`.
+pub(crate) async fn read_vectors(
+    views: &Views,
+    name: &str,
+    batch: &[Candidate],
+) -> Result<Vec<StoredVector>> {
+    let mut reads = Vec::new();
+    for (view, rows) in group_by_shard(views, batch) {
+        let column = view
+            .get_vector_column(name)
+            .expect("the rows have this vector");
+        reads.push(async move { column.read_vectors(&rows).await });
+    }
+    Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+}
+
+fn group_by_shard<'a>(
+    views: &'a Views,
+    batch: &[Candidate],
+) -> impl Iterator<Item = (&'a View, Vec<Row>)> {
+    batch
+        .chunk_by(|left, right| left.shard_index == right.shard_index)
+        .map(|group| {
+            (
+                &*views[group[0].shard_index],
+                group.iter().map(|candidate| candidate.row).collect(),
+            )
+        })
+}

@@ -1,0 +1,313 @@
+//! The choice of the rows that a search scores exactly. It reads no file.
+
+use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
+
+use itertools::Itertools;
+use liveshard_index::{
+    Candidate, CandidateRequest, LazyFilter, ShardPostings, find_candidates, find_candidates_lazily,
+};
+use liveshard_model::SearchEffort;
+use liveshard_payload_index::ROW_TEST_COST_NS;
+use liveshard_rows::RowSet;
+use liveshard_storage::{PostingGroup, VectorColumn};
+
+use crate::{SearchRequest, batch_reader::iterate_shard_rows, selection::Selection};
+
+/// Approximate costs: of reading and scoring one vector, of scoring one code, and of an unfiltered
+/// index search per requested result at the default effort.
+const RESCORING_COST_NS: f64 = 1_000.0;
+const CODE_COST_NS: f64 = 10.0;
+const PROBING_COST_NS: f64 = 10_000.0;
+
+/// A lazy filter costs about this much per requested result, divided by its selectivity.
+const LAZY_FILTER_COST_NS: f64 = 1_500.0;
+
+/// The index returns a few candidates per result, so it cannot narrow fewer matches than this.
+const CANDIDATES_PER_RESULT: usize = 4;
+
+/// The two parts are disjoint.
+pub(crate) struct CandidateSet {
+    /// Chosen by the vector index. Sorted and distinct.
+    indexed: Vec<Candidate>,
+    /// Shard indexes with rows that are all scored. Bitsets bound the memory of a full scan.
+    scanned: Vec<(usize, RowSet)>,
+}
+
+impl CandidateSet {
+    pub fn iterate_candidates(&self) -> impl Iterator<Item = Candidate> + Send {
+        let scanned = self
+            .scanned
+            .iter()
+            .flat_map(|(shard_index, rows)| iterate_shard_rows(*shard_index, rows));
+        self.indexed.iter().copied().chain(scanned)
+    }
+}
+
+/// Returns candidates for the best `limit` of `matching_rows` (one set per shard) or, without
+/// those, of the rows that the payload indexes do not rule out. There are at least `limit`
+/// candidates, unless they are all such rows.
+pub(crate) async fn collect_candidates(
+    selection: &Arc<Selection>,
+    request: &Arc<SearchRequest>,
+    matching_rows: Option<Vec<RowSet>>,
+    limit: usize,
+) -> CandidateSet {
+    let mut cost_ns = estimate_probing_cost_ns(selection, request, limit);
+    if !selection.filter.is_empty() {
+        cost_ns += selection.estimate.materialization_cost_ns;
+    }
+    if let Some(rows) = &matching_rows {
+        cost_ns += rows.iter().map(RowSet::len).sum::<usize>() as f64 * CODE_COST_NS;
+    }
+    let request = request.clone();
+    let job = move |selection: &Selection| {
+        let planner = Planner {
+            selection,
+            request: &request,
+            limit,
+            columns: iterate_columns(selection, &request).collect(),
+        };
+        match matching_rows {
+            Some(rows) => planner.search_rows(&rows),
+            None => planner.search_lazily().unwrap_or_else(|| {
+                let matches = selection.find_possible_matches().into_iter();
+                planner.search_rows(&matches.map(|matches| matches.possible_rows).collect_vec())
+            }),
+        }
+    };
+    selection.run_job(cost_ns, job).await
+}
+
+/// The cost of `collect_candidates` and of rescoring its result.
+pub(crate) fn estimate_ranking_cost_ns(
+    selection: &Selection,
+    request: &SearchRequest,
+    limit: usize,
+) -> f64 {
+    let scanned_count = match request.effort {
+        SearchEffort::Exact => selection.row_count,
+        _ => iterate_columns(selection, request)
+            .map(|(_, column)| column.get_unindexed_rows().len())
+            .sum(),
+    };
+    let rescored_count =
+        scanned_count as f64 * selection.get_selectivity() + (limit * CANDIDATES_PER_RESULT) as f64;
+    estimate_probing_cost_ns(selection, request, limit) + rescored_count * RESCORING_COST_NS
+}
+
+fn estimate_probing_cost_ns(selection: &Selection, request: &SearchRequest, limit: usize) -> f64 {
+    let unfiltered_cost_ns = PROBING_COST_NS * scale_limit(request.effort, limit);
+    // `min` ignores the NaN of 0 / 0.
+    (unfiltered_cost_ns / selection.get_selectivity())
+        .min(selection.estimate.possible_count * CODE_COST_NS)
+}
+
+fn scale_limit(effort: SearchEffort, limit: usize) -> f64 {
+    match effort {
+        SearchEffort::Default => limit as f64,
+        SearchEffort::Scaled(percent) => limit as f64 * f64::from(percent) / 100.0,
+        SearchEffort::Exact => 0.0,
+    }
+}
+
+fn iterate_columns<'a>(
+    selection: &'a Selection,
+    request: &SearchRequest,
+) -> impl Iterator<Item = (usize, &'a VectorColumn)> {
+    let views = selection.views.iter().enumerate();
+    views.filter_map(|(shard_index, view)| {
+        Some((shard_index, view.get_vector_column(&request.vector_name)?))
+    })
+}
+
+struct Planner<'a> {
+    selection: &'a Selection,
+    request: &'a SearchRequest,
+    limit: usize,
+    columns: Vec<(usize, &'a VectorColumn)>,
+}
+
+/// The allowed rows of one posting group.
+struct GroupRows<'a> {
+    shard_index: usize,
+    group: &'a PostingGroup,
+    rows: Cow<'a, RowSet>,
+}
+
+impl Planner<'_> {
+    /// Tests the filter only on rows whose codes score well. Returns `None` if it is cheaper to
+    /// materialize all matches.
+    fn search_lazily(&self) -> Option<CandidateSet> {
+        let is_filtered = !self.selection.filter.is_empty();
+        let materialization_cost_ns = self.selection.estimate.materialization_cost_ns;
+        let lazy_cost_ns = LAZY_FILTER_COST_NS * scale_limit(self.request.effort, self.limit)
+            / self.selection.get_selectivity();
+        let unindexed_count: usize = self
+            .columns
+            .iter()
+            .map(|(_, column)| column.get_unindexed_rows().len())
+            .sum();
+        if self.request.effort == SearchEffort::Exact
+            || (is_filtered
+                && lazy_cost_ns + (unindexed_count * ROW_TEST_COST_NS) as f64
+                    > materialization_cost_ns)
+        {
+            return None;
+        }
+        let filters = is_filtered.then(|| self.selection.bind_lazily());
+        let is_match = |shard_index, row| {
+            filters
+                .as_ref()
+                .is_none_or(|filters| filters.get_filter(shard_index).is_possible_match(row))
+        };
+        let groups = self.columns.iter().flat_map(|&(shard_index, column)| {
+            let groups = column.get_posting_groups().iter();
+            groups.map(move |group| GroupRows {
+                shard_index,
+                group,
+                rows: Cow::Borrowed(group.get_rows()),
+            })
+        });
+        let lazy_filter = LazyFilter {
+            is_match: &is_match,
+            materialization_cost_ns: materialization_cost_ns as u64,
+        };
+        let indexed = self.search_groups(groups, is_filtered.then_some(lazy_filter))?;
+        let scanned = self.iterate_unindexed_rows().map(|(shard_index, rows)| {
+            let rows = if is_filtered {
+                rows.iter()
+                    .filter(|&row| is_match(shard_index, row))
+                    .collect()
+            } else {
+                rows.clone()
+            };
+            (shard_index, rows)
+        });
+        Some(CandidateSet {
+            indexed,
+            scanned: scanned.collect(),
+        })
+    }
+
+    fn search_rows(&self, allowed_rows: &[RowSet]) -> CandidateSet {
+        let restrict_rows =
+            |shard_index: usize, rows| intersect_rows(&allowed_rows[shard_index], rows);
+        let allowed_count: usize = allowed_rows.iter().map(RowSet::len).sum();
+        if self.request.effort == SearchEffort::Exact
+            || allowed_count <= self.limit * CANDIDATES_PER_RESULT
+        {
+            let scanned = self.columns.iter().map(|&(shard_index, column)| {
+                (shard_index, restrict_rows(shard_index, column.get_rows()))
+            });
+            return CandidateSet {
+                indexed: Vec::new(),
+                scanned: scanned.collect(),
+            };
+        }
+        let groups = self.columns.iter().flat_map(|&(shard_index, column)| {
+            let groups = column.get_posting_groups();
+            groups.iter().map(move |group| GroupRows {
+                shard_index,
+                group,
+                // A row that has moved is in the postings of two groups. Allowing it in both
+                // would let it take two candidate positions.
+                rows: match groups.len() {
+                    1 => Cow::Borrowed(&allowed_rows[shard_index]),
+                    _ => Cow::Owned(restrict_rows(shard_index, group.get_rows())),
+                },
+            })
+        });
+        CandidateSet {
+            indexed: self
+                .search_groups(groups, None)
+                .expect("only a lazy search is abandoned"),
+            scanned: self
+                .iterate_unindexed_rows()
+                .map(|(shard_index, rows)| (shard_index, restrict_rows(shard_index, rows)))
+                .collect(),
+        }
+    }
+
+    /// Runs one index search per codebook version, since their estimates are not comparable.
+    fn search_groups<'a>(
+        &self,
+        groups: impl Iterator<Item = GroupRows<'a>>,
+        lazy_filter: Option<LazyFilter>,
+    ) -> Option<Vec<Candidate>> {
+        let mut groups_by_codebook = BTreeMap::<_, Vec<_>>::new();
+        for entry in groups {
+            groups_by_codebook
+                .entry(entry.group.get_codebook().get_hash())
+                .or_default()
+                .push(entry);
+        }
+        let mut candidates = Vec::new();
+        for (hash, entries) in groups_by_codebook {
+            let codebook = entries[0].group.get_codebook().get_codebook();
+            let request = CandidateRequest {
+                query: &self.request.vector,
+                limit: self.limit,
+                effort: self.request.effort,
+                probe_plan: self
+                    .request
+                    .probe_plan
+                    .as_ref()
+                    .and_then(|(plan_hash, plan)| (*plan_hash == hash).then_some(plan)),
+            };
+            let shards = entries
+                .iter()
+                .map(|entry| ShardPostings {
+                    postings: entry.group.iterate_postings().collect(),
+                    allowed_rows: &entry.rows,
+                })
+                .collect_vec();
+            let found = match lazy_filter {
+                Some(filter) => {
+                    let is_match = |entry_index: usize, row| {
+                        (filter.is_match)(entries[entry_index].shard_index, row)
+                    };
+                    find_candidates_lazily(
+                        codebook,
+                        &request,
+                        &shards,
+                        LazyFilter {
+                            is_match: &is_match,
+                            ..filter
+                        },
+                    )?
+                }
+                None => find_candidates(codebook, &request, &shards),
+            };
+            candidates.extend(found.into_iter().map(|candidate| Candidate {
+                shard_index: entries[candidate.shard_index].shard_index,
+                row: candidate.row,
+            }));
+        }
+        candidates.sort_unstable();
+        Some(candidates)
+    }
+
+    fn iterate_unindexed_rows(&self) -> impl Iterator<Item = (usize, &RowSet)> {
+        let columns = self.columns.iter();
+        columns
+            .map(|&(shard_index, column)| (shard_index, column.get_unindexed_rows()))
+            .filter(|(_, rows)| !rows.is_empty())
+    }
+}
+
+fn intersect_rows(left: &RowSet, right: &RowSet) -> RowSet {
+    RowSet::from_words(
+        left.as_words()
+            .iterate_leaves()
+            .flat_map(|(first_index, leaf)| {
+                let first_index = first_index as usize;
+                let other_leaf = right.as_words().get_leaf(first_index / leaf.len());
+                let words = other_leaf
+                    .into_iter()
+                    .flatten()
+                    .zip(leaf)
+                    .map(|(left, right)| left & right);
+                (first_index..).zip(words)
+            }),
+    )
+}

@@ -1,0 +1,42 @@
+//! Reads on the replicas of one node, and the merging of the results of several nodes.
+//!
+//! Each read takes the views of all local shards of its request and uses them in every phase, so
+//! the id, score, filter match and payload of a result come from one version of the point.
+//! Requests must have passed the `prepare_*` methods of `CollectionConfig`.
+//!
+//! Short work runs on the calling task. Long computations run on `Pool::Query`, and long scans
+//! read bounded batches and yield between them. See `journal/filter-planner.md`.
+
+mod batch_reader;
+mod candidates;
+mod merge;
+mod rescoring;
+mod retrieve;
+mod scroll;
+mod search;
+mod selection;
+
+use std::sync::Arc;
+
+use liveshard_model::{Filter, Result, Statistics};
+use liveshard_runtime::Runtime;
+use liveshard_storage::View;
+
+pub use merge::{merge_retrieved_records, merge_scroll_pages, merge_search_results};
+pub use retrieve::retrieve_points;
+pub use scroll::{PartialPage, find_matching_ids, scroll_points};
+pub use search::{SearchRequest, search_points};
+
+/// One view of each of a set of distinct shards of one collection.
+pub type Views = Arc<[Arc<View>]>;
+
+/// Returns the exact number of points that match `filter`.
+pub async fn count_points(runtime: &Runtime, views: &Views, filter: &Filter) -> Result<u64> {
+    let selection = selection::Selection::new(runtime, views, filter.clone()).await;
+    let rows = selection.find_matching_rows().await?;
+    Ok(rows.iter().map(|rows| rows.len() as u64).sum())
+}
+
+pub fn collect_statistics(views: &[Arc<View>]) -> Statistics {
+    views.iter().map(|view| view.get_statistics()).sum()
+}

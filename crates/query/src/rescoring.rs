@@ -1,0 +1,86 @@
+//! Exact scores from full vectors.
+
+use std::{cmp::Ordering, sync::Arc};
+
+use liveshard_index::{Candidate, compute_score};
+use liveshard_model::{Distance, PointId, Result};
+
+use crate::{
+    SearchRequest,
+    batch_reader::{Batches, read_vectors},
+    candidates::CandidateSet,
+    selection::Selection,
+};
+
+/// The approximate cost per candidate of a large sort.
+const SORT_COST_NS: f64 = 60.0;
+
+#[derive(Clone, Copy)]
+pub(crate) struct ScoredCandidate {
+    pub score: f32,
+    pub id: PointId,
+    pub candidate: Candidate,
+}
+
+/// Orders (score, id) pairs best first. The id breaks ties, so the order does not depend on which
+/// replicas answer, and consecutive pages agree.
+pub(crate) fn compare_ranks(
+    distance: Distance,
+    left: (f32, PointId),
+    right: (f32, PointId),
+) -> Ordering {
+    compare_scores(distance, left.0, right.0).then_with(|| left.1.cmp(&right.1))
+}
+
+fn compare_scores(distance: Distance, left: f32, right: f32) -> Ordering {
+    // The additions map -0.0 to 0.0.
+    let ordering = (left + 0.0).total_cmp(&(right + 0.0));
+    if distance.is_similarity() {
+        ordering.reverse()
+    } else {
+        ordering
+    }
+}
+
+/// Returns the best `limit` candidates that pass the score threshold, best first.
+pub(crate) async fn rescore_candidates(
+    selection: &Arc<Selection>,
+    request: &SearchRequest,
+    candidates: &CandidateSet,
+    limit: usize,
+) -> Result<Vec<ScoredCandidate>> {
+    let (views, distance) = (&selection.views, request.distance);
+    let compare_candidates = move |left: &ScoredCandidate, right: &ScoredCandidate| {
+        compare_ranks(distance, (left.score, left.id), (right.score, right.id))
+    };
+    let mut best = Vec::new();
+    let mut batches = Batches::new(candidates.iterate_candidates());
+    while let Some(batch) = batches.take_batch(|_| size_of_val(&*request.vector)).await {
+        let vectors = read_vectors(views, &request.vector_name, &batch).await?;
+        for (candidate, vector) in batch.into_iter().zip(vectors) {
+            let score = compute_score(distance, &request.vector, &vector);
+            if request
+                .score_threshold
+                .is_none_or(|threshold| compare_scores(distance, score, threshold).is_lt())
+            {
+                let id = views[candidate.shard_index].get_id(candidate.row);
+                best.push(ScoredCandidate {
+                    score,
+                    id,
+                    candidate,
+                });
+            }
+        }
+        if best.len() / 2 > limit {
+            best.select_nth_unstable_by(limit, compare_candidates);
+            best.truncate(limit);
+        }
+    }
+    let cost_ns = best.len() as f64 * SORT_COST_NS;
+    let sort_candidates = move |_: &Selection| {
+        best.sort_unstable_by(compare_candidates);
+        best.truncate(limit);
+        best
+    };
+    Ok(selection.run_job(cost_ns, sort_candidates).await)
+}

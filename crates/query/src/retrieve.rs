@@ -1,0 +1,134 @@
+//! Retrieval by id, and the projection of rows to records.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use liveshard_index::Candidate;
+use liveshard_model::{
+    NamedVectors, PayloadSelector, PointId, Projection, Record, Result, VectorSelector,
+};
+use liveshard_payload_index::RowSource;
+
+use crate::{
+    Views,
+    batch_reader::{Batches, get_payload_len, read_payloads, read_vectors},
+};
+
+/// Bounds the id lookups between two yields.
+const MAX_LOOKUP_COUNT: usize = 4_096;
+
+/// Returns the records of the distinct `ids` that exist in `views`, in the order of `ids`.
+pub async fn retrieve_points(
+    views: &Views,
+    ids: &[PointId],
+    projection: &Projection,
+) -> Result<Vec<Record>> {
+    let mut candidates = Vec::new();
+    let mut seen_ids = BTreeSet::new();
+    for (chunk_index, chunk) in ids
+        .chunks(MAX_LOOKUP_COUNT.div_ceil(views.len().max(1)))
+        .enumerate()
+    {
+        if chunk_index > 0 {
+            tokio::task::yield_now().await;
+        }
+        candidates.extend(
+            chunk
+                .iter()
+                .filter(|&&id| seen_ids.insert(id))
+                .filter_map(|&id| find_point(views, id)),
+        );
+    }
+    read_records(views, &candidates, projection).await
+}
+
+fn find_point(views: &Views, id: PointId) -> Option<Candidate> {
+    views.iter().enumerate().find_map(|(shard_index, view)| {
+        Some(Candidate {
+            shard_index,
+            row: view.find_row(id)?,
+        })
+    })
+}
+
+/// Returns one record per candidate, in the same order.
+pub(crate) async fn read_records(
+    views: &Views,
+    candidates: &[Candidate],
+    projection: &Projection,
+) -> Result<Vec<Record>> {
+    let mut vector_names = Vec::new();
+    let mut vector_byte_count = 0;
+    for column in views
+        .iter()
+        .take(1)
+        .flat_map(|view| view.iterate_vector_columns())
+    {
+        let is_selected = match &projection.vectors {
+            VectorSelector::None => false,
+            VectorSelector::All => true,
+            VectorSelector::Include(names) => names.iter().any(|name| name == column.get_name()),
+        };
+        if is_selected {
+            vector_names.push(column.get_name());
+            vector_byte_count += column.get_params().dimension * size_of::<f32>();
+        }
+    }
+    let has_payload = projection.payload != PayloadSelector::None;
+    let get_byte_count = |candidate| {
+        vector_byte_count
+            + if has_payload {
+                get_payload_len(views, candidate)
+            } else {
+                0
+            }
+    };
+
+    let mut records = Vec::with_capacity(candidates.len());
+    let mut batches = Batches::new(candidates.iter().copied());
+    while let Some(batch) = batches.take_batch(get_byte_count).await {
+        let batch_offset = records.len();
+        records.extend(batch.iter().map(|&Candidate { shard_index, row }| Record {
+            id: views[shard_index].get_id(row),
+            version: views[shard_index].get_version(row),
+            payload: None,
+            vectors: (projection.vectors != VectorSelector::None).then(NamedVectors::new),
+        }));
+        let records = &mut records[batch_offset..];
+        if has_payload {
+            let payloads = read_payloads(views, &batch).await?;
+            for (record, payload) in records.iter_mut().zip_eq(payloads) {
+                record.payload = projection.payload.project_payload(&payload);
+            }
+        }
+        for name in &vector_names {
+            attach_vectors(views, name, &batch, records).await?;
+        }
+    }
+    Ok(records)
+}
+
+async fn attach_vectors(
+    views: &Views,
+    name: &str,
+    batch: &[Candidate],
+    records: &mut [Record],
+) -> Result<()> {
+    let (batch, records): (Vec<Candidate>, Vec<_>) = batch
+        .iter()
+        .zip_eq(records)
+        .filter(|(candidate, _)| {
+            views[candidate.shard_index]
+                .get_vector_rows(name)
+                .is_some_and(|rows| rows.contains(candidate.row))
+        })
+        .unzip();
+    let vectors = read_vectors(views, name, &batch).await?;
+    for (record, vector) in records.into_iter().zip_eq(vectors) {
+        record
+            .vectors
+            .get_or_insert_default()
+            .insert(name.to_owned(), vector[..].into());
+    }
+    Ok(())
+}

@@ -1,0 +1,104 @@
+//! Nearest-neighbor search, and its plan for conditions that only payloads decide.
+
+use std::sync::Arc;
+
+use liveshard_index::ProbePlan;
+use liveshard_model::{
+    ContentHash, Distance, Filter, Projection, Result, ScoredRecord, SearchEffort, Vector,
+    VectorName,
+};
+use liveshard_runtime::Runtime;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Views,
+    candidates::{collect_candidates, estimate_ranking_cost_ns},
+    rescoring::{ScoredCandidate, rescore_candidates},
+    retrieve::read_records,
+    selection::Selection,
+};
+
+/// The approximate cost of reading, parsing and testing one payload.
+const VERIFICATION_COST_NS: f64 = 2_000.0;
+
+/// What a coordinator sends to each node of a search.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SearchRequest {
+    pub vector: Vector,
+    pub vector_name: VectorName,
+    pub distance: Distance,
+    pub filter: Filter,
+    /// The client's `limit` plus its `offset`.
+    pub limit: usize,
+    /// Exclusive: a lower bound for similarities and an upper bound for distances.
+    pub score_threshold: Option<f32>,
+    pub effort: SearchEffort,
+    /// Used for the postings of the codebook with this hash, and ignored for others.
+    pub probe_plan: Option<(ContentHash, ProbePlan)>,
+    pub projection: Projection,
+}
+
+/// Returns the best matches with their exact scores, best first. Without a score threshold, the
+/// result is shorter than `request.limit` only if it holds every match.
+pub async fn search_points(
+    runtime: &Runtime,
+    views: &Views,
+    mut request: SearchRequest,
+) -> Result<Vec<ScoredRecord>> {
+    let selection = Selection::new(runtime, views, std::mem::take(&mut request.filter)).await;
+    let request = Arc::new(request);
+    let best = match rank_then_verify(&selection, &request).await? {
+        Some(best) => best,
+        None => verify_then_rank(&selection, &request).await?,
+    };
+    let candidates: Vec<_> = best.iter().map(|scored| scored.candidate).collect();
+    let records = read_records(views, &candidates, &request.projection).await?;
+    let results = best.iter().zip(records);
+    Ok(results
+        .map(|(scored, record)| ScoredRecord {
+            score: scored.score,
+            record,
+        })
+        .collect())
+}
+
+/// Ranks the rows that the payload indexes do not rule out, and verifies them best first. Deepens
+/// the ranking until it holds `request.limit` matches, so a match is missed only if the ranking
+/// missed it. Returns `None` once `verify_then_rank` is cheaper than the next round.
+async fn rank_then_verify(
+    selection: &Arc<Selection>,
+    request: &Arc<SearchRequest>,
+) -> Result<Option<Vec<ScoredCandidate>>> {
+    let estimate = selection.estimate;
+    let verification_cost_ns =
+        estimate.materialization_cost_ns + estimate.unverified_count * VERIFICATION_COST_NS;
+    let unverified_fraction = estimate.unverified_count / estimate.possible_count.max(1.0);
+    let mut depth = request.limit + (request.limit as f64 * unverified_fraction).ceil() as usize;
+    loop {
+        if depth > request.limit
+            && estimate_ranking_cost_ns(selection, request, depth) > verification_cost_ns / 2.0
+        {
+            return Ok(None);
+        }
+        let candidates = collect_candidates(selection, request, None, depth).await;
+        let ranking = rescore_candidates(selection, request, &candidates, depth).await?;
+        let matches = selection
+            .take_matches(&ranking, |scored| scored.candidate, request.limit)
+            .await?;
+        if matches.len() == request.limit || ranking.len() < depth {
+            return Ok(Some(matches));
+        }
+        // Twice the depth at which the observed match rate would give `request.limit` matches.
+        depth *= 2 * request.limit / (matches.len() + 1);
+    }
+}
+
+async fn verify_then_rank(
+    selection: &Arc<Selection>,
+    request: &Arc<SearchRequest>,
+) -> Result<Vec<ScoredCandidate>> {
+    let matching_rows = selection.find_matching_rows().await?;
+    let candidates =
+        collect_candidates(selection, request, Some(matching_rows), request.limit).await;
+    rescore_candidates(selection, request, &candidates, request.limit).await
+}

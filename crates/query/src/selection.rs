@@ -1,0 +1,264 @@
+//! A filter applied to the local shards of one request.
+
+use std::{cell::OnceCell, collections::BTreeSet, sync::Arc};
+
+use liveshard_index::Candidate;
+use liveshard_model::{Filter, Result};
+use liveshard_payload_index::{
+    BoundFilter, CompiledFilter, Estimate, FieldIndex, Matches, RowSource, Truth,
+};
+use liveshard_rows::RowSet;
+use liveshard_runtime::{Pool, Runtime};
+
+use crate::{
+    Views,
+    batch_reader::{Batches, get_payload_len, iterate_shard_rows, read_payloads},
+};
+
+/// A computation that is estimated to take longer runs on `Pool::Query`.
+pub(crate) const MAX_INLINE_COST_NS: f64 = 1e6;
+
+/// Shards are hash partitions, so a few of them estimate a filter on all. The sample ends with the
+/// shard that reaches this row count.
+const SAMPLE_ROW_COUNT: usize = 8_192;
+
+/// The part of the cost of `BoundFilter::find_matches` that does not depend on the filter.
+const SHARD_MATERIALIZATION_COST_NS: f64 = 1_500.0;
+
+/// The approximate cost of binding one condition or match value to one shard.
+const TERM_COST_NS: f64 = 100.0;
+
+/// Bounds the rows that `take_matches` tests without yielding.
+const MAX_CHUNK_LEN: usize = 4_096;
+
+pub(crate) struct Selection {
+    pub views: Views,
+    /// Totals over all shards. Only plans depend on it, never results.
+    pub estimate: Estimate,
+    /// The estimated cost of binding the filter to all shards.
+    pub binding_cost_ns: f64,
+    pub row_count: usize,
+    pub filter: Filter,
+    compiled_filter: CompiledFilter,
+    runtime: Runtime,
+}
+
+impl Selection {
+    pub async fn new(runtime: &Runtime, views: &Views, filter: Filter) -> Arc<Self> {
+        let binding_cost_ns = (filter.count_terms() * views.len()) as f64 * TERM_COST_NS;
+        if binding_cost_ns <= MAX_INLINE_COST_NS {
+            return Self::compile_filter(runtime.clone(), views.clone(), filter, binding_cost_ns);
+        }
+        let (job_runtime, views) = (runtime.clone(), views.clone());
+        let job = move || Self::compile_filter(job_runtime, views, filter, binding_cost_ns);
+        runtime.run_blocking(Pool::Query, job).await
+    }
+
+    fn compile_filter(
+        runtime: Runtime,
+        views: Views,
+        filter: Filter,
+        binding_cost_ns: f64,
+    ) -> Arc<Self> {
+        let compiled_filter = CompiledFilter::new(&filter, &|path| {
+            views
+                .iter()
+                .find_map(|view| view.get_field_index(path))
+                .map(FieldIndex::get_field_type)
+        });
+        let row_count = views.iter().map(|view| view.get_live_rows().len()).sum();
+        let mut estimate = estimate_matches(&views, &compiled_filter, row_count);
+        estimate.materialization_cost_ns += binding_cost_ns;
+        Arc::new(Self {
+            views,
+            estimate,
+            binding_cost_ns,
+            row_count,
+            filter,
+            compiled_filter,
+            runtime,
+        })
+    }
+
+    /// The estimated fraction of the rows that the indexes do not rule out.
+    pub fn get_selectivity(&self) -> f64 {
+        self.estimate.possible_count / self.row_count.max(1) as f64
+    }
+
+    /// Runs `job` inline or on `Pool::Query`, depending on its estimated `cost_ns`.
+    pub async fn run_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        cost_ns: f64,
+        job: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        if cost_ns <= MAX_INLINE_COST_NS {
+            return job(self);
+        }
+        let selection = self.clone();
+        self.runtime
+            .run_blocking(Pool::Query, move || job(&selection))
+            .await
+    }
+
+    pub fn bind_lazily(&self) -> ShardFilters<'_> {
+        ShardFilters {
+            selection: self,
+            filters: self.views.iter().map(|_| OnceCell::new()).collect(),
+        }
+    }
+
+    /// Returns what the indexes decide, per shard.
+    pub fn find_possible_matches(&self) -> Vec<Matches> {
+        self.views
+            .iter()
+            .map(|view| self.compiled_filter.bind_to_shard(&**view).find_matches())
+            .collect()
+    }
+
+    /// Returns exactly the matching rows of each shard.
+    pub async fn find_matching_rows(self: &Arc<Self>) -> Result<Vec<RowSet>> {
+        let matches = self
+            .run_job(
+                self.estimate.materialization_cost_ns,
+                Self::find_possible_matches,
+            )
+            .await;
+        let mut rows: Vec<_> = matches
+            .iter()
+            .map(|matches| matches.possible_rows.clone())
+            .collect();
+        let mut batches = Batches::new(matches.iter().enumerate().flat_map(
+            |(shard_index, matches)| iterate_shard_rows(shard_index, &matches.unverified_rows),
+        ));
+        while let Some(mismatches) = self.find_next_mismatches(&mut batches).await? {
+            for Candidate { shard_index, row } in mismatches {
+                rows[shard_index].remove(row);
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Returns the first `limit` of `items` that match, reading payloads only as far as necessary.
+    /// The indexes must not rule out any item.
+    pub async fn take_matches<T: Copy + Sync>(
+        self: &Arc<Self>,
+        items: &[T],
+        get_candidate: fn(T) -> Candidate,
+        limit: usize,
+    ) -> Result<Vec<T>> {
+        let mut matches = Vec::new();
+        let mut remaining_items = items;
+        while matches.len() < limit && !remaining_items.is_empty() {
+            // Chunks grow with the number of rejections, which bounds both the sequential reads
+            // and the unnecessary ones.
+            let tested_count = items.len() - remaining_items.len();
+            let chunk_len = (limit - matches.len())
+                .max(tested_count - matches.len())
+                .min(MAX_CHUNK_LEN);
+            let chunk;
+            (chunk, remaining_items) =
+                remaining_items.split_at(chunk_len.min(remaining_items.len()));
+            if tested_count > 0 {
+                tokio::task::yield_now().await;
+            }
+            let candidates = chunk.iter().copied().map(get_candidate).collect();
+            let job = |selection: &Self| selection.select_unverified(candidates);
+            let unverified = self.run_job(self.binding_cost_ns, job).await;
+            let mut batches = Batches::new(unverified.into_iter());
+            let mut rejected = BTreeSet::new();
+            while let Some(mismatches) = self.find_next_mismatches(&mut batches).await? {
+                rejected.extend(mismatches);
+            }
+            matches.extend(
+                chunk
+                    .iter()
+                    .filter(|&&item| !rejected.contains(&get_candidate(item))),
+            );
+        }
+        matches.truncate(limit);
+        Ok(matches)
+    }
+
+    fn select_unverified(&self, candidates: Vec<Candidate>) -> Vec<Candidate> {
+        let filters = self.bind_lazily();
+        candidates
+            .into_iter()
+            .filter(|candidate| {
+                filters
+                    .get_filter(candidate.shard_index)
+                    .evaluate_row(candidate.row)
+                    == Truth::Unknown
+            })
+            .collect()
+    }
+
+    /// Applies the reference evaluation to the next batch, and returns its rows that do not match.
+    async fn find_next_mismatches(
+        &self,
+        batches: &mut Batches<'_>,
+    ) -> Result<Option<Vec<Candidate>>> {
+        let Some(batch) = batches
+            .take_batch(|candidate| get_payload_len(&self.views, candidate))
+            .await
+        else {
+            return Ok(None);
+        };
+        let payloads = read_payloads(&self.views, &batch).await?;
+        let mismatches = batch
+            .into_iter()
+            .zip(payloads)
+            .filter_map(|(candidate, payload)| {
+                let view = &self.views[candidate.shard_index];
+                let has_vector = |name: &str| {
+                    view.get_vector_rows(name)
+                        .is_some_and(|rows| rows.contains(candidate.row))
+                };
+                let is_match = self.filter.matches_point(
+                    view.get_id(candidate.row),
+                    &payload.to_object(),
+                    &has_vector,
+                );
+                (!is_match).then_some(candidate)
+            });
+        Ok(Some(mismatches.collect()))
+    }
+}
+
+fn estimate_matches(views: &Views, filter: &CompiledFilter, row_count: usize) -> Estimate {
+    let mut samples = Vec::new();
+    let mut sampled_row_count = 0;
+    for view in views.iter() {
+        samples.push(filter.bind_to_shard(&**view).estimate_matches());
+        sampled_row_count += view.get_live_rows().len();
+        if sampled_row_count >= SAMPLE_ROW_COUNT {
+            break;
+        }
+    }
+    let scale = row_count as f64 / sampled_row_count.max(1) as f64;
+    let extrapolate_sum =
+        |get_field: fn(&Estimate) -> f64| samples.iter().map(get_field).sum::<f64>() * scale;
+    Estimate {
+        possible_count: extrapolate_sum(|sample| sample.possible_count),
+        unverified_count: extrapolate_sum(|sample| sample.unverified_count),
+        materialization_cost_ns: extrapolate_sum(|sample| sample.materialization_cost_ns)
+            + SHARD_MATERIALIZATION_COST_NS * views.len() as f64,
+    }
+}
+
+/// Binds the filter to a shard when the first row of that shard is tested.
+pub(crate) struct ShardFilters<'a> {
+    selection: &'a Selection,
+    filters: Vec<OnceCell<BoundFilter<'a>>>,
+}
+
+impl<'a> ShardFilters<'a> {
+    pub fn get_filter(&self, shard_index: usize) -> &BoundFilter<'a> {
+        let Selection {
+            compiled_filter,
+            views,
+            ..
+        } = self.selection;
+        self.filters[shard_index]
+            .get_or_init(|| compiled_filter.bind_to_shard(&*views[shard_index]))
+    }
+}
