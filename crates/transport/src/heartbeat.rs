@@ -22,8 +22,6 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 pub struct Gauges {
     /// The version of the node's published shard map.
     pub map_version: MapVersion,
-    /// The durable sequence of the node's WAL.
-    pub wal_sequence: u64,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -281,8 +281,4 @@ impl Transport {
     pub fn set_map_version(&self, map_version: MapVersion) {
         self.0.gauges.lock().map_version = map_version;
     }
-
-    pub fn set_wal_sequence(&self, wal_sequence: u64) {
-        self.0.gauges.lock().wal_sequence = wal_sequence;
-    }
 }

@@ -1,0 +1,195 @@
+//! Calls, messages and failure detection between two simulated nodes.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use liveshard_model::{ClusterId, NodeId};
+use liveshard_simulator::{SimulatedNode, Simulation, run_simulation, wait_until};
+use liveshard_transport::{Message, Rpc, RpcError, TrafficClass, Transport};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+const CALLER_ID: NodeId = NodeId(1);
+const CALLEE_ID: NodeId = NodeId(2);
+const ONE_SECOND: Duration = Duration::from_secs(1);
+
+/// The handler sleeps for the duration and returns the caller's id.
+#[derive(Serialize, Deserialize)]
+struct Sleep(Duration);
+
+impl Rpc for Sleep {
+    const NAME: &'static str = "test.sleep";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = NodeId;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Sequence(u32);
+
+impl Message for Sequence {
+    const NAME: &'static str = "test.sequence";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+}
+
+struct Endpoint {
+    node: SimulatedNode,
+    transport: Transport,
+    /// The registered handler holds one reference, and each running handler another.
+    handler_token: Arc<()>,
+}
+
+async fn start_endpoint(node: SimulatedNode, node_id: NodeId) -> Endpoint {
+    let transport = Transport::start(node.get_runtime(), &format!("{}:1", node.get_name()))
+        .await
+        .unwrap();
+    let handler_token = Arc::new(());
+    let token = handler_token.clone();
+    transport.register_handler(move |from, Sleep(duration)| {
+        let token = token.clone();
+        async move {
+            sleep(duration).await;
+            drop(token);
+            from
+        }
+    });
+    transport.set_identity(ClusterId(7), node_id);
+    transport.set_peers(BTreeMap::from([
+        (CALLER_ID, "a:1".into()),
+        (CALLEE_ID, "b:1".into()),
+    ]));
+    Endpoint {
+        node,
+        transport,
+        handler_token,
+    }
+}
+
+fn run_with_endpoints(test: impl AsyncFn(Simulation, Endpoint, Endpoint)) {
+    for seed in 0..20 {
+        run_simulation(seed, async |simulation| {
+            let caller = start_endpoint(simulation.add_node("a"), CALLER_ID).await;
+            let callee = start_endpoint(simulation.add_node("b"), CALLEE_ID).await;
+            sleep(Duration::from_millis(
+                simulation.generate_in_range(300..400),
+            ))
+            .await;
+            assert!(caller.transport.get_peer_status(CALLEE_ID).is_reachable);
+            test(simulation, caller, callee).await;
+        });
+    }
+}
+
+#[test]
+fn call_reaches_remote_and_local_handlers() {
+    run_with_endpoints(async |_, caller, _callee| {
+        for node_id in [CALLER_ID, CALLEE_ID] {
+            assert_eq!(
+                caller.transport.call(node_id, &Sleep(ONE_SECOND)).await,
+                Ok(CALLER_ID)
+            );
+        }
+    });
+}
+
+#[test]
+fn messages_arrive_in_order() {
+    run_with_endpoints(async |_, caller, callee| {
+        let received = Arc::new(Mutex::new(Vec::new()));
+        let sink = received.clone();
+        callee
+            .transport
+            .register_message_handler(move |_, Sequence(number)| sink.lock().push(number));
+        for number in 0..1000 {
+            caller.transport.send_message(CALLEE_ID, &Sequence(number));
+        }
+        sleep(ONE_SECOND).await;
+        assert_eq!(*received.lock(), Vec::from_iter(0..1000));
+    });
+}
+
+#[test]
+fn dropped_call_aborts_its_handler() {
+    run_with_endpoints(async |_, caller, callee| {
+        let request = Sleep(100 * ONE_SECOND);
+        let mut call = Box::pin(caller.transport.call(CALLEE_ID, &request));
+        assert!(timeout(ONE_SECOND, &mut call).await.is_err());
+        assert_eq!(Arc::strong_count(&callee.handler_token), 3);
+        drop(call);
+        wait_until(ONE_SECOND, || Arc::strong_count(&callee.handler_token) == 2).await;
+    });
+}
+
+#[test]
+fn crash_is_detected_by_the_refused_reconnect() {
+    run_with_endpoints(async |_, caller, callee| {
+        callee.node.kill_process();
+        sleep(Duration::from_millis(20)).await;
+        assert!(caller.transport.get_peer_status(CALLEE_ID).is_down);
+        assert_eq!(
+            caller.transport.call(CALLEE_ID, &Sleep(ONE_SECOND)).await,
+            Err(RpcError::Unreachable)
+        );
+    });
+}
+
+#[test]
+fn one_way_partition_fails_pending_calls_until_it_heals() {
+    run_with_endpoints(async |simulation, caller, callee| {
+        simulation
+            .get_network()
+            .block_link(&callee.node, &caller.node);
+        let start_time = Instant::now();
+        assert_eq!(
+            caller.transport.call(CALLEE_ID, &Sleep(ONE_SECOND)).await,
+            Err(RpcError::Disconnected)
+        );
+        assert!(start_time.elapsed() < Duration::from_millis(450));
+        wait_until(ONE_SECOND, || {
+            callee.transport.get_peer_status(CALLER_ID).is_down
+        })
+        .await;
+        simulation.get_network().heal_partitions();
+        wait_until(2 * ONE_SECOND, || {
+            caller.transport.get_peer_status(CALLEE_ID).is_reachable
+        })
+        .await;
+    });
+}
+
+#[test]
+fn connection_reset_advances_the_generation_without_a_failure() {
+    run_with_endpoints(async |simulation, caller, callee| {
+        let generation = caller
+            .transport
+            .get_peer_status(CALLEE_ID)
+            .connection_generation;
+        let mut changes = caller.transport.subscribe_peer_changes();
+        simulation
+            .get_network()
+            .reset_connections(&caller.node, &callee.node);
+        changes.changed().await.unwrap();
+        let status = caller.transport.get_peer_status(CALLEE_ID);
+        assert!(status.is_reachable);
+        assert!(status.connection_generation > generation);
+    });
+}
+
+#[test]
+fn new_incarnation_at_the_same_address_is_not_the_old_peer() {
+    run_with_endpoints(async |_, caller, callee| {
+        callee.node.restart_process();
+        let successor = start_endpoint(callee.node, NodeId(3)).await;
+        successor
+            .transport
+            .register_join_handler(async |Sleep(_)| NodeId(3));
+        sleep(3 * ONE_SECOND).await;
+        assert!(caller.transport.get_peer_status(CALLEE_ID).is_down);
+        assert_eq!(
+            caller
+                .transport
+                .call_address("b:1", &Sleep(ONE_SECOND))
+                .await,
+            Ok(NodeId(3))
+        );
+    });
+}
