@@ -1,0 +1,38 @@
+//! The entries of a shard's log.
+
+use bytes::Bytes;
+use liveshard_model::{MapVersion, PointId};
+use liveshard_storage::ShardWrite;
+use serde::{Deserialize, Serialize};
+
+/// The variant order is part of the stored format: append new variants.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ShardCommand {
+    Write {
+        /// The version of the map that resolved the collection name.
+        map_version: MapVersion,
+        write: ShardWrite,
+    },
+    /// Rejects all later requests whose collection name was resolved by an older map (G2).
+    RaiseMinimumMapVersion(MapVersion),
+}
+
+impl ShardCommand {
+    pub fn to_bytes(&self) -> Bytes {
+        postcard::to_stdvec(self)
+            .expect("a command is serializable")
+            .into()
+    }
+}
+
+/// Deduplication tables store responses, so the variant order is part of the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardResponse {
+    Applied,
+    /// Nothing changed.
+    PointNotFound(PointId),
+    /// Nothing changed. The name must be resolved again, by `minimum_version` or a later map.
+    StaleMap {
+        minimum_version: MapVersion,
+    },
+}

@@ -1,0 +1,11 @@
+//! A running shard replica joins a store to a Raft group. A node publishes its replicas as an
+//! immutable [`ShardTable`]; see `journal/publishing-shard-tables.md`.
+
+mod command;
+mod shard_replica;
+mod shard_table;
+mod state_machine;
+
+pub use command::{ShardCommand, ShardResponse};
+pub use shard_replica::{ShardReplica, to_member};
+pub use shard_table::ShardTable;

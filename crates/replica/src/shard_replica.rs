@@ -1,0 +1,157 @@
+//! One replica that runs on this node.
+
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use liveshard_model::{Error, MapVersion, Result, ShardKey, VectorSchema};
+use liveshard_replication::{Group, InitialState, Member, ProposeError, Replication, RequestId};
+use liveshard_shard_map::{Collection, Replica, Shard};
+use liveshard_storage::{IndexTargets, ReplicaStore, StorageContext};
+use parking_lot::Mutex;
+
+use crate::{
+    ShardResponse,
+    state_machine::{CHECKPOINT_STATE_FORMAT, CheckpointState, ShardState, ShardStateMachine},
+};
+
+pub struct ShardReplica {
+    key: ShardKey,
+    state: Arc<ShardState>,
+    group: Group,
+    /// Caches `GroupStatus::has_caught_up`, which every read tests.
+    has_caught_up: AtomicBool,
+    /// The store's targets, and the version of the newest map that confirmed them.
+    index_targets: Mutex<(MapVersion, Option<IndexTargets>)>,
+}
+
+pub fn to_member(replica: Replica) -> Member {
+    Member {
+        replica_id: replica.replica_id,
+        node_id: replica.node_id,
+    }
+}
+
+impl ShardReplica {
+    /// Creates the empty store of one of a shard's founding replicas.
+    pub async fn create_founding_store(
+        storage: &Arc<StorageContext>,
+        directory: &Path,
+        schema: &VectorSchema,
+    ) -> Result<ReplicaStore> {
+        let state = CHECKPOINT_STATE_FORMAT.encode_value(&CheckpointState::default());
+        ReplicaStore::create(storage, directory, schema, state).await
+    }
+
+    /// Starts the Raft group of `replica` from the checkpoint of `store`.
+    pub async fn start(
+        replication: &Replication,
+        shard: &Shard,
+        replica: Replica,
+        store: ReplicaStore,
+    ) -> Result<Self> {
+        let checkpoint_state: CheckpointState = CHECKPOINT_STATE_FORMAT.decode_value(
+            store
+                .get_checkpoint()
+                .get_manifest()
+                .get_replication_state(),
+        )?;
+        let initial_state = match checkpoint_state.replication_state {
+            Some(replication_state) => InitialState::Checkpoint { replication_state },
+            None => InitialState::Founding {
+                voters: shard
+                    .founding_replicas
+                    .iter()
+                    .copied()
+                    .map(to_member)
+                    .collect(),
+            },
+        };
+        let state = Arc::new(ShardState {
+            store,
+            minimum_map_version: checkpoint_state.minimum_map_version.0.into(),
+        });
+        let group = replication
+            .start_group(
+                to_member(replica),
+                initial_state,
+                ShardStateMachine(state.clone()),
+            )
+            .await
+            .map_err(|error| Error::Internal(format!("shard {}: {error}", shard.key)))?;
+        Ok(Self {
+            key: shard.key,
+            state,
+            group,
+            has_caught_up: AtomicBool::new(false),
+            index_targets: Mutex::default(),
+        })
+    }
+
+    pub fn get_key(&self) -> ShardKey {
+        self.key
+    }
+
+    pub fn get_store(&self) -> &ReplicaStore {
+        &self.state.store
+    }
+
+    pub fn get_group(&self) -> &Group {
+        &self.group
+    }
+
+    /// Whether the replica has caught up with its leader since it started (G5).
+    pub fn has_caught_up(&self) -> bool {
+        if !self.has_caught_up.load(Relaxed) && self.group.get_status().has_caught_up {
+            self.has_caught_up.store(true, Relaxed);
+        }
+        self.has_caught_up.load(Relaxed)
+    }
+
+    /// After its barrier, a read must reject a name that was resolved by an older map than this.
+    pub fn get_minimum_map_version(&self) -> MapVersion {
+        self.state.get_minimum_map_version()
+    }
+
+    /// Proposes a serialized `ShardCommand`, and returns its log index and its response.
+    pub async fn propose_command(
+        &self,
+        request_id: RequestId,
+        command: Bytes,
+    ) -> Result<(u64, ShardResponse), ProposeError> {
+        let applied = self
+            .group
+            .propose_command(Some(request_id), command)
+            .await?;
+        let response = postcard::from_bytes(&applied.response)
+            .expect("the state machine serialized the response");
+        Ok((applied.index, response))
+    }
+
+    /// Makes the store build the indexes that `collection` has in `map_version`, unless a newer
+    /// map has already been applied.
+    pub fn update_index_targets(&self, map_version: MapVersion, collection: &Collection) {
+        let codebooks = collection.codebooks.iter();
+        let targets = IndexTargets {
+            payload_schema: collection.config.payload_schema.clone(),
+            codebooks: codebooks
+                .map(|(name, codebook)| (name.clone(), codebook.hash))
+                .collect(),
+        };
+        let (applied_version, applied_targets) = &mut *self.index_targets.lock();
+        if map_version <= *applied_version {
+            return;
+        }
+        *applied_version = map_version;
+        if applied_targets.as_ref() != Some(&targets) {
+            self.state
+                .store
+                .set_index_targets(applied_targets.insert(targets).clone());
+        }
+    }
+}

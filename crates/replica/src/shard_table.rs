@@ -1,0 +1,11 @@
+//! The immutable table of a node's running replicas.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use liveshard_model::ShardKey;
+
+use crate::ShardReplica;
+
+/// A node holds at most one replica of a shard. A request clones the replicas that it needs and
+/// drops the table before any `.await`.
+pub type ShardTable = BTreeMap<ShardKey, Arc<ShardReplica>>;

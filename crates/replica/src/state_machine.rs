@@ -1,0 +1,96 @@
+//! Applies a shard's log to its store.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use liveshard_model::MapVersion;
+use liveshard_replication::StateMachine;
+use liveshard_runtime::FileFormat;
+use liveshard_storage::{ReplicaStore, WriteOutcome};
+use serde::{Deserialize, Serialize};
+
+use crate::{ShardCommand, ShardResponse};
+
+pub(crate) const CHECKPOINT_STATE_FORMAT: FileFormat = FileFormat {
+    magic: *b"LSSHARDS",
+    version: 1,
+};
+
+/// The replicated state other than points. The store keeps it in its manifest.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct CheckpointState {
+    pub minimum_map_version: MapVersion,
+    /// `None` until the first checkpoint of a founding replica.
+    pub replication_state: Option<Bytes>,
+}
+
+/// What the apply task changes and readers observe.
+pub(crate) struct ShardState {
+    pub store: ReplicaStore,
+    pub minimum_map_version: AtomicU64,
+}
+
+impl ShardState {
+    pub(crate) fn get_minimum_map_version(&self) -> MapVersion {
+        MapVersion(self.minimum_map_version.load(SeqCst))
+    }
+}
+
+pub(crate) struct ShardStateMachine(pub Arc<ShardState>);
+
+#[async_trait]
+impl StateMachine for ShardStateMachine {
+    async fn apply_command(&mut self, index: u64, command: Bytes) -> io::Result<Bytes> {
+        let minimum_version = self.0.get_minimum_map_version();
+        let response = match postcard::from_bytes(&command).map_err(io::Error::other)? {
+            ShardCommand::Write { map_version, .. } if map_version < minimum_version => {
+                ShardResponse::StaleMap { minimum_version }
+            }
+            ShardCommand::Write { write, .. } => {
+                let outcome = self.0.store.apply_write(index, write).await;
+                match outcome.map_err(io::Error::other)? {
+                    WriteOutcome::Applied => ShardResponse::Applied,
+                    WriteOutcome::PointNotFound(id) => ShardResponse::PointNotFound(id),
+                }
+            }
+            ShardCommand::RaiseMinimumMapVersion(version) => {
+                self.0.minimum_map_version.fetch_max(version.0, SeqCst);
+                ShardResponse::Applied
+            }
+        };
+        Ok(postcard::to_stdvec(&response)
+            .map_err(io::Error::other)?
+            .into())
+    }
+
+    fn publish_state(&mut self) {
+        self.0.store.publish_view();
+    }
+
+    fn is_checkpoint_due(&self) -> bool {
+        self.0.store.is_checkpoint_due()
+    }
+
+    fn start_checkpoint(
+        &mut self,
+        index: u64,
+        replication_state: Bytes,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        let state = CHECKPOINT_STATE_FORMAT.encode_value(&CheckpointState {
+            minimum_map_version: self.0.get_minimum_map_version(),
+            replication_state: Some(replication_state),
+        });
+        let checkpoint = self.0.store.start_checkpoint(index, state);
+        checkpoint
+            .map(|result| result.map(drop).map_err(io::Error::other))
+            .boxed()
+    }
+}
