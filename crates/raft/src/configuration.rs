@@ -142,13 +142,20 @@ impl Configuration {
 }
 
 impl Change {
+    pub fn get_stage(&self) -> Stage {
+        match self.step {
+            ChangeStep::AddLearner(_) => Stage::Learner,
+            ChangeStep::EnterJoint(_) => Stage::Joint,
+        }
+    }
+
     /// Returns the configuration that this step makes of `current`.
     pub(crate) fn to_configuration(&self, current: &Configuration) -> Configuration {
-        let (stage, learner, incoming_voters) = match &self.step {
-            ChangeStep::AddLearner(learner) => (Stage::Learner, Some(*learner), Vec::new()),
+        let (learner, incoming_voters) = match &self.step {
+            ChangeStep::AddLearner(learner) => (Some(*learner), Vec::new()),
             ChangeStep::EnterJoint(voters) => {
                 assert!(!voters.is_empty(), "{self:?} has no voter");
-                (Stage::Joint, None, voters.clone())
+                (None, voters.clone())
             }
         };
         Configuration {
@@ -158,7 +165,7 @@ impl Change {
             origin: Some(Origin {
                 transfer_id: self.transfer_id,
                 map_version: self.map_version,
-                stage,
+                stage: self.get_stage(),
             }),
         }
     }

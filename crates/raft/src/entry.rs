@@ -1,0 +1,68 @@
+//! Log entries and their encoding.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Configuration;
+
+/// Ordered by term, then index: of two logs, the one with the greater last id is more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogId {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub id: LogId,
+    pub payload: Payload,
+}
+
+/// A configuration and the id of its entry, which is the default id for the founding one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedConfiguration {
+    pub id: LogId,
+    pub configuration: Arc<Configuration>,
+}
+
+/// A tag byte and a body; empty for the entry that starts a term. Messages, the cache and the WAL
+/// all use this one encoding.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payload(pub Bytes);
+
+const COMMAND_TAG: u8 = 1;
+const CONFIGURATION_TAG: u8 = 2;
+
+impl Payload {
+    /// The command is the concatenation of `header` and `body`.
+    pub fn from_command(header: &[u8], body: &[u8]) -> Self {
+        Self([&[COMMAND_TAG], header, body].concat().into())
+    }
+
+    pub(crate) fn from_configuration(configuration: &Configuration) -> Self {
+        let encoded = postcard::to_extend(configuration, vec![CONFIGURATION_TAG]);
+        Self(encoded.expect("a configuration is serializable").into())
+    }
+}
+
+impl Entry {
+    pub fn to_command(&self) -> Option<Bytes> {
+        let data = &self.payload.0;
+        (data.first() == Some(&COMMAND_TAG)).then(|| data.slice(1..))
+    }
+
+    pub fn to_configuration(&self) -> Option<LoggedConfiguration> {
+        let body = self.payload.0.strip_prefix(&[CONFIGURATION_TAG])?;
+        Some(LoggedConfiguration {
+            id: self.id,
+            configuration: postcard::from_bytes(body).expect("a leader encoded the configuration"),
+        })
+    }
+
+    /// Returns the size that counts against memory limits.
+    pub(crate) fn get_byte_count(&self) -> usize {
+        size_of::<Self>() + self.payload.0.len()
+    }
+}

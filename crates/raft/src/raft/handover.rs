@@ -1,0 +1,92 @@
+//! Leadership transfer.
+//!
+//! The leader pauses proposals, and signals its successor only when the whole log is committed and
+//! on the successor's disk. No proposal therefore ends with an unknown outcome.
+
+use liveshard_model::ReplicaId;
+
+use super::Raft;
+use crate::{Body, Member};
+
+/// The longest pause of proposals.
+const PAUSE_TICKS: u32 = 10;
+/// The least interval between attempts, so that a failing handover does not block all writes.
+const ATTEMPT_INTERVAL_TICKS: u32 = 30;
+
+#[derive(Debug)]
+pub(super) struct Handover {
+    successor: Member,
+    tick_count: u32,
+    is_signalled: bool,
+}
+
+impl Raft {
+    /// Starts a handover to `target`, or to the most advanced voter. Does nothing unless this
+    /// replica leads, has made no recent attempt, and the successor has caught up.
+    pub fn start_handover(&mut self, target: Option<ReplicaId>) {
+        let Some(leadership) = self
+            .leadership
+            .as_mut()
+            .filter(|leadership| leadership.handover.is_none())
+        else {
+            return;
+        };
+        let is_removed = !self.configuration.has_voter(self.member);
+        leadership.handover = leadership
+            .progress
+            .iter()
+            .filter(|progress| {
+                target.is_none_or(|target| target == progress.member.replica_id)
+                    && self.configuration.has_voter(progress.member)
+                    && progress.is_caught_up(&self.log)
+                    && (is_removed || !progress.condition.avoids_leadership)
+            })
+            .max_by_key(|progress| progress.match_index)
+            .map(|progress| Handover {
+                successor: progress.member,
+                tick_count: 0,
+                is_signalled: false,
+            });
+    }
+
+    pub(super) fn is_handing_over(&self) -> bool {
+        let handover = self
+            .leadership
+            .as_ref()
+            .and_then(|leadership| leadership.handover.as_ref());
+        handover.is_some_and(|handover| handover.tick_count < PAUSE_TICKS)
+    }
+
+    pub(super) fn tick_handover(&mut self) {
+        let leadership = self.leadership.as_mut().expect("the replica leads");
+        leadership.handover.take_if(|handover| {
+            handover.tick_count += 1;
+            handover.tick_count >= ATTEMPT_INTERVAL_TICKS
+        });
+    }
+
+    pub(super) fn advance_handover(&mut self) {
+        let is_removed =
+            !self.configuration.has_voter(self.member) && !self.log.has_uncommitted_configuration();
+        if is_removed || self.condition.avoids_leadership {
+            self.start_handover(None);
+        }
+        let last_index = self.log.get_last_index();
+        if !self.is_handing_over() || self.log.get_commit_index() < last_index {
+            return;
+        }
+        let leadership = self.leadership.as_mut().expect("the replica leads");
+        let handover = leadership
+            .handover
+            .as_mut()
+            .expect("a handover is in progress");
+        let successor = handover.successor;
+        let mut all_progress = leadership.progress.iter();
+        if all_progress
+            .any(|progress| progress.member == successor && progress.match_index == last_index)
+            && !std::mem::replace(&mut handover.is_signalled, true)
+        {
+            self.send_message(successor, Body::TimeoutNow);
+        }
+    }
+}

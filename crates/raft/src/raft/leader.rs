@@ -1,0 +1,222 @@
+//! Appending, replicating and committing entries.
+
+use super::{Effect, Raft, Rejection, handover::Handover};
+use crate::{Body, Entry, LogId, MAX_APPEND_BYTES, Member, Message, Payload, progress::Progress};
+
+/// Above this cache size, a slow member or a follower's apply loop reads the stored log instead.
+pub(super) const CACHE_TARGET_BYTES: usize = 8 << 20;
+/// A leader caches all its unapplied entries, and rejects proposals above this size.
+const MAX_UNAPPLIED_BYTES: usize = 64 << 20;
+
+#[derive(Debug, Default)]
+pub(super) struct Leadership {
+    /// The other members of the effective and of the committed configuration. A departing member
+    /// thus learns that its removal has committed.
+    pub progress: Vec<Progress>,
+    pub handover: Option<Handover>,
+}
+
+impl Raft {
+    /// Appends a command. It takes effect if and only if an entry with the returned id commits.
+    pub fn propose_command(&mut self, payload: Payload) -> Result<LogId, Rejection> {
+        self.check_leadership()?;
+        if self.condition.is_log_full || self.log.get_cached_bytes() > MAX_UNAPPLIED_BYTES {
+            return Err(Rejection::Overloaded);
+        }
+        Ok(self.append_entry(payload))
+    }
+
+    /// Completes an [`Effect::LoadEntries`]. `entries` may be empty or outdated.
+    pub fn send_loaded_entries(&mut self, to: Member, entries: Vec<Entry>) {
+        let mut all_progress = self
+            .leadership
+            .iter_mut()
+            .flat_map(|leadership| &mut leadership.progress);
+        let Some(progress) = all_progress.find(|progress| progress.member == to) else {
+            return;
+        };
+        progress.is_loading = false;
+        if entries.last().is_some_and(|last| self.log.has_id(last.id))
+            && entries[0].id.index == progress.next_index
+            && progress.next_index > self.log.get_purged_index()
+            && progress.can_send_entries(&self.log)
+        {
+            let append = progress.build_append(&self.log, entries, self.replicated_index);
+            self.send_message(to, Body::Append(append));
+        }
+    }
+
+    /// On the leader, returns the index through which each other member has the log durably.
+    pub fn list_match_indexes(&self) -> impl Iterator<Item = (Member, u64)> {
+        self.list_progress()
+            .map(|progress| (progress.member, progress.match_index))
+    }
+
+    /// Ends the leadership within the term, and lets the followers start a failover.
+    pub fn resign_leadership(&mut self) {
+        if let Some(leadership) = self.leadership.take() {
+            for progress in leadership.progress {
+                self.send_message(progress.member, Body::Resign);
+            }
+        }
+    }
+
+    pub(super) fn check_leadership(&self) -> Result<(), Rejection> {
+        match self.is_leader() {
+            true if self.is_handing_over() => Err(Rejection::NotReady),
+            true => Ok(()),
+            false if self.is_candidate() && self.has_live_quorum() => Err(Rejection::NotReady),
+            false => Err(Rejection::NotLeader),
+        }
+    }
+
+    pub(super) fn become_leader(&mut self) {
+        self.leadership = Some(Leadership::default());
+        self.append_entry(Payload::default());
+        self.track_members();
+    }
+
+    pub(super) fn append_entry(&mut self, payload: Payload) -> LogId {
+        let id = LogId {
+            term: self.get_term(),
+            index: self.log.get_last_index() + 1,
+        };
+        self.write_entries(vec![Entry { id, payload }]);
+        id
+    }
+
+    /// Restores the invariant of [`Leadership::progress`].
+    pub(super) fn track_members(&mut self) {
+        let tracked = &mut self
+            .leadership
+            .as_mut()
+            .expect("the replica leads")
+            .progress;
+        let committed = &self.log.get_committed_configuration().configuration;
+        let list_members = || {
+            self.configuration
+                .list_members()
+                .chain(committed.list_members())
+        };
+        tracked.retain(|progress| list_members().any(|member| member == progress.member));
+        for member in list_members().filter(|member| *member != self.member) {
+            if tracked.iter().all(|progress| progress.member != member) {
+                tracked.push(Progress::new(member, self.log.get_last_index()));
+            }
+        }
+    }
+
+    pub(super) fn list_progress(&self) -> impl Iterator<Item = &Progress> {
+        self.leadership
+            .iter()
+            .flat_map(|leadership| &leadership.progress)
+    }
+
+    pub(super) fn list_progress_mut(&mut self) -> impl Iterator<Item = &mut Progress> {
+        self.leadership
+            .iter_mut()
+            .flat_map(|leadership| &mut leadership.progress)
+    }
+
+    pub(super) fn find_progress(&mut self, member: Member) -> Option<&mut Progress> {
+        self.list_progress_mut()
+            .find(|progress| progress.member == member)
+    }
+
+    pub(super) fn handle_append_rejection(
+        &mut self,
+        from: Member,
+        previous_index: u64,
+        hint: LogId,
+    ) {
+        let probe_index = self.log.find_last_id_within(hint).index;
+        // While probing, only the rejection of the latest probe is current.
+        if let Some(progress) = self.find_progress(from)
+            && (progress.is_streaming || previous_index + 1 == progress.next_index)
+        {
+            progress.stop_streaming();
+            progress.next_index = probe_index + 1;
+            // A member that rejects the purged index needs a checkpoint; only audits probe it.
+            progress.needs_probe = probe_index != previous_index;
+        }
+    }
+
+    pub(super) fn advance_leadership(&mut self) {
+        if !self.has_live_quorum() {
+            return self.resign_leadership();
+        }
+        self.append_decided_configuration();
+        let committed_configuration_id = self.log.get_committed_configuration().id;
+        self.advance_commit();
+        self.replicate_entries();
+        if self.log.get_committed_configuration().id != committed_configuration_id {
+            self.track_members();
+        }
+        self.advance_handover();
+    }
+
+    fn advance_commit(&mut self) {
+        let quorum_index = self.configuration.get_quorum_value(|voter| {
+            if voter == self.member {
+                return self.log.durable_index;
+            }
+            let progress = self
+                .list_progress()
+                .find(|progress| progress.member == voter);
+            progress.expect("every voter is tracked").match_index
+        });
+        if quorum_index > self.log.get_commit_index()
+            && self.log.get_id(quorum_index).term == self.get_term()
+        {
+            self.log.advance_commit_index(quorum_index);
+            self.catch_up_index.get_or_insert(quorum_index);
+        }
+    }
+
+    fn replicate_entries(&mut self) {
+        let match_indexes = self.list_progress().map(|progress| progress.match_index);
+        self.replicated_index = match_indexes.fold(self.log.get_commit_index(), u64::min);
+        let (term, log) = (self.get_term(), &self.log);
+        let mut evictable_index = log.applied_index;
+        for progress in &mut self
+            .leadership
+            .as_mut()
+            .expect("the replica leads")
+            .progress
+        {
+            let to = progress.member;
+            if !self.live_nodes.contains(&to.node_id) {
+                continue;
+            }
+            if progress.next_index <= log.get_purged_index() {
+                progress.restart_probing();
+                progress.next_index = log.get_purged_index() + 1;
+            }
+            let build_effect = |progress: &mut Progress, entries| {
+                let body = Body::Append(progress.build_append(log, entries, self.replicated_index));
+                Effect::Send {
+                    to,
+                    message: Message { term, body },
+                }
+            };
+            while progress.can_send_entries(log) {
+                let indexes = progress.next_index..log.get_last_index() + 1;
+                let entries = log.get_cached_entries(indexes.clone(), MAX_APPEND_BYTES);
+                progress.is_loading = entries.is_empty();
+                self.effects.push(match progress.is_loading {
+                    true => Effect::LoadEntries { to, indexes },
+                    false => build_effect(progress, entries),
+                });
+            }
+            if progress.needs_empty_append(log) {
+                self.effects.push(build_effect(progress, Vec::new()));
+            }
+            if progress.is_streaming {
+                evictable_index = evictable_index.min(progress.next_index - 1);
+            }
+        }
+        self.log.evict_entries(evictable_index, 0);
+        self.log
+            .evict_entries(self.log.applied_index, CACHE_TARGET_BYTES);
+    }
+}

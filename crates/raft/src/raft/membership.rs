@@ -1,0 +1,83 @@
+//! Configuration changes.
+
+use std::sync::Arc;
+
+use super::{Raft, Rejection};
+use crate::{Change, Configuration, Decision, Payload, configuration::is_majority};
+
+impl Raft {
+    /// Appends the configuration of `change`, unless it already is the last one in the log.
+    pub fn propose_change(&mut self, change: &Change) -> Result<(), Rejection> {
+        self.check_leadership()?;
+        let current = &self.configuration;
+        let next = change.to_configuration(current);
+        if current.get_stage(change.transfer_id) == Some(change.get_stage()) {
+            return Ok(());
+        }
+        if !current.is_older_than(&next) {
+            return Err(Rejection::Superseded);
+        }
+        // Only a decision leaves a joint configuration.
+        let is_settled = self.has_committed_in_term()
+            && *current == self.log.get_committed_configuration().configuration
+            && !current.is_joint();
+        if !is_settled || (next.is_joint() && !self.can_enter_joint(&next)) {
+            return Err(Rejection::NotReady);
+        }
+        self.append_configuration(&next);
+        Ok(())
+    }
+
+    /// Makes the decided voters the effective configuration, unless the log has a newer one.
+    pub fn set_decision(&mut self, decision: &Decision) {
+        let decided = Arc::new(decision.to_configuration());
+        self.decided_configuration = Some(self.apply_decision(&decided).clone());
+        self.refresh_configuration();
+    }
+
+    /// Returns the newer of `configuration` and the decided one.
+    pub(super) fn apply_decision<'a>(
+        &'a self,
+        configuration: &'a Arc<Configuration>,
+    ) -> &'a Arc<Configuration> {
+        let decided = self.decided_configuration.as_ref();
+        decided
+            .filter(|decided| configuration.is_older_than(decided))
+            .unwrap_or(configuration)
+    }
+
+    pub(super) fn refresh_configuration(&mut self) {
+        let effective = self.apply_decision(&self.log.get_last_configuration().configuration);
+        if !Arc::ptr_eq(effective, &self.configuration) {
+            self.configuration = effective.clone();
+        }
+    }
+
+    /// The entry changes no quorum, so it need not wait for an uncommitted joint entry.
+    pub(super) fn append_decided_configuration(&mut self) {
+        if self.configuration != self.log.get_last_configuration().configuration {
+            self.append_configuration(&self.configuration.clone());
+        }
+    }
+
+    /// Returns whether `joint` could commit without waiting for a catch-up or for a dead voter.
+    fn can_enter_joint(&self, joint: &Configuration) -> bool {
+        let is_caught_up = |voter| {
+            voter == self.member
+                || self
+                    .list_progress()
+                    .any(|progress| progress.member == voter && progress.is_caught_up(&self.log))
+        };
+        let mut added_voters = joint
+            .incoming_voters
+            .iter()
+            .filter(|voter| !joint.voters.contains(voter));
+        added_voters.all(|voter| is_caught_up(*voter))
+            && is_majority(&joint.incoming_voters, is_caught_up)
+    }
+
+    fn append_configuration(&mut self, configuration: &Configuration) {
+        self.append_entry(Payload::from_configuration(configuration));
+        self.track_members();
+    }
+}

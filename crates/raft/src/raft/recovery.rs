@@ -1,0 +1,211 @@
+//! The check against an old disk (G8).
+//!
+//! A restarted replica may have forgotten votes and acknowledged entries. Every quorum that relied
+//! on them had another member, so the replica stays passive until it has a report from one member of
+//! every such quorum. It then abstains through the highest reported term, and votes for no log
+//! below the reported ones until its own log has caught up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liveshard_model::NodeId;
+
+use super::{Election, HardState, Raft};
+use crate::{Body, Configuration, LogId, Member, Report, configuration::is_majority};
+
+const POLL_INTERVAL_TICKS: u32 = 4;
+
+#[derive(Debug, Default)]
+pub(super) struct Recovery {
+    /// The term and the latest report of each replica that has answered since this start.
+    reports: BTreeMap<Member, (u64, Report)>,
+    waived_nodes: BTreeSet<NodeId>,
+    /// Any log that ends at or above this id has every committed entry that this replica may have
+    /// forgotten. `None` while reports are missing.
+    vote_floor: Option<LogId>,
+    tick_count: u32,
+}
+
+impl Raft {
+    /// Returns whether the replica neither votes, accepts entries nor confirms reads.
+    pub fn is_recovering(&self) -> bool {
+        self.recovery
+            .as_ref()
+            .is_some_and(|recovery| recovery.vote_floor.is_none())
+    }
+
+    /// Returns whether the log may still lack entries that this replica once acknowledged.
+    pub fn may_be_outdated(&self) -> bool {
+        self.recovery.is_some()
+    }
+
+    /// Returns the voters' nodes that can block the recovery: those that are down or have not
+    /// reported.
+    pub fn list_awaited_nodes(&self) -> Vec<NodeId> {
+        let Some(recovery) = &self.recovery else {
+            return Vec::new();
+        };
+        self.get_newest_configuration()
+            .list_voters()
+            .filter(|voter| *voter != self.member)
+            .filter(|voter| !self.is_live(*voter) || !recovery.reports.contains_key(voter))
+            .map(|voter| voter.node_id)
+            .collect()
+    }
+
+    /// Recovers without `node_id`. The caller has other evidence that the disk is current.
+    pub fn waive_node(&mut self, node_id: NodeId) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.waived_nodes.insert(node_id);
+        }
+    }
+
+    pub(super) fn is_above_vote_floor(&self, last_id: LogId) -> bool {
+        let recovery = self.recovery.as_ref();
+        recovery.is_none_or(|recovery| recovery.vote_floor.is_some_and(|floor| last_id >= floor))
+    }
+
+    /// Also announces this replica, so that a leader or a candidate contacts it at once.
+    pub(super) fn request_reports(&mut self) {
+        let reporters = self
+            .recovery
+            .iter()
+            .flat_map(|recovery| recovery.reports.keys().copied());
+        let mut members: BTreeSet<_> = self
+            .get_newest_configuration()
+            .list_voters()
+            .chain(reporters)
+            .collect();
+        members.remove(&self.member);
+        members
+            .into_iter()
+            .for_each(|member| self.request_report(member));
+    }
+
+    pub(super) fn request_report(&mut self, member: Member) {
+        self.send_message(member, Body::ReportRequest { nonce: self.nonce });
+    }
+
+    pub(super) fn request_missing_report(&mut self, member: Member) {
+        if self
+            .recovery
+            .as_ref()
+            .is_some_and(|recovery| !recovery.reports.contains_key(&member))
+        {
+            self.request_report(member);
+        }
+    }
+
+    pub(super) fn handle_report_request(&mut self, from: Member, nonce: u64) {
+        self.forget_leader(from);
+        // From here on, no entry above the reported commit id commits on an earlier acknowledgement.
+        if let Some(progress) = self.find_progress(from) {
+            progress.restart_probing();
+        }
+        let is_established_leader = self.is_leader() && self.has_committed_in_term();
+        let report = Report {
+            last_id: self.log.get_last_id(),
+            leader_commit_id: is_established_leader.then(|| self.log.get_commit_id()),
+            configuration: self.configuration.clone(),
+        };
+        self.send_message(from, Body::Report { nonce, report });
+        self.request_missing_report(from);
+        self.repeat_election_requests(from.node_id);
+    }
+
+    pub(super) fn handle_report(&mut self, from: Member, term: u64, report: Report) {
+        if term >= self.get_term() && report.leader_commit_id.is_none() {
+            self.forget_leader(from);
+        }
+        if let Some(recovery) = &mut self.recovery {
+            recovery.reports.insert(from, (term, report));
+        }
+    }
+
+    /// Polling continues below the floor, because a reporter can crash and lose the unsynced
+    /// entries that define it.
+    pub(super) fn tick_recovery(&mut self) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.tick_count = (recovery.tick_count + 1) % POLL_INTERVAL_TICKS;
+            if recovery.tick_count == 0 {
+                self.request_reports();
+            }
+        }
+    }
+
+    pub(super) fn advance_recovery(&mut self) {
+        if let Some((term, floor)) = self.compute_floors() {
+            if self.is_recovering() {
+                self.observe_term(term);
+                // A vote for itself, without a candidacy, replaces the possibly forgotten vote.
+                let voted_for = self.hard_state.voted_for.or(Some(self.member));
+                self.write_hard_state(HardState { term, voted_for });
+                self.election = Election::default();
+                self.request_reports();
+            }
+            // Each computed floor is sufficient by itself, so the lowest one holds.
+            let recovery = self.recovery.as_mut().expect("floors come from a recovery");
+            recovery.vote_floor = Some(
+                recovery
+                    .vote_floor
+                    .map_or(floor, |previous| previous.min(floor)),
+            );
+        }
+        if self.recovery.is_some() && self.is_above_vote_floor(self.log.get_last_id()) {
+            self.recovery = None;
+        }
+    }
+
+    /// Returns the highest term and the vote floor, once enough voters have reported.
+    fn compute_floors(&self) -> Option<(u64, LogId)> {
+        let Recovery {
+            reports,
+            waived_nodes,
+            ..
+        } = self.recovery.as_ref()?;
+        let configuration = self.get_newest_configuration();
+        let is_waived = |voter: Member| waived_nodes.contains(&voter.node_id);
+        let is_missing =
+            |voter| voter != self.member && !reports.contains_key(&voter) && !is_waived(voter);
+        let term = reports
+            .values()
+            .map(|(term, _)| *term)
+            .fold(self.get_term(), u64::max);
+
+        let commit_ids = reports
+            .values()
+            .filter_map(|(_, report)| report.leader_commit_id);
+        if let Some(commit_id) = commit_ids.max().filter(|commit_id| commit_id.term == term) {
+            // The leader is current unless this replica and missing voters elected a later one.
+            let may_have_elected = |voters: &[Member]| {
+                voters.iter().any(|voter| is_missing(*voter))
+                    && is_majority(voters, |voter| voter == self.member || is_missing(voter))
+            };
+            return (!configuration.list_voter_sets().any(may_have_elected))
+                .then_some((term, commit_id));
+        }
+        if configuration.list_voters().any(is_missing) {
+            return None;
+        }
+        let last_ids = configuration
+            .list_voters()
+            .filter(|voter| self.is_live(*voter) || !is_waived(*voter))
+            .filter_map(|voter| reports.get(&voter))
+            .map(|(_, report)| report.last_id);
+        Some((term, last_ids.max().unwrap_or_default()))
+    }
+
+    /// Returns the configuration of the most up-to-date known log.
+    fn get_newest_configuration(&self) -> &Configuration {
+        let reports = self
+            .recovery
+            .iter()
+            .flat_map(|recovery| recovery.reports.values());
+        let newest_report = reports
+            .map(|(_, report)| report)
+            .filter(|report| report.last_id >= self.log.get_last_id())
+            .max_by_key(|report| report.last_id);
+        self.apply_decision(
+            newest_report.map_or(&self.configuration, |report| &report.configuration),
+        )
+    }
+}
