@@ -31,8 +31,8 @@ pub struct StorageOptions {
     /// Background work starts after a random delay of up to this duration, so that the replicas
     /// of a shard do it at different times.
     pub stagger_delay: Duration,
-    /// The time without writes after which postings are fully merged. A checkpoint is due after
-    /// ten times this duration.
+    /// The time without writes after which postings are merged eagerly. A checkpoint is due after
+    /// 10 times this duration, and a full merge after 20 times.
     pub idle_delay: Duration,
     /// The delay before background work is retried after a disk error.
     pub retry_delay: Duration,

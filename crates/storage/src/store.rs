@@ -113,6 +113,11 @@ impl ReplicaStore {
                     return Ok(WriteOutcome::PointNotFound(id));
                 }
                 let matches = read_matches(view, ids, filter).await?;
+                for (_, _, payload) in &matches {
+                    if let Err(error) = update.check_result_size(payload) {
+                        return Ok(WriteOutcome::Rejected(error));
+                    }
+                }
                 self.change_points(matches, |state, (_, row, payload)| {
                     state.replace_payload(row, update.apply_to_payload(&payload), log_index);
                 });

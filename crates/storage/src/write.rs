@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use liveshard_index::EncodedVector;
 use liveshard_model::{
-    ContentHash, Filter, Payload, Point, PointChange, PointId, Vector, VectorName,
+    ContentHash, Error, Filter, Payload, Point, PointChange, PointId, Vector, VectorName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -59,9 +59,11 @@ impl From<Point> for PointWrite {
 }
 
 /// The same on every replica.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteOutcome {
     Applied,
     /// A payload update without a filter named this unknown id. Nothing changed.
     PointNotFound(PointId),
+    /// An updated payload would exceed the size limit. Nothing changed.
+    Rejected(Error),
 }

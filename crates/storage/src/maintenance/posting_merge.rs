@@ -12,9 +12,10 @@ use crate::{
 const SIZE_RATIO: u64 = 16;
 /// A segment is rewritten when more than one in this many rows of its group is dead.
 const GARBAGE_DIVISOR: u64 = 8;
-/// A full merge waits one more `StorageOptions::idle_delay` per this many rows, so that
-/// occasional writes to a large replica cost a small share of one core.
-const ROWS_PER_IDLE_DELAY: u64 = 200_000;
+/// The size ratio after `StorageOptions::idle_delay` without writes.
+const IDLE_SIZE_RATIO: u64 = 256;
+/// A full merge waits this many times as long, so that occasional writes do not cause one each.
+const FULL_MERGE_DELAY_FACTOR: u32 = 20;
 
 /// The segments to merge with the buffer.
 #[derive(Clone, Copy)]
@@ -63,10 +64,10 @@ fn choose_inputs(
     let buffer_rows = group.buffer.get_row_count() as u64;
     let total_rows = sizes.clone().sum::<u64>() + buffer_rows;
     let max_rows = options.max_segment_rows as u64;
-    let is_idle = idle_time
-        >= options.idle_delay * (1 + total_rows.min(max_rows) / ROWS_PER_IDLE_DELAY) as u32;
-    let (ratio, min_buffer_rows) = if is_idle {
+    let (ratio, min_buffer_rows) = if idle_time >= options.idle_delay * FULL_MERGE_DELAY_FACTOR {
         (u64::MAX, 1)
+    } else if idle_time >= options.idle_delay {
+        (IDLE_SIZE_RATIO, 1)
     } else {
         (SIZE_RATIO, options.posting_buffer_rows as u64)
     };

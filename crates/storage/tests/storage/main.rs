@@ -1,0 +1,8 @@
+//! Runs the replica store on the simulator and compares it with an in-memory reference.
+
+mod files;
+mod harness;
+mod maintenance;
+mod recovery;
+mod reference;
+mod workload;

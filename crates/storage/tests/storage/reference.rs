@@ -1,0 +1,161 @@
+//! The expected content of a replica.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use liveshard_index::{PostingSegment, Postings};
+use liveshard_model::{PointChange, PointId};
+use liveshard_payload_index::{FieldValues, extract_values};
+use liveshard_rows::Row;
+use liveshard_storage::{PointWrite, ShardWrite, VectorColumn, View, WriteOutcome};
+
+/// Each point with its version.
+#[derive(Clone, Default)]
+pub struct Reference(BTreeMap<PointId, (PointWrite, u64)>);
+
+impl Reference {
+    pub fn apply_write(&mut self, log_index: u64, write: &ShardWrite) -> WriteOutcome {
+        let (ids, filter, change) = match write {
+            ShardWrite::Upsert(points) => {
+                self.0.extend(
+                    points
+                        .iter()
+                        .map(|point| (point.id, (point.clone(), log_index))),
+                );
+                return WriteOutcome::Applied;
+            }
+            ShardWrite::Change {
+                ids,
+                filter,
+                change,
+            } => (ids, filter, change),
+        };
+        if let (None, PointChange::UpdatePayload(_)) = (filter, change)
+            && let Some(id) = ids.iter().find(|id| !self.0.contains_key(id))
+        {
+            return WriteOutcome::PointNotFound(*id);
+        }
+        for id in BTreeSet::from_iter(ids) {
+            let Some((point, version)) = self.0.get_mut(id) else {
+                continue;
+            };
+            let has_vector = |name: &str| point.vectors.contains_key(name);
+            if filter.as_ref().is_some_and(|filter| {
+                !filter.matches_point(*id, &point.payload.to_object(), &has_vector)
+            }) {
+                continue;
+            }
+            match change {
+                PointChange::Delete => drop(self.0.remove(id)),
+                PointChange::UpdatePayload(update) => {
+                    (point.payload, *version) = (update.apply_to_payload(&point.payload), log_index)
+                }
+            }
+        }
+        WriteOutcome::Applied
+    }
+
+    /// Compares ids, versions, payloads, vectors, field indexes and postings.
+    pub async fn check_view(&self, view: &View) {
+        let (ids, rows): (Vec<_>, Vec<_>) = view.iterate_points(None).unzip();
+        assert_eq!(ids, self.0.keys().copied().collect_vec());
+        assert!(
+            view.get_live_rows()
+                .iter()
+                .eq(rows.iter().copied().sorted())
+        );
+        for start_id in [17, 400, u64::MAX].map(PointId::Integer) {
+            let expected = self.0.range(start_id..).map(|(id, _)| *id);
+            assert!(
+                view.iterate_points(Some(start_id))
+                    .map(|(id, _)| id)
+                    .eq(expected)
+            );
+        }
+
+        let payloads = view.read_payloads(&rows).await.unwrap();
+        let mut points = BTreeMap::new();
+        for (((point, version), &row), payload) in self.0.values().zip(&rows).zip(payloads) {
+            assert_eq!(view.find_row(point.id), Some(row));
+            assert_eq!(view.get_version(row), *version);
+            assert_eq!(view.get_payload_len(row), payload.as_bytes().len());
+            assert_eq!(payload, point.payload);
+            points.insert(row, point);
+        }
+        check_field_indexes(view, &points);
+        for column in view.iterate_vector_columns() {
+            check_column(column, &points).await;
+        }
+    }
+}
+
+fn check_field_indexes(view: &View, points: &BTreeMap<Row, &PointWrite>) {
+    for (path, indexed_count) in view.get_statistics().indexed_point_counts {
+        let index = view.get_field_index(&path).unwrap();
+        let mut expected_count = 0;
+        for (&row, point) in points {
+            let expected =
+                extract_values(&path, index.get_field_type(), &point.payload.to_object());
+            assert_eq!(index.get_row_values(row), expected);
+            expected_count += u64::from(expected != FieldValues::default());
+        }
+        assert_eq!(indexed_count, expected_count);
+    }
+}
+
+async fn check_column(column: &VectorColumn, points: &BTreeMap<Row, &PointWrite>) {
+    let vectors: BTreeMap<Row, &[f32]> = points
+        .iter()
+        .filter_map(|(&row, point)| Some((row, &*point.vectors.get(column.get_name())?.vector)))
+        .collect();
+    let rows = vectors.keys().copied().collect_vec();
+    assert_eq!(column.get_rows().iter().collect_vec(), rows);
+    let stored_vectors = column.read_vectors(&rows).await.unwrap();
+    assert!(
+        stored_vectors
+            .iter()
+            .map(|vector| &**vector)
+            .eq(vectors.values().copied())
+    );
+
+    let indexed_rows = column
+        .get_posting_groups()
+        .iter()
+        .flat_map(|group| group.get_rows().iter());
+    assert_eq!(
+        indexed_rows
+            .chain(column.get_unindexed_rows().iter())
+            .sorted()
+            .collect_vec(),
+        rows
+    );
+
+    // Every posting of a live row, in any group, must hold the codes of that row's current vector.
+    for group in column.get_posting_groups() {
+        let is_live = |row| points.contains_key(&row);
+        let mut posted_rows = BTreeSet::new();
+        for postings in group.iterate_postings() {
+            let actual = match postings {
+                Postings::Segment(segment) => PostingSegment::merge_segments(&[segment], is_live),
+                Postings::Buffer(buffer) => buffer.to_segment(is_live),
+            };
+            let codebook = group.get_codebook().get_codebook();
+            let codes = actual
+                .iterate_rows()
+                .map(|row| codebook.encode_vector(vectors[&row]))
+                .collect_vec();
+            let expected = PostingSegment::from_vectors(actual.iterate_rows().zip(&codes));
+            assert!(
+                actual.as_bytes() == expected.as_bytes(),
+                "postings differ from their vectors"
+            );
+            assert!(actual.iterate_rows().all(|row| posted_rows.insert(row)));
+        }
+        assert!(
+            group
+                .get_rows()
+                .iter()
+                .all(|row| posted_rows.contains(&row))
+        );
+    }
+}
