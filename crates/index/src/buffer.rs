@@ -1,0 +1,59 @@
+//! Appendable postings: a stack of small segments that are merged as they fill.
+
+use std::sync::Arc;
+
+use liveshard_rows::Row;
+
+use crate::{EncodedVector, PostingSegment};
+
+/// A level is merged into the next one at this row count. The last count bounds the work of a push.
+const LEVEL_ROW_COUNTS: [usize; 4] = [8, 64, 512, 4096];
+
+/// Appendable postings for a memtable. `clone` is O(1).
+#[derive(Clone, Debug, Default)]
+pub struct PostingBuffer {
+    levels: [Option<Arc<PostingSegment>>; LEVEL_ROW_COUNTS.len()],
+    full_segments: Arc<Vec<Arc<PostingSegment>>>,
+    row_count: usize,
+}
+
+impl PostingBuffer {
+    /// Rows are distinct and may arrive in any order.
+    pub fn push_vector(&mut self, row: Row, vector: &EncodedVector) {
+        self.row_count += 1;
+        // The levels are the digits of `row_count`, and this is the length of the carry.
+        let level = LEVEL_ROW_COUNTS.partition_point(|&count| self.row_count.is_multiple_of(count));
+        let sources: Vec<_> = self
+            .levels
+            .iter_mut()
+            .take(level + 1)
+            .rev()
+            .filter_map(Option::take)
+            .collect();
+        let mut rows = Vec::with_capacity(LEVEL_ROW_COUNTS[0]);
+        for source in &sources {
+            source.append_row_codes(&mut rows);
+        }
+        rows.push(vector.to_row_codes(row));
+        let segment = Arc::new(PostingSegment::from_rows(rows));
+        match self.levels.get_mut(level) {
+            Some(target) => *target = Some(segment),
+            None => Arc::make_mut(&mut self.full_segments).push(segment),
+        }
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+
+    pub fn to_segment(&self, is_retained: impl Fn(Row) -> bool) -> PostingSegment {
+        PostingSegment::merge_segments(&self.iterate_segments().collect::<Vec<_>>(), is_retained)
+    }
+
+    pub(crate) fn iterate_segments(&self) -> impl Iterator<Item = &PostingSegment> {
+        self.full_segments
+            .iter()
+            .chain(self.levels.iter().rev().flatten())
+            .map(Arc::as_ref)
+    }
+}

@@ -1,0 +1,118 @@
+//! The codebook and its file format.
+
+use bytes::Bytes;
+use liveshard_model::VectorParams;
+use serde::{Deserialize, Serialize};
+
+use crate::FormatError;
+use crate::centroids::CentroidTable;
+use crate::codes::CodeLayout;
+use crate::kernels::compute_squared_distance;
+use crate::ranking::{ListRanker, ProbePlan};
+use crate::search::Effort;
+use crate::space::Space;
+use crate::training::Distortion;
+
+const MAGIC: [u8; 4] = *b"LSCB";
+const FORMAT_VERSION: u32 = 1;
+
+/// Enough for most unfiltered searches. A node that needs more lists ranks them itself.
+const PLANNED_LIST_COUNT: usize = 256;
+
+/// The IVF centroids of one named vector of a collection.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Codebook {
+    pub(crate) space: Space,
+    /// Has at least two lists.
+    pub(crate) table: CentroidTable,
+    /// The distance of each list's centroid from `space.origin`.
+    pub(crate) centroid_lengths: Vec<f32>,
+    pub(crate) effort: Effort,
+    pub(crate) estimated_recall: f32,
+    pub(crate) distortion: Distortion,
+}
+
+impl Codebook {
+    /// An uncalibrated codebook.
+    pub(crate) fn new(space: Space, table: CentroidTable) -> Self {
+        assert!(table.get_list_count() >= 2);
+        let centroid_lengths = (0..table.get_list_count())
+            .map(|list| {
+                compute_squared_distance(&table.lists.vectors.decode_vector(list), &space.origin)
+                    .sqrt()
+            })
+            .collect();
+        Self {
+            effort: Effort::new(space.params),
+            estimated_recall: 1.0,
+            distortion: Distortion::default(),
+            space,
+            table,
+            centroid_lengths,
+        }
+    }
+
+    pub fn get_params(&self) -> VectorParams {
+        self.space.params
+    }
+
+    pub fn get_list_count(&self) -> usize {
+        self.table.get_list_count()
+    }
+
+    /// The recall@10 of the default effort, measured during training.
+    pub fn get_estimated_recall(&self) -> f32 {
+        self.estimated_recall
+    }
+
+    pub(crate) fn get_layout(&self) -> CodeLayout {
+        CodeLayout {
+            padded_dimension: self.space.get_padded_dimension() as u32,
+        }
+    }
+
+    /// Ranks the lists once, for a query that is sent to several nodes.
+    pub fn plan_probes(&self, query: &[f32]) -> ProbePlan {
+        let query = self.space.prepare_query(query);
+        ProbePlan {
+            lists: ListRanker::new(&self.table, &query).take_lists(PLANNED_LIST_COUNT),
+        }
+    }
+
+    /// A complete file: magic, format version, checksum of the body, and body.
+    pub fn to_bytes(&self) -> Bytes {
+        let body = postcard::to_stdvec(self).expect("every codebook field is serializable");
+        let checksum = crc32fast::hash(&body);
+        [
+            &MAGIC,
+            &FORMAT_VERSION.to_le_bytes(),
+            &checksum.to_le_bytes(),
+            &body[..],
+        ]
+        .concat()
+        .into()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, FormatError> {
+        let (header, body) = bytes.split_first_chunk::<12>().ok_or_else(|| {
+            FormatError(format!("codebook of {} bytes has no header", bytes.len()))
+        })?;
+        let [magic, version, checksum]: [u32; 3] = bytemuck::cast(*header);
+        FormatError::check_equal("codebook magic", magic.to_le_bytes(), MAGIC)?;
+        FormatError::check_equal("codebook format version", version, FORMAT_VERSION)?;
+        FormatError::check_equal("codebook checksum", crc32fast::hash(body), checksum)?;
+        postcard::from_bytes(body).map_err(|error| FormatError(format!("codebook body: {error}")))
+    }
+}
+
+impl std::fmt::Debug for Codebook {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter
+            .debug_struct("Codebook")
+            .field("params", &self.space.params)
+            .field("list_count", &self.get_list_count())
+            .field("effort", &self.effort)
+            .field("estimated_recall", &self.estimated_recall)
+            .finish_non_exhaustive()
+    }
+}

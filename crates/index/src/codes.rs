@@ -1,0 +1,165 @@
+//! RaBitQ codes of a residual `r = x - c`, where `c` is a centroid.
+//!
+//! A code is a vector `v` of small odd integers with `scale = |r|² / <r, v>`. Under the random
+//! rotation, `scale * <v, y>` is an unbiased estimate of `<r, y>` whose error is proportional to
+//! `|y|`. For any anchor `a` near the likely queries,
+//!
+//! ```text
+//! <r, q> = <r, a> + <r, q - a> ≈ scale * <v, q> + (<r, a> - scale * <v, a>)
+//! ```
+//!
+//! The last term does not depend on the query and is stored in `bias`. So the error is that of
+//! the short vector `q - a`, although the scan uses the same quantized `q` for every list.
+
+use bytemuck::{Pod, Zeroable, bytes_of, pod_read_unaligned};
+use liveshard_rows::Row;
+
+use crate::kernels::compute_dot;
+
+/// The error variance of a sign code is this times `scale² * |q - a|²`.
+pub const SIGN_CODE_VARIANCE: f32 = 1.0 - std::f32::consts::FRAC_2_PI;
+
+/// Refinement planes use what the two sign codes of a vector leave of this many bits.
+const CODE_BUDGET_BITS: usize = 3072;
+
+/// The optimal step of a uniform quantizer for a unit Gaussian, at 2, 3 and 4 bits.
+const GAUSSIAN_STEPS: [f32; 3] = [0.9957, 0.5860, 0.3352];
+
+/// An entry is the sign bits of a residual followed by this trailer.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct EntryTrailer {
+    pub scale: f32,
+    pub bias: f32,
+    /// Set when the entry is copied into a segment.
+    pub row: Row,
+}
+
+/// A refinement extends a row's primary entry to several bits per dimension. It is the lower bit
+/// planes, most significant first, followed by this trailer.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct RefinementTrailer {
+    pub scale: f32,
+    pub bias: f32,
+    /// The error variance is this times `|q - a|²`.
+    pub variance: f32,
+}
+
+#[inline]
+pub fn read_trailer<T: Pod>(record: &[u8]) -> T {
+    pod_read_unaligned(&record[record.len() - size_of::<T>()..])
+}
+
+/// The sizes of the codes of one vector.
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub struct CodeLayout {
+    pub padded_dimension: u32,
+}
+
+impl CodeLayout {
+    pub fn get_plane_bytes(self) -> usize {
+        self.padded_dimension as usize / 8
+    }
+
+    pub fn get_entry_bytes(self) -> usize {
+        self.get_plane_bytes() + size_of::<EntryTrailer>()
+    }
+
+    pub fn get_refinement_plane_count(self) -> usize {
+        let plane_count = CODE_BUDGET_BITS.checked_div(self.padded_dimension as usize);
+        plane_count
+            .unwrap_or(0)
+            .saturating_sub(2)
+            .min(GAUSSIAN_STEPS.len())
+    }
+
+    pub fn get_refinement_bytes(self) -> usize {
+        match self.get_refinement_plane_count() {
+            0 => 0,
+            plane_count => plane_count * self.get_plane_bytes() + size_of::<RefinementTrailer>(),
+        }
+    }
+}
+
+/// A residual to encode. Its codes estimate the score of the point minus that of the centroid.
+pub struct Residual {
+    pub values: Vec<f32>,
+    pub squared_norm: f32,
+    pub anchor: Vec<f32>,
+    /// The exact score difference for a query equal to `anchor`.
+    pub anchor_score: f32,
+}
+
+impl Residual {
+    /// A residual for Euclidean queries, anchored at the centroid.
+    pub fn new(point: &[f32], centroid: Vec<f32>) -> Self {
+        let values = crate::space::subtract_vectors(point, &centroid);
+        let squared_norm = compute_dot(&values, &values);
+        Self {
+            values,
+            squared_norm,
+            anchor: centroid,
+            anchor_score: -0.5 * squared_norm,
+        }
+    }
+
+    pub fn append_entry(&self, output: &mut Vec<u8>) {
+        let levels: Vec<u8> = self
+            .values
+            .iter()
+            .map(|&value| u8::from(value >= 0.0))
+            .collect();
+        append_plane(&levels, 0, output);
+        let RefinementTrailer { scale, bias, .. } = self.compute_factors(&levels, 1);
+        output.extend_from_slice(bytes_of(&EntryTrailer {
+            scale,
+            bias,
+            row: 0,
+        }));
+    }
+
+    pub fn append_refinement(&self, plane_count: usize, output: &mut Vec<u8>) {
+        /// Adding 2^23 leaves the rounded integer in the low mantissa bits.
+        const ROUNDING_OFFSET: f32 = 8_388_608.0;
+        let deviation = (self.squared_norm / self.values.len() as f32).sqrt();
+        let factor = (deviation * GAUSSIAN_STEPS[plane_count - 1]).recip();
+        let sign_bit = 1_u8 << plane_count;
+        let max_magnitude = f32::from(sign_bit - 1);
+        let quantize_value = |&value: &f32| {
+            let magnitude = (value.abs() * factor - 0.5).max(0.0).min(max_magnitude);
+            let magnitude = (magnitude + ROUNDING_OFFSET).to_bits() as u8;
+            // The top bit must equal the bit in the entry.
+            magnitude ^ if value >= 0.0 { sign_bit } else { sign_bit - 1 }
+        };
+        let levels: Vec<u8> = self.values.iter().map(quantize_value).collect();
+        for bit in (0..plane_count).rev() {
+            append_plane(&levels, bit, output);
+        }
+        output.extend_from_slice(bytes_of(&self.compute_factors(&levels, 2 * sign_bit - 1)));
+    }
+
+    fn compute_factors(&self, levels: &[u8], max_level: u8) -> RefinementTrailer {
+        let code: Vec<f32> = levels
+            .iter()
+            .map(|&level| 2.0 * f32::from(level) - f32::from(max_level))
+            .collect();
+        let scale = self.squared_norm / compute_dot(&self.values, &code).max(f32::MIN_POSITIVE);
+        let squared_error = scale * scale * compute_dot(&code, &code) - self.squared_norm;
+        RefinementTrailer {
+            scale,
+            bias: self.anchor_score - scale * compute_dot(&code, &self.anchor),
+            variance: squared_error.max(0.0) / code.len() as f32,
+        }
+    }
+}
+
+/// Appends bit `bit` of each level.
+fn append_plane(levels: &[u8], bit: usize, output: &mut Vec<u8>) {
+    output.extend(levels.as_chunks().0.iter().map(|&bytes| {
+        let bits = u64::from_le_bytes(bytes) >> bit & 0x0101_0101_0101_0101;
+        // The multiplication moves bit 8 * i to bit 56 + i.
+        (bits.wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+    }));
+}

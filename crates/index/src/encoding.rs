@@ -1,0 +1,127 @@
+//! Assignment of a vector to two lists, and its encoded form.
+
+use bytemuck::{Pod, Zeroable};
+use bytes::Bytes;
+use liveshard_model::Distance;
+use liveshard_rows::Row;
+use serde::{Deserialize, Serialize};
+
+use crate::Codebook;
+use crate::centroids::{CentroidTable, ListId, ScoredList};
+use crate::codes::{CodeLayout, Residual};
+use crate::kernels::compute_dot;
+use crate::ranking::ListRanker;
+use crate::space::Query;
+
+/// The two lists and the codes of one vector under one codebook.
+// The bytes are a `Header`, the primary entry, the secondary entry and the refinement.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EncodedVector(Bytes);
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Header {
+    layout: CodeLayout,
+    lists: [ListId; 2],
+}
+
+/// The codes of one row, borrowed from an `EncodedVector` or a segment. The primary list is first.
+pub struct RowCodes<'a> {
+    pub row: Row,
+    pub layout: CodeLayout,
+    pub lists: [ListId; 2],
+    pub entries: [&'a [u8]; 2],
+    pub refinement: &'a [u8],
+}
+
+impl EncodedVector {
+    pub(crate) fn to_row_codes(&self, row: Row) -> RowCodes<'_> {
+        let (header, codes) = self.0.split_at(size_of::<Header>());
+        let Header { layout, lists } = bytemuck::pod_read_unaligned(header);
+        let (entries, refinement) = codes.split_at(2 * layout.get_entry_bytes());
+        let entries = entries.split_at(layout.get_entry_bytes()).into();
+        RowCodes {
+            row,
+            layout,
+            lists,
+            entries,
+            refinement,
+        }
+    }
+}
+
+/// The lists to which `point` may be assigned, nearest first.
+pub fn find_nearest_lists(table: &CentroidTable, point: &Query) -> Vec<ScoredList> {
+    ListRanker::new(table, point).take_lists(12)
+}
+
+impl Codebook {
+    pub fn encode_vector(&self, vector: &[f32]) -> EncodedVector {
+        let point = Query::from_point(self.space.transform_point(vector));
+        let nearest_lists = find_nearest_lists(&self.table, &point);
+        let squared_length = compute_dot(vector, vector);
+        let primary_list = nearest_lists[0].list;
+        let primary = self.compute_residual(&point, squared_length, primary_list);
+        let secondary_list = self.choose_secondary_list(&point, &primary, &nearest_lists[1..]);
+        let secondary = self.compute_residual(&point, squared_length, secondary_list);
+
+        let layout = self.get_layout();
+        let mut bytes = Vec::with_capacity(
+            size_of::<Header>() + 2 * layout.get_entry_bytes() + layout.get_refinement_bytes(),
+        );
+        bytes.extend_from_slice(bytemuck::bytes_of(&Header {
+            layout,
+            lists: [primary_list, secondary_list],
+        }));
+        primary.append_entry(&mut bytes);
+        secondary.append_entry(&mut bytes);
+        if let plane_count @ 1.. = layout.get_refinement_plane_count() {
+            primary.append_refinement(plane_count, &mut bytes);
+        }
+        EncodedVector(bytes.into())
+    }
+
+    /// SOAR: a query misses the primary list when it is parallel to the primary residual, so the
+    /// loss penalizes the part of the secondary residual that has the same direction.
+    fn choose_secondary_list(
+        &self,
+        point: &Query,
+        primary: &Residual,
+        lists: &[ScoredList],
+    ) -> ListId {
+        let point_dot = compute_dot(&point.values, &primary.values);
+        let weight = 1.5 / primary.squared_norm.max(f32::MIN_POSITIVE);
+        let losses = lists.iter().map(|&ScoredList { list, score }| {
+            let parallel = point_dot
+                - self
+                    .table
+                    .lists
+                    .vectors
+                    .compute_dot(list.into(), &primary.values);
+            (list, weight * parallel * parallel - 2.0 * score)
+        });
+        let best = losses.min_by(|left, right| left.1.total_cmp(&right.1));
+        best.expect("a codebook has at least two lists").0
+    }
+
+    fn compute_residual(&self, point: &Query, squared_length: f32, list: ListId) -> Residual {
+        let list = usize::from(list);
+        let mut residual =
+            Residual::new(&point.values, self.table.lists.vectors.decode_vector(list));
+        match self.space.params.distance {
+            Distance::Euclid | Distance::Manhattan => {}
+            // Gives the zero vector the score of an orthogonal unit vector.
+            Distance::Cosine => residual.anchor_score += 0.5 * (squared_length - 1.0),
+            // Queries have unit length, so the anchor is the centroid scaled into the unit ball.
+            Distance::Dot => {
+                let length = squared_length.sqrt().max(self.centroid_lengths[list]);
+                let factor = length.max(f32::MIN_POSITIVE).recip();
+                for (value, origin) in residual.anchor.iter_mut().zip(&self.space.origin) {
+                    *value = (*value - origin) * factor;
+                }
+                residual.anchor_score = compute_dot(&residual.values, &residual.anchor);
+            }
+        }
+        residual
+    }
+}

@@ -1,0 +1,195 @@
+//! SIMD kernels, selected by runtime CPU detection.
+//!
+//! All instruction sets give bit-identical results, so replicas on different hardware agree.
+
+#[cfg(target_arch = "aarch64")]
+mod neon;
+mod portable;
+#[cfg(test)]
+mod tests;
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
+use std::sync::LazyLock;
+
+use liveshard_model::Distance;
+
+/// Rotated vectors are padded to a multiple of this many dimensions.
+pub const BLOCK_DIMENSION: usize = 64;
+
+/// How many codes ahead `sum_selected` prefetches.
+const PREFETCH_DISTANCE: usize = 24;
+
+/// Invariant: only `detect_instruction_sets` creates values, so the CPU supports each of them.
+#[derive(Clone, Copy, Debug)]
+enum InstructionSet {
+    #[cfg(target_arch = "x86_64")]
+    Avx512,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
+    /// The target's baseline, which includes NEON on AArch64.
+    Baseline,
+}
+
+/// The supported instruction sets, fastest first.
+fn detect_instruction_sets() -> Vec<InstructionSet> {
+    #[cfg(target_arch = "x86_64")]
+    use std::arch::is_x86_feature_detected as has_feature;
+    [
+        #[cfg(target_arch = "x86_64")]
+        (has_feature!("avx512bw") && has_feature!("avx512vl") && has_feature!("avx512vnni"))
+            .then_some(InstructionSet::Avx512)
+            // For measuring the AVX2 kernels on a CPU that has both.
+            .filter(|_| std::env::var_os("LIVESHARD_DISABLE_AVX512").is_none()),
+        #[cfg(target_arch = "x86_64")]
+        has_feature!("avx2").then_some(InstructionSet::Avx2),
+        Some(InstructionSet::Baseline),
+    ]
+    .into_iter()
+    .flatten()
+    .collect()
+}
+
+static FASTEST: LazyLock<InstructionSet> = LazyLock::new(|| detect_instruction_sets()[0]);
+
+/// Defines a method of `InstructionSet`, and a function that calls it on the fastest one. The
+/// implementations are inlined into functions that enable the CPU features.
+macro_rules! define_kernel {
+    ($(#[$doc:meta])* $name:ident($($argument:ident: $kind:ty),*) $(-> $output:ty)?) => {
+        define_kernel!(
+            $(#[$doc])* $name($($argument: $kind),*) $(-> $output)?;
+            portable::$name, portable::$name, portable::$name
+        );
+    };
+    (
+        $(#[$doc:meta])* $name:ident($($argument:ident: $kind:ty),*) $(-> $output:ty)?;
+        $avx512:path, $avx2:path, $baseline:path
+    ) => {
+        impl InstructionSet {
+            #[inline]
+            fn $name(self, $($argument: $kind),*) $(-> $output)? {
+                #[cfg(target_arch = "x86_64")]
+                #[target_feature(enable = "avx512bw,avx512vl,avx512vnni")]
+                fn run_avx512($($argument: $kind),*) $(-> $output)? {
+                    $avx512($($argument),*)
+                }
+                #[cfg(target_arch = "x86_64")]
+                #[target_feature(enable = "avx2")]
+                fn run_avx2($($argument: $kind),*) $(-> $output)? {
+                    $avx2($($argument),*)
+                }
+                match self {
+                    #[cfg(target_arch = "x86_64")]
+                    // SAFETY: this variant exists only if its features were detected.
+                    Self::Avx512 => unsafe { run_avx512($($argument),*) },
+                    #[cfg(target_arch = "x86_64")]
+                    // SAFETY: this variant exists only if its feature was detected.
+                    Self::Avx2 => unsafe { run_avx2($($argument),*) },
+                    Self::Baseline => $baseline($($argument),*),
+                }
+            }
+        }
+
+        $(#[$doc])*
+        #[inline]
+        pub fn $name($($argument: $kind),*) $(-> $output)? {
+            FASTEST.$name($($argument),*)
+        }
+    };
+}
+
+#[cfg(target_arch = "aarch64")]
+use neon::sum_selected as sum_selected_baseline;
+#[cfg(not(target_arch = "aarch64"))]
+use portable::sum_selected as sum_selected_baseline;
+
+define_kernel!(compute_dot(left: &[f32], right: &[f32]) -> f32);
+define_kernel!(compute_squared_distance(left: &[f32], right: &[f32]) -> f32);
+define_kernel!(compute_manhattan_distance(left: &[f32], right: &[f32]) -> f32);
+define_kernel!(compute_mixed_dot(left: &[f32], right: &[i8]) -> f32);
+define_kernel!(
+    /// Rounds `vector` to multiples of the returned step.
+    quantize_vector(vector: &[f32], levels: &mut [i8]) -> f32
+);
+define_kernel!(
+    /// Applies an orthogonal transform: one Hadamard round per `vector.len()` values of `signs`.
+    rotate_vector(vector: &mut [f32], signs: &[f32])
+);
+define_kernel!(
+    /// For each code, sums the `levels` whose bit is set. Bytes after the first `levels.len()` bits
+    /// of a code are only prefetched. `levels.len()` is a multiple of `BLOCK_DIMENSION`.
+    sum_selected(levels: &[i8], codes: &[&[u8]], sums: &mut [i32]);
+    x86::sum_selected_avx512, x86::sum_selected_avx2, sum_selected_baseline
+);
+
+/// The loop of `sum_selected`. `sum_code` receives equally many blocks of levels and of bits.
+#[inline(always)]
+fn sum_each_code(
+    levels: &[i8],
+    codes: &[&[u8]],
+    sums: &mut [i32],
+    sum_code: impl Fn(&[[i8; BLOCK_DIMENSION]], &[[u8; 8]]) -> i32,
+) {
+    assert_eq!(codes.len(), sums.len());
+    let (blocks, _) = levels.as_chunks();
+    for code in codes.iter().take(PREFETCH_DISTANCE) {
+        prefetch_slice(code);
+    }
+    for (index, (code, sum)) in codes.iter().zip(sums).enumerate() {
+        if let Some(later_code) = codes.get(index + PREFETCH_DISTANCE) {
+            prefetch_slice(later_code);
+        }
+        *sum = sum_code(blocks, &code.as_chunks().0[..blocks.len()]);
+    }
+}
+
+/// Starts loading the cache line at `address`, which need not be valid.
+#[inline(always)]
+pub fn prefetch_address<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch never faults and has no visible effect.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: a prefetch never faults and has no visible effect.
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+}
+
+#[inline(always)]
+pub fn prefetch_slice<T>(values: &[T]) {
+    let start = values.as_ptr().cast::<u8>();
+    let mut offset = 0;
+    while offset < size_of_val(values) {
+        prefetch_address(start.wrapping_add(offset));
+        offset += 64;
+    }
+    prefetch_address(start.wrapping_add(size_of_val(values)).wrapping_sub(1));
+}
+
+/// The exact score that clients see: dot product, Euclidean distance or Manhattan distance.
+pub fn compute_score(distance: Distance, left: &[f32], right: &[f32]) -> f32 {
+    match distance {
+        Distance::Cosine | Distance::Dot => compute_dot(left, right),
+        Distance::Euclid => compute_squared_distance(left, right).sqrt(),
+        Distance::Manhattan => compute_manhattan_distance(left, right),
+    }
+}
+
+/// Scales `vector` to unit length. A zero vector is unchanged, and so is a normalized one.
+pub fn normalize_vector(vector: &mut [f32]) {
+    let mut squared_norm = f64::from(compute_dot(vector, vector));
+    if !(1e-30..1e30).contains(&squared_norm) {
+        // The f32 sum may have overflowed or underflowed.
+        squared_norm = vector.iter().map(|&value| f64::from(value).powi(2)).sum();
+    }
+    if squared_norm == 0.0 || (squared_norm - 1.0).abs() <= 1e-6 {
+        return;
+    }
+    let factor = squared_norm.sqrt().recip();
+    for value in vector {
+        *value = (f64::from(*value) * factor) as f32;
+    }
+}

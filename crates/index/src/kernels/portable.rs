@@ -1,0 +1,132 @@
+//! Kernels that the compiler vectorizes for each instruction set.
+
+use std::array;
+
+const LANE_COUNT: usize = 16;
+
+/// Sums `compute_term` over all pairs, in an order that does not depend on the register width.
+#[inline(always)]
+fn sum_terms<T: Copy>(left: &[f32], right: &[T], compute_term: impl Fn(f32, T) -> f32) -> f32 {
+    assert_eq!(left.len(), right.len(), "vector dimensions differ");
+    let (left_blocks, left_tail) = left.as_chunks::<{ 4 * LANE_COUNT }>();
+    let (right_blocks, right_tail) = right.as_chunks::<{ 4 * LANE_COUNT }>();
+    let mut sums = [0.0; 4 * LANE_COUNT];
+    for (left, right) in left_blocks.iter().zip(right_blocks) {
+        for lane in 0..4 * LANE_COUNT {
+            sums[lane] += compute_term(left[lane], right[lane]);
+        }
+    }
+    // Without `black_box`, the compiler narrows the loop above to the width of the last additions.
+    let sums: [f32; 16] = std::hint::black_box(fold_quarters(&sums));
+    let [mut sum] = fold_quarters(&fold_quarters::<4>(&sums));
+    for (&left, &right) in left_tail.iter().zip(right_tail) {
+        sum += compute_term(left, right);
+    }
+    sum
+}
+
+#[inline(always)]
+fn fold_quarters<const N: usize>(sums: &[f32]) -> [f32; N] {
+    array::from_fn(|lane| (sums[lane] + sums[lane + N]) + (sums[lane + 2 * N] + sums[lane + 3 * N]))
+}
+
+#[inline(always)]
+pub fn compute_dot(left: &[f32], right: &[f32]) -> f32 {
+    sum_terms(left, right, |left, right| left * right)
+}
+
+#[inline(always)]
+pub fn compute_squared_distance(left: &[f32], right: &[f32]) -> f32 {
+    sum_terms(left, right, |left, right| (left - right) * (left - right))
+}
+
+#[inline(always)]
+pub fn compute_manhattan_distance(left: &[f32], right: &[f32]) -> f32 {
+    sum_terms(left, right, |left, right| (left - right).abs())
+}
+
+#[inline(always)]
+pub fn compute_mixed_dot(left: &[f32], right: &[i8]) -> f32 {
+    sum_terms(left, right, |left, right| left * f32::from(right))
+}
+
+#[inline(always)]
+pub fn quantize_vector(vector: &[f32], levels: &mut [i8]) -> f32 {
+    /// Adding 1.5 * 2^23 leaves the rounded integer in the low mantissa bits.
+    const ROUNDING_OFFSET: f32 = 12_582_912.0;
+    assert_eq!(vector.len(), levels.len());
+    // Non-negative floats are ordered like their bits, and an integer maximum vectorizes.
+    let max_bits = vector
+        .iter()
+        .fold(0, |max, value| value.abs().to_bits().max(max));
+    let step = (f32::from_bits(max_bits) / 127.0).max(f32::MIN_POSITIVE);
+    let factor = step.recip();
+    for (level, value) in levels.iter_mut().zip(vector) {
+        *level = (value * factor + ROUNDING_OFFSET).to_bits() as i8;
+    }
+    step
+}
+
+#[inline(always)]
+pub fn rotate_vector(vector: &mut [f32], signs: &[f32]) {
+    let dimension = vector.len();
+    let window_len = 1 << dimension.ilog2();
+    for (round, signs) in signs.chunks_exact(dimension).enumerate() {
+        for (value, sign) in vector.iter_mut().zip(signs) {
+            *value *= sign;
+        }
+        let start = round % 2 * (dimension - window_len);
+        apply_hadamard(&mut vector[start..start + window_len]);
+        if window_len < dimension {
+            // The two windows may barely overlap, so this mixes the halves.
+            apply_butterflies(vector, std::f32::consts::FRAC_1_SQRT_2);
+        }
+    }
+}
+
+#[inline(always)]
+fn apply_hadamard(values: &mut [f32]) {
+    let factor = (values.len() as f32).sqrt().recip();
+    for lanes in values.as_chunks_mut().0 {
+        let mixed = mix_lanes::<8>(mix_lanes::<4>(mix_lanes::<2>(mix_lanes::<1>(*lanes))));
+        // `black_box` keeps the compiler from vectorizing across iterations with gathers.
+        *std::hint::black_box(lanes) = array::from_fn(|lane| mixed[lane] * factor);
+    }
+    let mut block_len = 2 * LANE_COUNT;
+    while block_len <= values.len() {
+        for block in values.chunks_exact_mut(block_len) {
+            apply_butterflies(block, 1.0);
+        }
+        block_len *= 2;
+    }
+}
+
+#[inline(always)]
+fn mix_lanes<const STRIDE: usize>(lanes: [f32; LANE_COUNT]) -> [f32; LANE_COUNT] {
+    array::from_fn(|lane| {
+        let sign = if lane & STRIDE == 0 { 1.0 } else { -1.0 };
+        lanes[lane ^ STRIDE] + sign * lanes[lane]
+    })
+}
+
+#[inline(always)]
+fn apply_butterflies(block: &mut [f32], factor: f32) {
+    let (low, high) = block.split_at_mut(block.len() / 2);
+    for (low, high) in low.iter_mut().zip(high) {
+        (*low, *high) = ((*low + *high) * factor, (*low - *high) * factor);
+    }
+}
+
+#[cfg(not(target_arch = "aarch64"))]
+pub fn sum_selected(levels: &[i8], codes: &[&[u8]], sums: &mut [i32]) {
+    super::sum_each_code(levels, codes, sums, |blocks, code| {
+        let mut sum = 0;
+        for (block, bits) in blocks.iter().zip(code) {
+            let bits = u64::from_le_bytes(*bits);
+            for (index, &level) in block.iter().enumerate() {
+                sum += i32::from(level) * (bits >> index & 1) as i32;
+            }
+        }
+        sum
+    });
+}

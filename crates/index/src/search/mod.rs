@@ -1,0 +1,108 @@
+//! Candidate search over all local postings of a request.
+
+mod effort;
+mod pool;
+mod probe;
+mod scanner;
+mod sources;
+
+use liveshard_model::SearchEffort;
+use liveshard_rows::{Row, RowSet};
+
+use crate::{Codebook, PostingBuffer, PostingSegment, ProbePlan};
+pub use effort::Effort;
+use probe::Prober;
+use scanner::Scanner;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Postings<'a> {
+    Segment(&'a PostingSegment),
+    Buffer(&'a PostingBuffer),
+}
+
+/// All postings of one shard under the searched codebook. No row is in two of them.
+#[derive(Clone, Debug)]
+pub struct ShardPostings<'a> {
+    pub postings: Vec<Postings<'a>>,
+    /// The live rows, or the filter's matches. May include rows that are not in `postings`.
+    pub allowed_rows: &'a RowSet,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct CandidateRequest<'a> {
+    pub query: &'a [f32],
+    pub limit: usize,
+    /// `Exact` returns every allowed row.
+    pub effort: SearchEffort,
+    /// Must come from the same codebook and query. Without it, the search ranks the lists itself.
+    pub probe_plan: Option<&'a ProbePlan>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Candidate {
+    /// An index into the `shards` of `find_candidates`.
+    pub shard_index: usize,
+    pub row: Row,
+}
+
+/// A filter that is evaluated only for the rows whose codes score well.
+#[derive(Clone, Copy)]
+pub struct LazyFilter<'a> {
+    /// Takes a shard index and one of that shard's `allowed_rows`.
+    pub is_match: &'a dyn Fn(usize, Row) -> bool,
+    /// The estimated cost of computing all matches instead.
+    pub materialization_cost_ns: u64,
+}
+
+/// Returns the distinct allowed rows to rescore with `compute_score`, sorted by shard and row.
+/// There are at least `limit`, or all allowed rows of the postings. Usually there are 1.5 to 5
+/// times `limit`; data that is hard for the codes yields more.
+pub fn find_candidates(
+    codebook: &Codebook,
+    request: &CandidateRequest,
+    shards: &[ShardPostings],
+) -> Vec<Candidate> {
+    search_postings(codebook, codebook.effort, request, shards, None)
+        .expect("only a lazy filter abandons a search")
+}
+
+/// Like `find_candidates`, for the allowed rows that also match `filter`. Returns `None` once it
+/// would be cheaper to compute all matches and pass them to `find_candidates`.
+pub fn find_candidates_lazily(
+    codebook: &Codebook,
+    request: &CandidateRequest,
+    shards: &[ShardPostings],
+    filter: LazyFilter,
+) -> Option<Vec<Candidate>> {
+    search_postings(codebook, codebook.effort, request, shards, Some(filter))
+}
+
+pub fn search_postings(
+    codebook: &Codebook,
+    default_effort: Effort,
+    request: &CandidateRequest,
+    shards: &[ShardPostings],
+    filter: Option<LazyFilter>,
+) -> Option<Vec<Candidate>> {
+    if request.limit == 0 {
+        return Some(Vec::new());
+    }
+    let effort = match request.effort {
+        SearchEffort::Scaled(percent) => default_effort.scale_by_percent(percent),
+        SearchEffort::Default | SearchEffort::Exact => default_effort,
+    };
+    let query = codebook.space.prepare_query(request.query);
+    let sources = sources::Sources::new(shards);
+    if request.effort == SearchEffort::Exact || sources.match_count <= request.limit {
+        return filter.is_none().then(|| sources.list_allowed_rows());
+    }
+    let mut scanner = Scanner::new(codebook, &query, &sources, effort, request.limit, filter);
+    if !Prober::new(&mut scanner, request.probe_plan).probe_until_converged() {
+        if filter.is_some() {
+            return None;
+        }
+        scanner = Scanner::new(codebook, &query, &sources, effort, request.limit, None);
+        scanner.scan_allowed_rows();
+    }
+    Some(scanner.select_candidates())
+}

@@ -1,0 +1,186 @@
+//! The rows that may still be among the best, shared by all segments of a request.
+
+use std::collections::hash_map::Entry;
+
+use liveshard_rows::Row;
+use rustc_hash::FxHashMap;
+
+use super::Effort;
+
+/// Smaller limits search like this one, since fewer rows give no usable statistics.
+const MIN_PROBED_LIMIT: usize = 10;
+
+#[derive(Clone, Copy)]
+pub struct Estimate {
+    /// Finite.
+    pub score: f32,
+    /// The standard deviation of `score`. Finite.
+    pub deviation: f32,
+    pub source_index: u32,
+    pub row: Row,
+    /// The first probe that found the row.
+    pub probe_index: u16,
+    /// Whether an earlier row of the pool has the same codes, and so the same vector.
+    pub is_duplicate: bool,
+}
+
+impl Estimate {
+    /// Averages the estimates from a row's two lists, whose errors are almost independent.
+    fn merge_estimate(&mut self, other: &Self) {
+        let ratio = self.deviation / other.deviation.max(f32::MIN_POSITIVE);
+        let weight = (1.0 + ratio * ratio).recip();
+        self.score = weight * self.score + (1.0 - weight) * other.score;
+        self.deviation *= weight.sqrt();
+        self.probe_index = self.probe_index.min(other.probe_index);
+    }
+}
+
+pub struct Pool {
+    pub estimates: Vec<Estimate>,
+    pub effort: Effort,
+    limit: usize,
+    /// How many of the best rows decide whether probing has converged. Exceeds `limit`.
+    pub sample_count: usize,
+    /// The `limit`-th best lower bound, as of the last `prune_estimates`.
+    bound_threshold: f32,
+    /// The `sample_count`-th best score of distinct vectors, as of the last `prune_estimates`.
+    sample_threshold: f32,
+    /// The length after the last `prune_estimates`.
+    pruned_len: usize,
+    /// Scratch space, used only for lookups.
+    indexes: FxHashMap<(u32, u32), usize>,
+}
+
+impl Pool {
+    pub fn new(effort: Effort, limit: usize) -> Self {
+        Self {
+            estimates: Vec::with_capacity(1024),
+            effort,
+            limit,
+            sample_count: limit.max(MIN_PROBED_LIMIT) + 40,
+            bound_threshold: f32::NEG_INFINITY,
+            sample_threshold: f32::NEG_INFINITY,
+            pruned_len: 0,
+            indexes: FxHashMap::with_capacity_and_hasher(1024, Default::default()),
+        }
+    }
+
+    #[inline]
+    fn compute_margin(&self, score: f32, deviation: f32) -> f32 {
+        self.effort.confidence * (deviation + self.effort.metric_deviation * score.abs())
+    }
+
+    /// Whether a row can be neither a candidate nor in the convergence sample. False for NaN.
+    #[inline]
+    pub fn is_rejected(&self, score: f32, deviation: f32) -> bool {
+        (score + self.compute_margin(score, deviation) < self.bound_threshold)
+            & (score < self.sample_threshold)
+    }
+
+    #[inline]
+    pub fn push_estimate(&mut self, mut estimate: Estimate) {
+        if !(estimate.score + estimate.deviation).is_finite() {
+            // The computation overflowed, so only the exact score can rank this row.
+            (estimate.score, estimate.deviation) = (0.0, f32::MAX);
+        }
+        self.estimates.push(estimate);
+        if self.estimates.len() >= 2 * (self.pruned_len + self.sample_count) {
+            self.prune_estimates();
+        }
+    }
+
+    /// Merges the estimates of each row, updates the thresholds and drops the rejected rows.
+    pub fn prune_estimates(&mut self) {
+        if self.estimates.len() == self.pruned_len {
+            return;
+        }
+        self.merge_rows();
+        self.limit_duplicates();
+        let estimates = self.estimates.iter();
+        let lower_bounds = estimates.clone().map(|estimate| {
+            estimate.score - self.compute_margin(estimate.score, estimate.deviation)
+        });
+        self.bound_threshold = find_nth_best(lower_bounds, self.limit);
+        let scores = estimates
+            .filter(|estimate| !estimate.is_duplicate)
+            .map(|estimate| estimate.score);
+        self.sample_threshold = find_nth_best(scores, self.sample_count);
+        let mut len = 0;
+        for index in 0..self.estimates.len() {
+            let estimate = self.estimates[index];
+            self.estimates[len] = estimate;
+            len += usize::from(!self.is_rejected(estimate.score, estimate.deviation));
+        }
+        self.estimates.truncate(len);
+        self.pruned_len = len;
+    }
+
+    fn merge_rows(&mut self) {
+        self.indexes.clear();
+        let mut len = 0;
+        for index in 0..self.estimates.len() {
+            let estimate = self.estimates[index];
+            match self.indexes.entry((estimate.source_index, estimate.row)) {
+                Entry::Occupied(entry) => self.estimates[*entry.get()].merge_estimate(&estimate),
+                Entry::Vacant(entry) => {
+                    entry.insert(len);
+                    self.estimates[len] = estimate;
+                    len += 1;
+                }
+            }
+        }
+        self.estimates.truncate(len);
+    }
+
+    /// Keeps `limit` rows of each repeated vector. The others could only tie with those.
+    fn limit_duplicates(&mut self) {
+        self.indexes.clear();
+        self.estimates.retain_mut(|estimate| {
+            let count = self
+                .indexes
+                .entry((estimate.score.to_bits(), estimate.deviation.to_bits()))
+                .or_default();
+            *count += 1;
+            estimate.is_duplicate = *count > 1;
+            *count <= self.limit || estimate.deviation > f32::MAX / 2.0
+        });
+    }
+
+    /// Whether few of the best rows were first found at `late_probe_index` or later.
+    pub fn has_converged(&mut self, late_probe_index: usize) -> bool {
+        self.prune_estimates();
+        if self.sample_threshold == f32::NEG_INFINITY {
+            return false;
+        }
+        let is_late = |estimate: &&Estimate| {
+            estimate.score >= self.sample_threshold
+                && !estimate.is_duplicate
+                && usize::from(estimate.probe_index) >= late_probe_index
+        };
+        let late_count = self.estimates.iter().filter(is_late).count() as f32;
+        // The sample extends beyond `limit`, and more distant rows are found later.
+        let sample_count = self.sample_count as f32;
+        let correction = (sample_count / self.limit.max(MIN_PROBED_LIMIT) as f32).powf(0.4);
+        late_count + 0.5 <= self.effort.late_fraction * correction * sample_count
+    }
+
+    /// Empties the pool and returns the rows that may be among the best `limit`.
+    pub fn take_contenders(&mut self) -> Vec<Estimate> {
+        self.prune_estimates();
+        let mut estimates = std::mem::take(&mut self.estimates);
+        self.sample_threshold = f32::INFINITY;
+        estimates.retain(|estimate| !self.is_rejected(estimate.score, estimate.deviation));
+        (self.bound_threshold, self.sample_threshold) = (f32::NEG_INFINITY, f32::NEG_INFINITY);
+        self.pruned_len = 0;
+        estimates
+    }
+}
+
+/// The `count`-th highest value, or negative infinity if there are fewer.
+fn find_nth_best(values: impl Iterator<Item = f32>, count: usize) -> f32 {
+    let mut values: Vec<f32> = values.collect();
+    match values.len().checked_sub(count) {
+        Some(index) => *values.select_nth_unstable_by(index, f32::total_cmp).1,
+        None => f32::NEG_INFINITY,
+    }
+}

@@ -1,0 +1,440 @@
+//! Immutable postings. The in-memory form is also the stored form.
+//!
+//! Entries are sorted by list. The entries of one list form a *run*. Most lists of a small segment
+//! are empty, so only runs take space, and a bitmap with ranks maps a list to its run.
+
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable, cast_slice};
+use bytes::Bytes;
+use liveshard_rows::Row;
+
+use crate::centroids::ListId;
+use crate::codes::CodeLayout;
+use crate::encoding::RowCodes;
+use crate::kernels::{prefetch_address, prefetch_slice};
+use crate::{EncodedVector, FormatError};
+
+const MAGIC: [u8; 4] = *b"LSPS";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+struct Header {
+    magic: [u8; 4],
+    format_version: u32,
+    layout: CodeLayout,
+    refinement_bytes: u32,
+    row_count: u32,
+    row_word_count: u32,
+    list_word_count: u32,
+    run_count: u32,
+}
+
+impl Header {
+    /// The byte counts of the header and of the fields of `Sections`, in stored order, which is
+    /// that of descending alignment.
+    fn get_section_sizes(&self) -> [usize; 10] {
+        let (row_count, run_count) = (self.row_count as usize, self.run_count as usize);
+        [
+            size_of::<Self>(),
+            size_of::<RowWord>() * self.row_word_count as usize,
+            size_of::<ListWord>() * self.list_word_count as usize,
+            size_of::<u32>() * (run_count + 1),
+            size_of::<Row>() * 2 * row_count,
+            size_of::<u32>() * row_count,
+            size_of::<ListId>() * row_count,
+            size_of::<ListId>() * run_count,
+            self.layout.get_entry_bytes() * 2 * row_count,
+            self.refinement_bytes as usize * row_count,
+        ]
+    }
+}
+
+/// The rows of the segment among the 64 from `64 * word_index`.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct RowWord {
+    pub bits: u64,
+    pub word_index: u32,
+    /// The number of rows in earlier words.
+    rank: u32,
+}
+
+impl RowWord {
+    /// The rows that are also in `mask`, each with its ordinal.
+    #[inline]
+    pub fn iterate_rows(self, mask: u64) -> impl Iterator<Item = (Row, usize)> {
+        let mut bits = self.bits & mask;
+        std::iter::from_fn(move || {
+            let row = self.word_index * 64 + std::num::NonZero::new(bits)?.trailing_zeros();
+            bits &= bits - 1;
+            Some((row, self.get_ordinal(row)))
+        })
+    }
+
+    #[inline]
+    fn get_ordinal(self, row: Row) -> usize {
+        (self.rank + (self.bits & !(u64::MAX << (row % 64))).count_ones()) as usize
+    }
+}
+
+/// Which of 32 consecutive lists have a run.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct ListWord {
+    bits: u32,
+    /// The number of runs in earlier words, if `bits` is not zero.
+    rank: u32,
+}
+
+/// The arrays of a segment. The *ordinal* of a row is its index among the segment's sorted rows.
+#[derive(Clone, Copy)]
+pub struct Sections<'a> {
+    /// Ascending and non-empty.
+    pub row_words: &'a [RowWord],
+    /// Ends with an empty word, which stands for all later lists.
+    pub list_words: &'a [ListWord],
+    /// The first entry index of each run, then the entry count.
+    pub run_starts: &'a [u32],
+    /// A dense copy of each entry's row, so that a filter need not load the rejected entries.
+    pub entry_rows: &'a [Row],
+    /// By ordinal.
+    primary_entries: &'a [u32],
+    /// By ordinal.
+    pub primary_lists: &'a [ListId],
+    pub run_lists: &'a [ListId],
+    entries: &'a [u8],
+    /// By ordinal.
+    refinements: &'a [u8],
+    entry_bytes: usize,
+    refinement_bytes: usize,
+}
+
+impl<'a> Sections<'a> {
+    #[inline]
+    pub fn has_run(&self, list: ListId) -> bool {
+        let word = self.list_words[usize::from(list / 32).min(self.list_words.len() - 1)];
+        word.bits >> (list % 32) & 1 == 1
+    }
+
+    /// Prefetches what a search reads to find the runs of `lists`.
+    #[inline]
+    pub fn prefetch_lists(&self, lists: &[ListId]) {
+        if self.run_lists.len() <= lists.len() {
+            prefetch_slice(self.run_lists);
+        } else if size_of_val(self.list_words) <= 64 * lists.len() {
+            prefetch_slice(self.list_words);
+        } else {
+            for list in lists {
+                prefetch_address(
+                    self.list_words
+                        .as_ptr()
+                        .wrapping_add(usize::from(list / 32)),
+                );
+            }
+        }
+    }
+
+    /// Requires `has_run(list)`.
+    #[inline]
+    pub fn get_run_index(&self, list: ListId) -> usize {
+        let word = self.list_words[usize::from(list / 32)];
+        (word.rank + (word.bits & !(u32::MAX << (list % 32))).count_ones()) as usize
+    }
+
+    #[inline]
+    pub fn get_run_entries(&self, run_index: usize) -> Range<usize> {
+        self.run_starts[run_index] as usize..self.run_starts[run_index + 1] as usize
+    }
+
+    #[inline]
+    pub fn get_entry(&self, entry_index: usize) -> &'a [u8] {
+        &self.entries[entry_index * self.entry_bytes..][..self.entry_bytes]
+    }
+
+    #[inline]
+    pub fn get_primary_entry(&self, ordinal: usize) -> &'a [u8] {
+        self.get_entry(self.primary_entries[ordinal] as usize)
+    }
+
+    #[inline]
+    pub fn get_refinement(&self, ordinal: usize) -> &'a [u8] {
+        &self.refinements[ordinal * self.refinement_bytes..][..self.refinement_bytes]
+    }
+
+    /// Requires that the segment has `row`.
+    pub fn find_ordinal(&self, row: Row) -> usize {
+        // Word indexes are distinct, which leaves one word to search if the rows are dense.
+        let last = self.row_words.len() - 1;
+        let start = last.saturating_sub((self.row_words[last].word_index - row / 64) as usize);
+        let end = last.min((row / 64 - self.row_words[0].word_index) as usize);
+        let words = &self.row_words[start..=end];
+        words[words.partition_point(|word| word.word_index < row / 64)].get_ordinal(row)
+    }
+}
+
+/// Immutable postings of distinct, arbitrarily sparse rows under one codebook.
+pub struct PostingSegment {
+    header: Header,
+    /// Aligned to 8 bytes.
+    bytes: Bytes,
+}
+
+impl PostingSegment {
+    pub fn from_vectors<'a>(vectors: impl IntoIterator<Item = (Row, &'a EncodedVector)>) -> Self {
+        Self::from_rows(
+            vectors
+                .into_iter()
+                .map(|(row, vector)| vector.to_row_codes(row))
+                .collect(),
+        )
+    }
+
+    /// Combines segments of one codebook, retaining the rows for which `is_retained` is true.
+    pub fn merge_segments(segments: &[&Self], is_retained: impl Fn(Row) -> bool) -> Self {
+        let mut rows =
+            Vec::with_capacity(segments.iter().map(|segment| segment.get_row_count()).sum());
+        for segment in segments {
+            segment.append_row_codes(&mut rows);
+        }
+        rows.retain(|codes| is_retained(codes.row));
+        Self::from_rows(rows)
+    }
+
+    /// In ascending order.
+    pub fn iterate_rows(&self) -> impl Iterator<Item = Row> {
+        let words = self.get_sections().row_words;
+        words
+            .iter()
+            .flat_map(|word| word.iterate_rows(u64::MAX))
+            .map(|(row, _)| row)
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.header.row_count as usize
+    }
+
+    /// The in-memory form is the serialized form, so this copies nothing. It has a magic and a
+    /// format version; the containing file must provide checksums.
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Keeps `bytes` without copying if they are aligned to 8 bytes.
+    pub fn from_bytes(mut bytes: Bytes) -> Result<Self, FormatError> {
+        let header = bytes.get(..size_of::<Header>()).ok_or_else(|| {
+            FormatError(format!("postings of {} bytes have no header", bytes.len()))
+        })?;
+        let header: Header = bytemuck::pod_read_unaligned(header);
+        FormatError::check_equal("postings magic", header.magic, MAGIC)?;
+        FormatError::check_equal(
+            "postings format version",
+            header.format_version,
+            FORMAT_VERSION,
+        )?;
+        FormatError::check_equal(
+            "refinement size",
+            header.refinement_bytes as usize,
+            header.layout.get_refinement_bytes(),
+        )?;
+        FormatError::check_equal(
+            "postings size",
+            bytes.len(),
+            header.get_section_sizes().iter().sum(),
+        )?;
+        if !bytes.as_ptr().cast::<u64>().is_aligned() {
+            bytes = create_aligned_bytes(bytes.len(), |output| output.copy_from_slice(&bytes));
+        }
+        Ok(Self { header, bytes })
+    }
+
+    pub(crate) fn get_sections(&self) -> Sections<'_> {
+        let mut remaining = &self.bytes[..];
+        let sections = self.header.get_section_sizes().map(|size| {
+            remaining
+                .split_off(..size)
+                .expect("the total size was validated")
+        });
+        Sections {
+            row_words: cast_slice(sections[1]),
+            list_words: cast_slice(sections[2]),
+            run_starts: cast_slice(sections[3]),
+            entry_rows: cast_slice(sections[4]),
+            primary_entries: cast_slice(sections[5]),
+            primary_lists: cast_slice(sections[6]),
+            run_lists: cast_slice(sections[7]),
+            entries: sections[8],
+            refinements: sections[9],
+            entry_bytes: self.header.layout.get_entry_bytes(),
+            refinement_bytes: self.header.refinement_bytes as usize,
+        }
+    }
+
+    pub(crate) fn append_row_codes<'a>(&'a self, output: &mut Vec<RowCodes<'a>>) {
+        let sections = self.get_sections();
+        let start = output.len();
+        output.extend(
+            self.iterate_rows()
+                .enumerate()
+                .map(|(ordinal, row)| RowCodes {
+                    row,
+                    layout: self.header.layout,
+                    lists: [sections.primary_lists[ordinal]; 2],
+                    entries: [&[]; 2],
+                    refinement: sections.get_refinement(ordinal),
+                }),
+        );
+        for (run_index, &list) in sections.run_lists.iter().enumerate() {
+            for entry_index in sections.get_run_entries(run_index) {
+                let codes =
+                    &mut output[start + sections.find_ordinal(sections.entry_rows[entry_index])];
+                let slot = usize::from(list != codes.lists[0]);
+                codes.lists[slot] = list;
+                codes.entries[slot] = sections.get_entry(entry_index);
+            }
+        }
+    }
+
+    pub(crate) fn from_rows(mut rows: Vec<RowCodes>) -> Self {
+        rows.sort_by_key(|codes| codes.row);
+        let layout = rows
+            .first()
+            .map_or(CodeLayout::zeroed(), |codes| codes.layout);
+        let row_words = build_row_words(&rows);
+        let primary_lists: Vec<ListId> = rows.iter().map(|codes| codes.lists[0]).collect();
+
+        // From the top, a key holds an entry's list, its row's ordinal and its slot in `RowCodes`.
+        let lists = rows.iter().flat_map(|codes| codes.lists);
+        let mut keys: Vec<u64> = lists
+            .zip(0..)
+            .map(|(list, index)| u64::from(list) << 32 | index)
+            .collect();
+        keys.sort_unstable();
+        let unpack_key = |key: u64| {
+            (
+                (key >> 32) as ListId,
+                key as u32 as usize / 2,
+                key as usize % 2,
+            )
+        };
+
+        let (mut run_lists, mut run_starts) = (Vec::new(), Vec::<u32>::new());
+        let mut primary_entries = vec![0; rows.len()];
+        let mut entry_rows = Vec::with_capacity(keys.len());
+        for (&key, entry_index) in keys.iter().zip(0..) {
+            let (list, ordinal, slot) = unpack_key(key);
+            if run_lists.last() != Some(&list) {
+                run_lists.push(list);
+                run_starts.push(entry_index);
+            }
+            if slot == 0 {
+                primary_entries[ordinal] = entry_index;
+            }
+            entry_rows.push(rows[ordinal].row);
+        }
+        run_starts.push(
+            keys.len()
+                .try_into()
+                .expect("a segment has fewer than 2^31 rows"),
+        );
+        let list_words = build_list_words(&run_lists);
+
+        let header = Header {
+            magic: MAGIC,
+            format_version: FORMAT_VERSION,
+            layout,
+            refinement_bytes: layout.get_refinement_bytes() as u32,
+            row_count: rows.len() as u32,
+            row_word_count: row_words.len() as u32,
+            list_word_count: list_words.len() as u32,
+            run_count: run_lists.len() as u32,
+        };
+        let bytes = create_aligned_bytes(header.get_section_sizes().iter().sum(), |mut output| {
+            let mut append_bytes = |bytes: &[u8]| {
+                let target = output.split_off_mut(..bytes.len());
+                target
+                    .expect("all rows have one code layout")
+                    .copy_from_slice(bytes);
+            };
+            append_bytes(bytemuck::bytes_of(&header));
+            append_bytes(cast_slice(&row_words));
+            append_bytes(cast_slice(&list_words));
+            append_bytes(cast_slice(&run_starts));
+            append_bytes(cast_slice(&entry_rows));
+            append_bytes(cast_slice(&primary_entries));
+            append_bytes(cast_slice(&primary_lists));
+            append_bytes(cast_slice(&run_lists));
+            for &key in &keys {
+                let (_, ordinal, slot) = unpack_key(key);
+                let entry = rows[ordinal].entries[slot];
+                append_bytes(&entry[..entry.len() - size_of::<Row>()]);
+                append_bytes(&rows[ordinal].row.to_le_bytes());
+            }
+            for codes in &rows {
+                assert_eq!(
+                    codes.layout, layout,
+                    "row {} has another code layout",
+                    codes.row
+                );
+                append_bytes(codes.refinement);
+            }
+        });
+        Self { header, bytes }
+    }
+}
+
+impl std::fmt::Debug for PostingSegment {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter
+            .debug_tuple("PostingSegment")
+            .field(&self.header)
+            .finish()
+    }
+}
+
+fn build_row_words(sorted_rows: &[RowCodes]) -> Vec<RowWord> {
+    let mut rank = 0;
+    let build_word = |rows: &[RowCodes]| {
+        let bits = rows
+            .iter()
+            .fold(0_u64, |bits, codes| bits | 1 << (codes.row % 64));
+        assert_eq!(
+            bits.count_ones() as usize,
+            rows.len(),
+            "a row near {} occurs twice",
+            rows[0].row
+        );
+        let word = RowWord {
+            bits,
+            word_index: rows[0].row / 64,
+            rank,
+        };
+        rank += rows.len() as u32;
+        word
+    };
+    sorted_rows
+        .chunk_by(|left, right| left.row / 64 == right.row / 64)
+        .map(build_word)
+        .collect()
+}
+
+fn build_list_words(run_lists: &[ListId]) -> Vec<ListWord> {
+    let word_count = run_lists
+        .last()
+        .map_or(1, |&list| usize::from(list / 32) + 2);
+    let mut words = vec![ListWord::zeroed(); word_count];
+    for (run_index, list) in run_lists.iter().enumerate().rev() {
+        let word = &mut words[usize::from(list / 32)];
+        word.bits |= 1 << (list % 32);
+        word.rank = run_index as u32;
+    }
+    words
+}
+
+fn create_aligned_bytes(byte_count: usize, fill_bytes: impl FnOnce(&mut [u8])) -> Bytes {
+    let mut buffer = vec![0; byte_count + align_of::<u64>()];
+    let start = buffer.as_ptr().align_offset(align_of::<u64>());
+    fill_bytes(&mut buffer[start..start + byte_count]);
+    Bytes::from(buffer).slice(start..start + byte_count)
+}

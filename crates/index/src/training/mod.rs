@@ -1,0 +1,194 @@
+//! Codebook training: hierarchical k-means, global Lloyd iterations, then calibration.
+
+mod calibration;
+mod jobs;
+mod kmeans;
+mod policy;
+mod sample;
+
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+
+use crate::Codebook;
+use crate::centroids::{CentroidTable, compute_mean};
+use crate::ranking::ListRanker;
+use crate::space::{Query, Space};
+use jobs::map_chunks;
+pub use jobs::{InlineRunner, JobRunner};
+use kmeans::{assign_points, group_by_cluster, run_kmeans};
+pub use policy::{DRIFT_SAMPLE_SIZE, Distortion, is_training_due};
+pub use sample::TrainingSample;
+
+/// The number of vectors that one job assigns or encodes.
+const JOB_VECTOR_COUNT: usize = 1024;
+
+/// The state that all training jobs share.
+struct TrainingSet {
+    sample: TrainingSample,
+    space: Space,
+    /// Shuffled sample indexes from which the centroids are computed.
+    training_indexes: Vec<usize>,
+    /// The other sample indexes, which stand for future queries and writes.
+    held_out_indexes: Vec<usize>,
+}
+
+impl TrainingSet {
+    fn new(sample: TrainingSample) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(sample.seed);
+        let space = Space::new(sample.params, sample.center.clone(), &mut random);
+        let mut held_out_indexes: Vec<usize> = (0..sample.get_vector_count()).collect();
+        held_out_indexes.shuffle(&mut random);
+        let training_indexes =
+            held_out_indexes.split_off(DRIFT_SAMPLE_SIZE.min(sample.get_vector_count() / 8));
+        Self {
+            sample,
+            space,
+            training_indexes,
+            held_out_indexes,
+        }
+    }
+
+    /// `index` is an index into `training_indexes`.
+    fn load_vector(&self, index: usize) -> Vec<f32> {
+        self.sample.decode_vector(self.training_indexes[index])
+    }
+
+    fn load_point(&self, index: usize) -> Vec<f32> {
+        self.space.transform_point(&self.load_vector(index))
+    }
+
+    fn load_points(&self, indexes: impl ExactSizeIterator<Item = usize>) -> Vec<f32> {
+        let mut points = Vec::with_capacity(indexes.len() * self.space.get_padded_dimension());
+        for index in indexes {
+            points.extend(self.load_point(index));
+        }
+        points
+    }
+}
+
+/// Trains and calibrates a codebook. All computation runs in short concurrent jobs on `runner`.
+/// The result does not depend on their scheduling. Dropping the future cancels the training.
+pub async fn train_codebook(sample: TrainingSample, runner: &impl JobRunner) -> Codebook {
+    assert!(
+        sample.get_vector_count() > 0,
+        "the training sample is empty"
+    );
+    let set = Arc::new(runner.run_job(|| TrainingSet::new(sample)).await);
+    let dimension = set.space.get_padded_dimension();
+    let mut centroids = create_initial_centroids(&set, runner).await;
+    for _ in 0..2 {
+        let table = runner
+            .run_job(move || build_table(&centroids, dimension))
+            .await;
+        centroids = run_lloyd_iteration(&set, table, runner).await;
+    }
+    let space = set.space.clone();
+    let codebook = runner
+        .run_job(move || Codebook::new(space, build_table(&centroids, dimension)))
+        .await;
+    calibration::calibrate_codebook(codebook, set, runner).await
+}
+
+/// Splits the points into about `sqrt(list_count)` partitions, and each of those in proportion to
+/// its size. That is far cheaper than flat k-means, and it balances the lists.
+async fn create_initial_centroids(set: &Arc<TrainingSet>, runner: &impl JobRunner) -> Vec<f32> {
+    /// Bounds the time and memory of a job when the partitions are skewed.
+    const MAX_PARTITION_LEN: usize = 16_384;
+    const POINTS_PER_PARTITION_CENTROID: usize = 48;
+    let dimension = set.space.get_padded_dimension();
+    let point_count = set.training_indexes.len();
+    let list_count = policy::choose_list_count(set.sample.collection_vector_count, point_count);
+    let partition_count = list_count.isqrt();
+
+    let job_set = set.clone();
+    let partition_centroids = runner
+        .run_job(move || {
+            let points = job_set
+                .load_points(0..point_count.min(POINTS_PER_PARTITION_CENTROID * partition_count));
+            run_kmeans(&points, dimension, partition_count)
+        })
+        .await;
+    let job_set = set.clone();
+    let assignments = map_chunks(runner, point_count, JOB_VECTOR_COUNT, move |indexes| {
+        assign_points(
+            &job_set.load_points(indexes),
+            &partition_centroids,
+            dimension,
+        )
+    })
+    .await;
+
+    let partitions = runner.run_job(move || group_by_cluster(&assignments)).await;
+    let partitions: Vec<Vec<usize>> = partitions
+        .iter()
+        .flat_map(|members| members.chunks(MAX_PARTITION_LEN))
+        .map(Vec::from)
+        .collect();
+    let set = set.clone();
+    map_chunks(runner, partitions.len(), 1, move |indexes| {
+        let members = &partitions[indexes.start];
+        let cluster_count = (members.len() * list_count).div_ceil(point_count);
+        run_kmeans(
+            &set.load_points(members.iter().copied()),
+            dimension,
+            cluster_count,
+        )
+    })
+    .await
+}
+
+/// Moves each centroid to the mean of its points, and drops the centroids that have none.
+async fn run_lloyd_iteration(
+    set: &Arc<TrainingSet>,
+    table: CentroidTable,
+    runner: &impl JobRunner,
+) -> Vec<f32> {
+    let job_set = set.clone();
+    let assignments = map_chunks(
+        runner,
+        set.training_indexes.len(),
+        JOB_VECTOR_COUNT,
+        move |indexes| {
+            let assign_point = |index| {
+                let point = Query::from_point(job_set.load_point(index));
+                usize::from(ListRanker::new(&table, &point).take_lists(4)[0].list)
+            };
+            indexes.map(assign_point).collect()
+        },
+    )
+    .await;
+    let clusters = runner.run_job(move || group_by_cluster(&assignments)).await;
+    let set = set.clone();
+    map_chunks(runner, clusters.len(), 256, move |lists| {
+        let compute_centroid = |members: &Vec<usize>| {
+            set.space.transform_point(&compute_mean(
+                members.iter().map(|&index| set.load_vector(index)),
+            ))
+        };
+        clusters[lists].iter().flat_map(compute_centroid).collect()
+    })
+    .await
+}
+
+/// Groups nearby centroids.
+fn build_table(centroids: &[f32], dimension: usize) -> CentroidTable {
+    let list_count = centroids.len() / dimension;
+    if list_count == 1 {
+        // Every vector needs two lists.
+        return CentroidTable::from_groups(&[centroids.repeat(2)], dimension);
+    }
+    let group_centroids = run_kmeans(
+        centroids,
+        dimension,
+        ((list_count.isqrt() as f32 * 1.5) as usize).min(list_count),
+    );
+    let mut groups = vec![Vec::new(); group_centroids.len() / dimension];
+    let assignments = assign_points(centroids, &group_centroids, dimension);
+    for (centroid, group) in centroids.chunks_exact(dimension).zip(assignments) {
+        groups[group].extend_from_slice(centroid);
+    }
+    CentroidTable::from_groups(&groups, dimension)
+}

@@ -1,0 +1,87 @@
+//! When to train a codebook, and how large it and its sample are.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Codebook;
+use crate::encoding::find_nearest_lists;
+use crate::space::Query;
+
+/// The number of vectors that `Codebook::has_drifted` needs.
+pub const DRIFT_SAMPLE_SIZE: usize = 512;
+
+/// Smaller collections are scanned exactly.
+const MIN_TRAINED_VECTOR_COUNT: u64 = 2000;
+
+/// Retraining at this growth encodes each vector at most 4/3 more times in all.
+const RETRAINING_GROWTH_FACTOR: u64 = 4;
+const RETRAINING_SHRINK_FACTOR: u64 = 8;
+
+/// Every node holds the codebook. At 1536 dimensions this many lists take 57 MB.
+const MAX_LIST_COUNT: usize = 32_768;
+const MAX_SAMPLE_BYTES: usize = 768 << 20;
+const MIN_SAMPLES_PER_LIST: usize = 12;
+const MIN_VECTORS_PER_LIST: u64 = 32;
+
+/// Whether a collection of `vector_count` vectors needs a first or a resized codebook.
+/// `trained_vector_count` is the count at which the current codebook was trained.
+pub fn is_training_due(vector_count: u64, trained_vector_count: Option<u64>) -> bool {
+    vector_count >= MIN_TRAINED_VECTOR_COUNT
+        && trained_vector_count.is_none_or(|trained_count| {
+            vector_count / RETRAINING_GROWTH_FACTOR >= trained_count
+                || vector_count <= trained_count / RETRAINING_SHRINK_FACTOR
+        })
+}
+
+pub fn choose_list_count(vector_count: u64, sample_size: usize) -> usize {
+    let list_count = (8 * vector_count.isqrt()).min(vector_count / MIN_VECTORS_PER_LIST);
+    (list_count as usize)
+        .min(sample_size / MIN_SAMPLES_PER_LIST)
+        .clamp(1, MAX_LIST_COUNT)
+}
+
+pub fn choose_sample_size(vector_count: u64, dimension: usize) -> usize {
+    let max_size = (MAX_SAMPLE_BYTES / dimension)
+        .min(vector_count as usize)
+        .max(1);
+    (32 * choose_list_count(vector_count, max_size) + DRIFT_SAMPLE_SIZE).min(max_size)
+}
+
+/// The squared distance from vectors to their nearest centroids.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Distortion {
+    mean: f64,
+    /// The sampling variance of `mean`.
+    mean_variance: f64,
+    /// The mean squared distance from the center of the space.
+    spread: f64,
+}
+
+impl Codebook {
+    /// Whether the centroids no longer fit `vectors`: `DRIFT_SAMPLE_SIZE` concatenated vectors
+    /// drawn uniformly from the collection.
+    pub fn has_drifted(&self, vectors: &[f32]) -> bool {
+        let (trained, current) = (self.distortion, self.measure_distortion(vectors));
+        let sampling_error = (trained.mean_variance + current.mean_variance).sqrt();
+        // The `spread` term covers a distortion near zero, as with few distinct vectors.
+        current.mean > 1.1 * trained.mean + 3.0 * sampling_error + 0.01 * trained.spread
+    }
+
+    pub(super) fn measure_distortion(&self, vectors: &[f32]) -> Distortion {
+        let vectors = vectors.chunks(self.space.params.dimension);
+        let count = vectors.len().max(1) as f64;
+        let (mut mean, mut mean_square, mut spread) = (0.0, 0.0, 0.0);
+        for vector in vectors {
+            let point = Query::from_point(self.space.transform_point(vector));
+            let squared_distance =
+                -2.0 * f64::from(find_nearest_lists(&self.table, &point)[0].score);
+            mean += squared_distance / count;
+            mean_square += squared_distance * squared_distance / count;
+            spread += f64::from(point.squared_norm) / count;
+        }
+        Distortion {
+            mean,
+            mean_variance: (mean_square - mean * mean).max(0.0) / count,
+            spread,
+        }
+    }
+}
