@@ -71,17 +71,12 @@ impl FieldIndex {
     /// current values copies no shared memory.
     pub fn set_row_values(&mut self, row: Row, values: &FieldValues) {
         let old_keys = self.get_keys(row).to_vec();
-        let mut keys = Vec::with_capacity(values.terms.len());
-        let mut flags = values.flags;
-        for &term in &values.terms {
-            if !self.register_term(term) {
-                flags.is_partial = true;
-                continue;
-            }
-            keys.push(term.key);
-            if old_keys.binary_search(&term.key).is_err() {
-                self.postings.insert_pair(term.key, row);
-            }
+        let keys = self.store_values(row, values);
+        for &key in keys
+            .iter()
+            .filter(|key| old_keys.binary_search(key).is_err())
+        {
+            self.postings.insert_pair(key, row);
         }
         for &key in old_keys
             .iter()
@@ -94,7 +89,27 @@ impl FieldIndex {
                 self.fingerprints.remove_pair(key, fingerprint);
             }
         }
-        self.set_columns(row, &keys, flags);
+    }
+
+    /// Adds rows that have no values yet. Inserting their postings in key order avoids most of the
+    /// cache misses of calling `set_row_values` for each.
+    pub fn insert_rows(&mut self, rows: &[(Row, FieldValues)]) {
+        let mut pairs = Vec::with_capacity(rows.len());
+        for (row, values) in rows {
+            assert!(
+                self.get_keys(*row).is_empty(),
+                "row {row} already has values"
+            );
+            pairs.extend(
+                self.store_values(*row, values)
+                    .into_iter()
+                    .map(|key| (key, *row)),
+            );
+        }
+        pairs.sort_unstable();
+        for (key, row) in pairs {
+            self.postings.insert_pair(key, row);
+        }
     }
 
     /// Returns the sorted keys of `row`.
@@ -139,6 +154,19 @@ impl FieldIndex {
             is_null: self.null_rows.contains(row),
             is_partial: self.partial_rows.contains(row),
         }
+    }
+
+    /// Updates everything except `postings`, and returns the new keys of `row`.
+    fn store_values(&mut self, row: Row, values: &FieldValues) -> Vec<Key> {
+        let terms = values
+            .terms
+            .iter()
+            .filter(|term| self.register_term(**term));
+        let keys: Vec<_> = terms.map(|term| term.key).collect();
+        let mut flags = values.flags;
+        flags.is_partial |= keys.len() < values.terms.len();
+        self.set_columns(row, &keys, flags);
+        keys
     }
 
     fn set_columns(&mut self, row: Row, keys: &[Key], flags: RowFlags) {

@@ -299,7 +299,14 @@ proptest! {
         for (row, payload) in writes {
             shard.set_payload(row / 2, payload);
         }
+        // Loads the indexes again, as a restart does.
+        for index in shard.indexes.values_mut() {
+            let rows = Vec::from_iter((0..80).map(|row| (row, index.get_row_values(row))));
+            *index = FieldIndex::new(index.get_field_type());
+            index.insert_rows(&rows);
+        }
         for filter in &filters {
+            shard.check_filter(filter, &shard.compile_filter(filter));
             snapshot.check_filter(filter, &snapshot.compile_filter(filter));
             let compiled = CompiledFilter::new(filter, &|path| other_schema.get(path).copied());
             shard.check_filter(filter, &compiled);
