@@ -67,6 +67,7 @@ fn describe_config(config: &CollectionConfig) -> Result<proto::CollectionConfig>
     hnsw_config.m.get_or_insert(16);
     hnsw_config.ef_construct.get_or_insert(100);
     hnsw_config.full_scan_threshold.get_or_insert(10_000);
+    hnsw_config.max_indexing_threads.get_or_insert(0);
     let mut optimizer_config = tuning.optimizer_config.unwrap_or_default();
     optimizer_config.deleted_threshold.get_or_insert(0.2);
     optimizer_config
@@ -78,6 +79,7 @@ fn describe_config(config: &CollectionConfig) -> Result<proto::CollectionConfig>
     let mut wal_config = tuning.wal_config.unwrap_or_default();
     wal_config.wal_capacity_mb.get_or_insert(32);
     wal_config.wal_segments_ahead.get_or_insert(0);
+    wal_config.wal_retain_closed.get_or_insert(1);
 
     let params = tuning.params.unwrap_or_default();
     Ok(proto::CollectionConfig {

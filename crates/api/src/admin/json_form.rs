@@ -103,7 +103,7 @@ impl<T: JsonForm> JsonForm for HashMap<String, T> {
     fn to_json(&self) -> Option<Value> {
         let mut object = build_object(self.iter().map(|(key, value)| (&**key, value.to_json())));
         object.sort_all_objects();
-        (!self.is_empty()).then_some(object)
+        Some(object)
     }
 
     fn from_json(value: &Value, path: &str) -> Result<Self> {

@@ -138,7 +138,7 @@ impl JsonForm for vectors_config::Config {
     fn to_json(&self) -> Option<Value> {
         match self {
             Self::Params(params) => params.to_json(),
-            Self::ParamsMap(map) => map.to_json().or(Some(json!({}))),
+            Self::ParamsMap(map) => map.to_json(),
         }
     }
 

@@ -91,7 +91,7 @@ fn reject_vector_object<'de, A: MapAccess<'de>, T>(mut object: A) -> Result<T, A
 }
 
 deserialize_by_shape! {
-    Wire<Vector>, "an array of numbers",
+    Wire<Vector>, "an array of numbers (liveshard does not support server-side inference)",
     array(array) => read_vector(array).map(Wire),
     object(object) => reject_vector_object(object),
 }

@@ -1,0 +1,162 @@
+use liveshard_model::Error;
+use qdrant_client::qdrant::{self as proto, snapshots_client::SnapshotsClient};
+use serde_json::json;
+use tonic::Code;
+
+use crate::harness::{Harness, assert_status};
+
+#[tokio::test]
+async fn service_errors_map_to_status_codes() {
+    let mut harness = Harness::new().await;
+    let cases: [(fn(String) -> Error, _, _); _] = [
+        (Error::InvalidInput, 400, Code::InvalidArgument),
+        (Error::OutOfRange, 422, Code::InvalidArgument),
+        (Error::Unsupported, 400, Code::Unimplemented),
+        (Error::NotFound, 404, Code::NotFound),
+        (Error::AlreadyExists, 409, Code::AlreadyExists),
+        (Error::Overloaded, 429, Code::ResourceExhausted),
+        (Error::Unavailable, 503, Code::Unavailable),
+        (Error::UnknownOutcome, 504, Code::DeadlineExceeded),
+        (Error::Internal, 500, Code::Internal),
+    ];
+    for (build_error, http_status, code) in cases {
+        *harness.service.error.lock() = Some(build_error("cause".into()));
+        let response = harness
+            .build_request("GET /collections")
+            .send()
+            .await
+            .unwrap();
+        assert_eq!(response.status(), http_status);
+        assert_eq!(
+            response.headers().contains_key("retry-after"),
+            http_status == 429
+        );
+        let envelope: serde_json::Value = response.json().await.unwrap();
+        assert_eq!(envelope["status"], json!({"error": "cause"}));
+
+        let status = harness
+            .collections
+            .list(proto::ListCollectionsRequest {})
+            .await
+            .unwrap_err();
+        assert_eq!((status.code(), status.message()), (code, "cause"));
+        assert_eq!(
+            status.metadata().contains_key("retry-after"),
+            http_status == 429
+        );
+    }
+}
+
+#[tokio::test]
+async fn duplicate_collection_error_has_the_text_that_frameworks_match() {
+    let harness = Harness::new().await;
+    *harness.service.error.lock() = Some(Error::AlreadyExists("duplicate".into()));
+    let (status, envelope) = harness.send_request("PUT C", "{}").await;
+    assert_eq!(status, 409);
+    assert!(envelope.to_string().contains("`c` already exists!"));
+}
+
+#[tokio::test]
+async fn unavailable_collection_is_not_reported_as_absent() {
+    let harness = Harness::new().await;
+    *harness.service.error.lock() = Some(Error::Unavailable("no quorum".into()));
+    assert_eq!(harness.send_request("GET C/exists", "").await.0, 503);
+}
+
+#[tokio::test]
+async fn rest_names_unsupported_features() {
+    let harness = Harness::new().await;
+    let cases = r#"
+        PUT C | {"sparse_vectors":{"s":{}}} | sparse vectors
+        PUT C | {"sharding_method":"custom"} | shard keys
+        PUT C | {"vectors":{"size":1,"distance":"Dot","datatype":"uint8"}} | a `datatype`
+        PUT C | {"vectors":{"size":1,"distance":"Dot","multivector_config":{}}} | multi-vectors
+        PATCH C | {"strict_mode_config":{"enabled":true}} | strict mode
+        PUT C/index | {"field_name":"a","field_schema":"geo"} | geo indexes
+        PUT C/index | {"field_name":"a","field_schema":{"type":"text","stemmer":{}}} | `stemmer`
+        PUT C/index | {"field_name":"a","field_schema":{"type":"bool","nested":"b"}} | `nested`
+        PUT C/points | {"points":[{"id":1,"vector":[[1]]}]} | multi-vectors
+        PUT C/points | {"points":[{"id":1,"vector":{"s":{"indices":[1]}}}]} | sparse vectors
+        PUT C/points | {"points":[{"id":1,"vector":{"text":"a","model":"m"}}]} | server-side
+        PUT C/points | {"points":[],"update_filter":{}} | `update_filter`
+        PUT C/points | {"points":[],"update_mode":"insert_only"} | an `update_mode`
+        POST C/points/delete | {"filter":{},"shard_key":"a"} | shard keys
+        PUT C/points/payload | {"points":[1],"payload":{},"key":"a"} | `key`
+        POST C/points/scroll | {"order_by":"a"} | `order_by`
+        POST C/points/query | {"prefetch":{}} | `prefetch`
+        POST C/points/query | {"query":1,"lookup_from":{}} | `lookup_from`
+        POST C/points/query | {"query":{"nearest":[1],"mmr":{}}} | `mmr`
+        POST C/points/query | {"query":{"fusion":"rrf"}} | `fusion`
+        POST C/points/query | {"query":{"indices":[1],"values":[1]}} | sparse vectors
+        POST C/points/query/batch | {"searches":[],"on_error":"fail_query"} | an `on_error`
+        POST C/points/query/groups | {} | grouped queries
+        POST C/points/recommend/batch | {} | `recommend`
+        POST C/cluster | {"start_resharding":{}} | resharding
+        POST C/snapshots | {} | snapshots
+        PUT C/shards/0/snapshots/recover | {} | snapshots
+    "#;
+    for case in cases.trim().lines() {
+        let fields: Vec<_> = case.trim().split(" | ").collect();
+        let expected_text = format!("liveshard does not support {}", fields[2]);
+        harness
+            .assert_rejection(fields[0], fields[1], &expected_text)
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn grpc_names_unsupported_features() {
+    let mut harness = Harness::new().await;
+    let build_query = || proto::QueryPointsBuilder::new("c");
+    for (query, feature) in [
+        (
+            build_query().add_prefetch(proto::PrefetchQuery::default()),
+            "prefetch",
+        ),
+        (build_query().query(proto::Fusion::Rrf), "fusion"),
+        (build_query().query(vec![(1, 1.0)]), "sparse vectors"),
+        (build_query().query(vec![vec![1.0]]), "multi-vectors"),
+        (
+            build_query().lookup_from(proto::LookupLocation::default()),
+            "lookup_from",
+        ),
+        (
+            build_query().shard_key_selector(proto::ShardKeySelector::default()),
+            "shard keys",
+        ),
+    ] {
+        assert_status(
+            harness.points.query(query.build()).await,
+            Code::Unimplemented,
+            feature,
+        );
+    }
+    let build_upsert = || proto::UpsertPointsBuilder::new("c", []);
+    for (upsert, feature) in [
+        (
+            build_upsert().update_filter(proto::Filter::default()),
+            "update_filter",
+        ),
+        (
+            build_upsert().update_mode(proto::UpdateMode::InsertOnly),
+            "update_mode",
+        ),
+    ] {
+        assert_status(
+            harness.points.upsert(upsert.build()).await,
+            Code::Unimplemented,
+            feature,
+        );
+    }
+    let scroll = proto::ScrollPointsBuilder::new("c").order_by("a").build();
+    assert_status(
+        harness.points.scroll(scroll).await,
+        Code::Unimplemented,
+        "order_by",
+    );
+    let result = SnapshotsClient::new(harness.channel.clone())
+        .list_full(proto::ListFullSnapshotsRequest {})
+        .await;
+    assert_status(result, Code::Unimplemented, "snapshots");
+    assert_eq!(*harness.service.calls.lock(), []);
+}

@@ -1,0 +1,9 @@
+//! Tests of both servers over loopback sockets, in front of a service that records its calls.
+
+mod administration;
+mod errors;
+mod filters;
+mod harness;
+mod points;
+mod recording_service;
+mod transport;
