@@ -196,7 +196,8 @@ macro_rules! map_variants {
             fn from_json(value: &Value, path: &str) -> Result<Self> {
                 let mut variants = Vec::new();
                 $(variants.extend(
-                    Option::from_json(&value[$key], &format!("{path}.{}", $key))?.map(Self::$variant),
+                    Option::from_json(&value[$key], &format!("{path}.{}", $key))?
+                        .map(Self::$variant),
                 );)*
                 variants.pop().filter(|_| variants.is_empty()).ok_or_else(|| {
                     let expected = format!("exactly one of the keys {:?}", [$($key),*]);

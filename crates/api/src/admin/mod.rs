@@ -2,7 +2,7 @@
 //!
 //! They are written once, against the protobuf messages. REST reaches them through `json_form`.
 
-// Clients still send the parameters that the protobuf schema marks as deprecated, such as `on_disk`.
+// Clients still send parameters that the protobuf schema marks as deprecated, such as `on_disk`.
 #![allow(deprecated)]
 
 pub mod aliases;

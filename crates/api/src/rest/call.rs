@@ -4,12 +4,13 @@ use std::{fmt::Display, str::FromStr, sync::Arc, time::Instant};
 
 use axum::{
     Json,
+    body::Body,
     extract::{FromRequestParts, Query, RawPathParams, Request, State},
     http::{HeaderValue, StatusCode, Uri, header},
     response::{IntoResponse, Response},
     routing::{MethodFilter, MethodRouter, on},
 };
-use bytes::Bytes;
+use futures::TryStreamExt;
 use liveshard_model::{Error, Result, Service};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
@@ -18,6 +19,10 @@ use crate::{admin::json_form::JsonForm, errors::RETRY_AFTER_SECONDS, requests::r
 
 /// Applies after decompression.
 const MAX_BODY_BYTES: usize = 32 << 20;
+
+/// An oversized body is read and discarded up to this size. A client that sends its whole request
+/// before it reads would otherwise see a closed connection instead of the error.
+const MAX_DISCARDED_BODY_BYTES: usize = 256 << 20;
 
 /// A larger body is parsed on a blocking thread.
 const MAX_INLINE_BODY_BYTES: usize = 128 << 10;
@@ -28,7 +33,7 @@ pub struct Call {
     pub service: Arc<dyn Service>,
     path_params: RawPathParams,
     uri: Uri,
-    body: Bytes,
+    body: Vec<u8>,
 }
 
 impl Call {
@@ -37,13 +42,7 @@ impl Call {
         let path_params = RawPathParams::from_request_parts(&mut parts, &())
             .await
             .map_err(|rejection| Error::InvalidInput(rejection.body_text()))?;
-        let body = axum::body::to_bytes(body, MAX_BODY_BYTES)
-            .await
-            .map_err(|error| {
-                Error::InvalidInput(format!(
-                    "cannot read the request body (at most {MAX_BODY_BYTES} bytes): {error}"
-                ))
-            })?;
+        let body = read_body(body).await?;
         Ok(Self {
             service,
             path_params,
@@ -89,6 +88,28 @@ impl Call {
     }
 }
 
+async fn read_body(body: Body) -> Result<Vec<u8>> {
+    let mut chunks = body
+        .into_data_stream()
+        .map_err(|error| Error::InvalidInput(format!("cannot read the request body: {error}")));
+    let mut content = Vec::new();
+    let mut byte_count = 0;
+    while byte_count <= MAX_DISCARDED_BODY_BYTES
+        && let Some(chunk) = chunks.try_next().await?
+    {
+        byte_count += chunk.len();
+        if byte_count <= MAX_BODY_BYTES {
+            content.extend_from_slice(&chunk);
+        }
+    }
+    if byte_count > MAX_BODY_BYTES {
+        return Err(Error::InvalidInput(format!(
+            "the request body has at least {byte_count} bytes, but the limit is {MAX_BODY_BYTES}"
+        )));
+    }
+    Ok(content)
+}
+
 fn parse_param<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T> {
     text.parse()
         .map_err(|error| Error::InvalidInput(format!("invalid `{name}` {text:?}: {error}")))
@@ -98,7 +119,7 @@ fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     let text = str::from_utf8(body)
         .map_err(|error| Error::InvalidInput(format!("invalid JSON body: {error}")))?;
     serde_json::from_str(text).map_err(|error| {
-        // Tracking the path costs time per vector component, so only a failed parse repeats with it.
+        // Path tracking costs time per vector component, so only a failed parse uses it.
         let tracked =
             serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_str(text));
         Error::InvalidInput(match tracked {

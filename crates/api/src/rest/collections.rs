@@ -24,7 +24,14 @@ pub async fn list_collections(call: Call) -> Result<Value> {
 pub async fn get_collection(call: Call) -> Result<impl Serialize> {
     let info =
         collection_info::describe_collection(&*call.service, call.get_collection_name()).await?;
-    Ok(info.to_json())
+    let mut json = info.to_json().unwrap_or_default();
+    // Through gRPC, clients read empty metadata as absent. Make REST agree.
+    if let Some(config) = json["config"].as_object_mut()
+        && config["metadata"] == json!({})
+    {
+        config.shift_remove("metadata");
+    }
+    Ok(json)
 }
 
 pub async fn check_existence(call: Call) -> Result<Value> {

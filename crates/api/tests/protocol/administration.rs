@@ -49,6 +49,7 @@ async fn vectors_keep_their_form_and_tuning_across_protocols() {
                 .await;
             let info = harness.fetch_result("GET C", "").await;
             assert_eq!(info["config"]["params"]["vectors"], vectors);
+            assert_eq!(info["config"].get("metadata"), None);
 
             let config = fetch_grpc_info(&mut harness).await.config.unwrap();
             assert_eq!(harness.fetch_result("DELETE C", "").await, true);

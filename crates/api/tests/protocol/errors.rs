@@ -8,8 +8,12 @@ use crate::harness::{Harness, assert_status};
 #[tokio::test]
 async fn service_errors_map_to_status_codes() {
     let mut harness = Harness::new().await;
-    let cases: [(fn(String) -> Error, _, _); _] = [
-        (Error::InvalidInput, 400, Code::InvalidArgument),
+    let cases = [
+        (
+            Error::InvalidInput as fn(String) -> Error,
+            400,
+            Code::InvalidArgument,
+        ),
         (Error::OutOfRange, 422, Code::InvalidArgument),
         (Error::Unsupported, 400, Code::Unimplemented),
         (Error::NotFound, 404, Code::NotFound),
