@@ -30,11 +30,14 @@ impl AlignedBuffer {
     }
 
     pub fn from_zeros(length_bytes: usize) -> Self {
-        let mut buffer = Self::with_capacity(length_bytes);
-        buffer
-            .allocation
-            .resize(buffer.start_index + length_bytes, 0);
-        buffer
+        // A large zeroed allocation is mapped lazily, unlike one filled by `resize`.
+        let mut allocation = vec![0; length_bytes.next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES];
+        let start_index = allocation.as_ptr().align_offset(BLOCK_BYTES);
+        allocation.truncate(start_index + length_bytes);
+        Self {
+            allocation,
+            start_index,
+        }
     }
 
     pub fn extend_from_slice(&mut self, data: &[u8]) {

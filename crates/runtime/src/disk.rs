@@ -144,6 +144,13 @@ pub trait File: Send + Sync {
     /// and a retry proves nothing.
     async fn sync_data(&self) -> io::Result<()>;
 
+    /// Writes `data` and makes it durable; earlier writes need not become durable. On the host,
+    /// this runs on threads that no other operation can occupy.
+    async fn write_durably(&self, offset: u64, data: Bytes) -> io::Result<()> {
+        self.write_at(offset, data).await?;
+        self.sync_data().await
+    }
+
     async fn set_len(&self, length: u64) -> io::Result<()>;
 
     async fn get_len(&self) -> io::Result<u64>;
@@ -151,4 +158,15 @@ pub trait File: Send + Sync {
     /// Returns whether this handle is the only reference to the content: the file has no name and
     /// no other open handle.
     async fn is_last_reference(&self) -> io::Result<bool>;
+}
+
+pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+pub(crate) fn add_path_to_error(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }

@@ -8,7 +8,7 @@ use std::{io, path::Path};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::Runtime;
+use crate::{Runtime, disk::add_path_to_error};
 
 /// The type and the format version of a stored file.
 #[derive(Clone, Copy, Debug)]
@@ -55,10 +55,7 @@ impl FileFormat {
         match content.and_then(|content| self.decode_value(&content)) {
             Ok(value) => Ok(Some(value)),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(io::Error::new(
-                error.kind(),
-                format!("{}: {error}", path.display()),
-            )),
+            Err(error) => Err(add_path_to_error(path, error)),
         }
     }
 

@@ -9,7 +9,10 @@ use std::{
 
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{BulkClass, Disk, Executor, IoPriority, OpenMode, OpenOptions, Platform, Pool, Task};
+use crate::{
+    BulkClass, Disk, Executor, IoPriority, OpenMode, OpenOptions, Platform, Pool, Task,
+    disk::ignore_not_found,
+};
 
 /// Everything in this directory is garbage, so a restart resumes its deletion.
 const TRASH_DIRECTORY: &str = "trash";
@@ -164,12 +167,5 @@ impl Trash {
             file.set_len(0).await?;
         }
         Ok(())
-    }
-}
-
-fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
     }
 }

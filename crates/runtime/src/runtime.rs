@@ -2,10 +2,10 @@
 
 use std::{fmt, sync::Arc, time::Duration};
 
-use futures::{channel::oneshot, future::BoxFuture};
+use futures::future::BoxFuture;
 use tokio::task::AbortHandle;
 
-use crate::{BulkIo, Disk, Failpoints, Network, Reclaimer, Task};
+use crate::{BulkIo, Disk, Failpoints, Network, Reclaimer, Task, task::run_job};
 
 /// The threads that poll a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,14 +93,7 @@ impl Runtime {
         pool: Pool,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let (sender, receiver) = oneshot::channel();
-        let job = move || {
-            if !sender.is_canceled() {
-                drop(sender.send(job()));
-            }
-        };
-        self.0.platform.submit_job(pool, Box::new(job));
-        receiver.await.expect("a pool runs every submitted job")
+        run_job(|job| self.0.platform.submit_job(pool, job), job).await
     }
 
     /// Returns how many jobs `pool` runs in parallel.

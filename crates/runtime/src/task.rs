@@ -70,3 +70,20 @@ impl<T> Drop for Task<T> {
         }
     }
 }
+
+pub(crate) type Job = Box<dyn FnOnce() + Send>;
+
+/// Passes `job` to `submit_job` and waits for its output. Dropping the future skips a job that has
+/// not started.
+pub(crate) async fn run_job<T: Send + 'static>(
+    submit_job: impl FnOnce(Job),
+    job: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let (sender, receiver) = oneshot::channel();
+    submit_job(Box::new(move || {
+        if !sender.is_canceled() {
+            drop(sender.send(job()));
+        }
+    }));
+    receiver.await.expect("a pool runs every submitted job")
+}

@@ -1,8 +1,32 @@
-//! The Linux implementation.
-use std::{io, path::Path};
-impl crate::Runtime {
-    /// Creates and locks `data_directory`. The calling tokio runtime becomes the foreground executor.
-    pub fn from_host(_data_directory: &Path) -> io::Result<Self> {
-        todo!()
+//! The Linux implementation of the runtime.
+#![allow(clippy::disallowed_methods)]
+
+mod bulk_scheduler;
+mod disk;
+mod file;
+mod network;
+mod pacer;
+mod platform;
+mod thread_pool;
+
+use std::{io, path::Path, sync::Arc};
+
+use self::{disk::HostDisk, network::HostNetwork, platform::HostPlatform};
+use crate::{Failpoints, Runtime};
+
+impl Runtime {
+    /// Creates `data_directory` if necessary and locks it; fails with
+    /// [`io::ErrorKind::ResourceBusy`] if it is in use. The calling tokio runtime becomes
+    /// [`crate::Executor::Foreground`].
+    pub fn from_host(data_directory: &Path) -> io::Result<Self> {
+        let core_count = std::thread::available_parallelism()?.get();
+        let disk = Arc::new(HostDisk::open(data_directory, core_count)?);
+        let platform = Arc::new(HostPlatform::new(core_count)?);
+        Ok(Self::new(
+            platform,
+            disk,
+            Arc::new(HostNetwork),
+            Failpoints::default(),
+        ))
     }
 }

@@ -1,0 +1,402 @@
+//! Files on a real file system.
+
+use std::{
+    fs,
+    io::{self, ErrorKind, IoSliceMut},
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    path::Path,
+    sync::Arc,
+    time::Instant,
+};
+
+use async_trait::async_trait;
+use bytes::{Bytes, BytesMut};
+use futures::future::try_join_all;
+use rustix::{
+    fs::{Advice, OFlags},
+    io::{ReadWriteFlags, preadv2, pwritev2},
+};
+
+use super::{
+    bulk_scheduler::BulkScheduler,
+    pacer::{BulkOperation, ForegroundOperation},
+    thread_pool::{ThreadPool, ThreadPriority},
+};
+use crate::{
+    AlignedBuffer, BLOCK_BYTES, BulkClass, File, IoPriority, OpenMode, OpenOptions,
+    disk::ignore_not_found,
+};
+
+/// A larger read runs on an I/O thread even if it is cached, because copying it takes too long for
+/// an executor thread.
+const MAX_INLINE_READ_BYTES: usize = 1 << 20;
+
+/// Freeing this many bytes is charged to the bulk rate as one written byte.
+const TRUNCATION_RATIO: usize = 16;
+
+/// The I/O threads of one disk.
+pub(super) struct IoContext {
+    /// Metadata operations, foreground writes and syncs.
+    pub general_pool: ThreadPool,
+    read_pool: ThreadPool,
+    commit_pool: ThreadPool,
+    bulk_scheduler: BulkScheduler,
+}
+
+impl IoContext {
+    pub fn new(core_count: usize) -> io::Result<Self> {
+        Ok(Self {
+            general_pool: ThreadPool::new(
+                "io-general",
+                core_count.clamp(8, 16),
+                ThreadPriority::Normal,
+            )?,
+            read_pool: ThreadPool::new(
+                "io-read",
+                (2 * core_count).clamp(16, 128),
+                ThreadPriority::Normal,
+            )?,
+            commit_pool: ThreadPool::new("io-commit", 1, ThreadPriority::Normal)?,
+            bulk_scheduler: BulkScheduler::new()?,
+        })
+    }
+}
+
+pub(super) struct HostFile {
+    context: Arc<IoContext>,
+    /// `None` only during the drop.
+    file: Option<Arc<fs::File>>,
+    options: OpenOptions,
+}
+
+impl HostFile {
+    /// Blocks the calling thread.
+    pub fn open(context: Arc<IoContext>, path: &Path, options: OpenOptions) -> io::Result<Self> {
+        if options.mode == OpenMode::Create {
+            ignore_not_found(fs::remove_file(path))?;
+        }
+        let flags = if options.is_direct {
+            OFlags::DIRECT
+        } else {
+            OFlags::empty()
+        };
+        let file = fs::File::options()
+            .read(true)
+            .write(options.mode != OpenMode::Read)
+            .create_new(options.mode == OpenMode::Create)
+            .custom_flags(flags.bits() as i32)
+            .open(path)?;
+        // Every handle holds a shared lock, which `is_last_reference` tests for. A file that was
+        // unlinked before the lock was taken may already be truncated.
+        match file.try_lock_shared() {
+            Ok(()) if file.metadata()?.nlink() > 0 => {}
+            Err(fs::TryLockError::Error(error)) => return Err(error),
+            _ => return Err(ErrorKind::NotFound.into()),
+        }
+        // Readahead would waste bandwidth on random reads, and bypass the pacing of bulk reads.
+        rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+        Ok(Self {
+            context,
+            file: Some(Arc::new(file)),
+            options,
+        })
+    }
+
+    fn get_file(&self) -> &Arc<fs::File> {
+        self.file.as_ref().expect("the file is open until the drop")
+    }
+
+    fn is_inline_read_allowed(&self, length: usize) -> bool {
+        !self.options.is_direct
+            && self.options.priority == IoPriority::Foreground
+            && length <= MAX_INLINE_READ_BYTES
+    }
+
+    /// Returns the range if all of it is in the page cache. On any error the blocking read
+    /// follows, which reports it.
+    fn read_cached(&self, offset: u64, length: usize) -> Option<Bytes> {
+        if !self.is_inline_read_allowed(length) {
+            return None;
+        }
+        let mut buffer = BytesMut::zeroed(length);
+        let result = preadv2(
+            self.get_file(),
+            &mut [IoSliceMut::new(&mut buffer)],
+            offset,
+            ReadWriteFlags::NOWAIT,
+        );
+        (result == Ok(length)).then(|| buffer.freeze())
+    }
+
+    async fn read_uncached(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let mut read = BlockRead::new(self.get_file().clone(), offset, length);
+        let read = match self.options.priority {
+            IoPriority::Bulk(class) => {
+                let operation = if self.options.is_direct {
+                    BulkOperation::DirectRead
+                } else {
+                    BulkOperation::BufferedRead
+                };
+                self.context
+                    .bulk_scheduler
+                    .run_job(
+                        class,
+                        operation,
+                        read.get_padded_bytes(),
+                        read,
+                        BlockRead::read_range,
+                    )
+                    .await?
+            }
+            IoPriority::Foreground => {
+                let read_blocks =
+                    move |_: &fs::File| read.read_range(0..read.get_padded_bytes()).map(|()| read);
+                self.run_measured(
+                    &self.context.read_pool,
+                    ForegroundOperation::Read,
+                    read_blocks,
+                )
+                .await?
+            }
+        };
+        Ok(read.buffer.into_blocks().slice(read.requested_range))
+    }
+
+    async fn run_operation<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&fs::File) -> T + Send + 'static,
+    ) -> T {
+        let file = self.get_file().clone();
+        self.context
+            .general_pool
+            .run_job(move || operation(&file))
+            .await
+    }
+
+    /// Reports the latency of `action` to the bulk scheduler. It is measured on the I/O thread,
+    /// so that it excludes executor delays.
+    async fn run_measured<T: Send + 'static>(
+        &self,
+        pool: &ThreadPool,
+        operation: ForegroundOperation,
+        action: impl FnOnce(&fs::File) -> T + Send + 'static,
+    ) -> T {
+        let (context, file) = (self.context.clone(), self.get_file().clone());
+        pool.run_job(move || {
+            let start_time = Instant::now();
+            let result = action(&file);
+            context
+                .bulk_scheduler
+                .record_foreground(operation, start_time);
+            result
+        })
+        .await
+    }
+}
+
+#[async_trait]
+impl File for HostFile {
+    async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        match self.read_cached(offset, length) {
+            Some(data) => {
+                tokio::task::consume_budget().await;
+                Ok(data)
+            }
+            None => self.read_uncached(offset, length).await,
+        }
+    }
+
+    async fn read_batch(&self, ranges: &[Range<u64>]) -> io::Result<Vec<Bytes>> {
+        let mut results = Vec::with_capacity(ranges.len());
+        let (mut miss_indexes, mut miss_reads) = (Vec::new(), Vec::new());
+        for (index, range) in ranges.iter().enumerate() {
+            let length = (range.end - range.start) as usize;
+            results.push(self.read_cached(range.start, length).unwrap_or_else(|| {
+                miss_indexes.push(index);
+                miss_reads.push(self.read_uncached(range.start, length));
+                Bytes::new()
+            }));
+            tokio::task::consume_budget().await;
+        }
+        for (index, data) in miss_indexes
+            .into_iter()
+            .zip(try_join_all(miss_reads).await?)
+        {
+            results[index] = data;
+        }
+        Ok(results)
+    }
+
+    async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()> {
+        let IoPriority::Bulk(class) = self.options.priority else {
+            return self
+                .run_operation(move |file| file.write_all_at(&data, offset))
+                .await;
+        };
+        let (is_direct, total_bytes) = (self.options.is_direct, data.len());
+        let write_range = move |file: &mut Arc<fs::File>, range: Range<usize>| {
+            let (offset, data) = (offset + range.start as u64, &data[range]);
+            file.write_all_at(data, offset)?;
+            if is_direct {
+                Ok(())
+            } else {
+                write_back_range(file, offset, data.len())
+            }
+        };
+        let file = self.get_file().clone();
+        self.context
+            .bulk_scheduler
+            .run_job(class, BulkOperation::Write, total_bytes, file, write_range)
+            .await
+            .map(drop)
+    }
+
+    async fn sync_data(&self) -> io::Result<()> {
+        self.run_operation(fs::File::sync_data).await
+    }
+
+    async fn write_durably(&self, offset: u64, data: Bytes) -> io::Result<()> {
+        let write_data = move |file: &fs::File| {
+            let mut written_bytes = 0;
+            while written_bytes < data.len() {
+                let rest = [io::IoSlice::new(&data[written_bytes..])];
+                match pwritev2(
+                    file,
+                    &rest,
+                    offset + written_bytes as u64,
+                    ReadWriteFlags::DSYNC,
+                )? {
+                    0 => return Err(ErrorKind::WriteZero.into()),
+                    byte_count => written_bytes += byte_count,
+                }
+            }
+            Ok(())
+        };
+        self.run_measured(
+            &self.context.commit_pool,
+            ForegroundOperation::Commit,
+            write_data,
+        )
+        .await
+    }
+
+    async fn set_len(&self, length: u64) -> io::Result<()> {
+        if self.options.priority != IoPriority::Bulk(BulkClass::Deletion) {
+            return self.run_operation(move |file| file.set_len(length)).await;
+        }
+        let old_length = self.get_len().await?;
+        let charged_bytes = old_length.saturating_sub(length) as usize / TRUNCATION_RATIO + 1;
+        let truncate_range = move |file: &mut Arc<fs::File>, range: Range<usize>| {
+            file.set_len(
+                old_length
+                    .saturating_sub((range.end * TRUNCATION_RATIO) as u64)
+                    .max(length),
+            )?;
+            // The file system discards freed blocks at its next commit; this keeps that one small.
+            file.sync_data()
+        };
+        let (scheduler, file) = (&self.context.bulk_scheduler, self.get_file().clone());
+        scheduler
+            .run_job(
+                BulkClass::Deletion,
+                BulkOperation::Truncate,
+                charged_bytes,
+                file,
+                truncate_range,
+            )
+            .await
+            .map(drop)
+    }
+
+    async fn get_len(&self) -> io::Result<u64> {
+        // The inode of an open file is in memory, so this does not block.
+        Ok(self.get_file().metadata()?.len())
+    }
+
+    async fn is_last_reference(&self) -> io::Result<bool> {
+        let file = self.get_file();
+        if file.metadata()?.nlink() > 0 {
+            return Ok(false);
+        }
+        let is_exclusive = file.try_lock().is_ok();
+        // A failed conversion releases the shared lock.
+        file.try_lock_shared()?;
+        Ok(is_exclusive)
+    }
+}
+
+impl Drop for HostFile {
+    fn drop(&mut self) {
+        // Closing the last handle of an unlinked file frees its blocks, which can take seconds.
+        let file = self.file.take();
+        self.context
+            .general_pool
+            .submit_job(Box::new(|| drop(file)));
+    }
+}
+
+/// A read that is widened to whole blocks, as direct I/O requires.
+struct BlockRead {
+    file: Arc<fs::File>,
+    buffer_offset: u64,
+    /// Allocated by the first request, off the executor thread.
+    buffer: AlignedBuffer,
+    requested_range: Range<usize>,
+}
+
+impl BlockRead {
+    fn new(file: Arc<fs::File>, offset: u64, length: usize) -> Self {
+        let start = if length == 0 {
+            0
+        } else {
+            offset as usize % BLOCK_BYTES
+        };
+        Self {
+            file,
+            buffer_offset: offset - start as u64,
+            buffer: AlignedBuffer::default(),
+            requested_range: start..start + length,
+        }
+    }
+
+    fn get_padded_bytes(&self) -> usize {
+        self.requested_range.end.next_multiple_of(BLOCK_BYTES)
+    }
+
+    /// Fills the next `range` of the buffer. Only padding may lie beyond the end of the file.
+    fn read_range(&mut self, mut range: Range<usize>) -> io::Result<()> {
+        if range.start == 0 {
+            self.buffer = AlignedBuffer::from_zeros(self.get_padded_bytes());
+        }
+        while range.start < range.end.min(self.requested_range.end) {
+            let offset = self.buffer_offset + range.start as u64;
+            let byte_count = self.file.read_at(&mut self.buffer[range.clone()], offset)?;
+            range.start += byte_count;
+            let is_end_of_file = byte_count == 0 || !byte_count.is_multiple_of(BLOCK_BYTES);
+            if is_end_of_file && range.start < self.requested_range.end {
+                let expected_length = self.buffer_offset + self.requested_range.end as u64;
+                let message = format!("file is shorter than the expected {expected_length} bytes");
+                return Err(io::Error::new(ErrorKind::UnexpectedEof, message));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Writes the dirty pages of a range to the device and waits for them, without a journal commit.
+fn write_back_range(file: &fs::File, offset: u64, length: usize) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+        | libc::SYNC_FILE_RANGE_WRITE
+        | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
+    let result =
+        unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, length as i64, flags) };
+    if result == 0 {
+        Ok(())
+    } else {
+        Err(io::Error::last_os_error())
+    }
+}

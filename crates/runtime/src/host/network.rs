@@ -1,0 +1,53 @@
+//! TCP sockets.
+
+use std::{io, net::SocketAddr};
+
+use async_trait::async_trait;
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::{Connection, Listener, Network, ReadHalf, WriteHalf};
+
+pub(super) struct HostNetwork;
+
+#[async_trait]
+impl Network for HostNetwork {
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        let listener = TcpListener::bind(address).await?;
+        Ok(Box::new(HostListener {
+            address: listener.local_addr()?,
+            listener,
+        }))
+    }
+
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
+        configure_stream(TcpStream::connect(address).await?)
+    }
+}
+
+struct HostListener {
+    listener: TcpListener,
+    address: SocketAddr,
+}
+
+#[async_trait]
+impl Listener for HostListener {
+    async fn accept(&mut self) -> io::Result<Box<dyn Connection>> {
+        configure_stream(self.listener.accept().await?.0)
+    }
+
+    fn get_local_address(&self) -> String {
+        self.address.to_string()
+    }
+}
+
+fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Connection>> {
+    stream.set_nodelay(true)?;
+    Ok(Box::new(stream))
+}
+
+impl Connection for TcpStream {
+    fn into_halves(self: Box<Self>) -> io::Result<(ReadHalf, WriteHalf)> {
+        let (reader, writer) = TcpStream::from_std(self.into_std()?)?.into_split();
+        Ok((Box::new(reader), Box::new(writer)))
+    }
+}

@@ -1,0 +1,158 @@
+//! Adapts the bulk rate to foreground tail latency, once per window.
+
+use std::{
+    mem,
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use super::{ForegroundOperation, update_geometric_mean};
+
+const WINDOW: Duration = Duration::from_millis(100);
+
+/// A window is congested if a tail latency exceeds this multiple of its baseline plus one bulk request.
+const CONGESTION_RATIO: f64 = 2.0;
+const DECREASE_FACTOR: f64 = 0.85;
+
+/// The rate grows by this fraction times the number of consecutive uncongested windows: slowly near
+/// the limit that it has just found, and quickly once that limit is gone.
+const INCREASE_STEP: f64 = 0.01;
+
+/// The rate stays above this share of the capacity, so that repairs always end.
+const FLOOR_SHARE: f64 = 0.25;
+const MIN_BYTES_PER_SECOND: f64 = 2e6;
+
+pub(super) struct RateController {
+    /// Infinite until the first congestion.
+    bytes_per_second: f64,
+    /// The throughput of the windows in which the disk, not the rate, was the limit.
+    capacity_bytes_per_second: f64,
+    uncongested_window_count: u32,
+    window_start_time: Instant,
+    bulk: BulkWindow,
+    /// Indexed by [`ForegroundOperation`].
+    foreground: [LatencyTracker; 2],
+}
+
+#[derive(Default)]
+struct BulkWindow {
+    byte_count: usize,
+    busy_time: Duration,
+    delay_time: Duration,
+    request_seconds: f64,
+}
+
+#[derive(Default)]
+struct LatencyTracker {
+    window_latencies: Vec<Duration>,
+    /// The usual tail latency without bulk I/O.
+    baseline_seconds: Option<f64>,
+}
+
+impl LatencyTracker {
+    /// Returns whether the window was congested. The baseline rises only if `is_baseline_sample`.
+    fn close_window(&mut self, request_seconds: f64, is_baseline_sample: bool) -> bool {
+        let latencies = &mut self.window_latencies;
+        let Some(minimum) = latencies.iter().min() else {
+            return false;
+        };
+        let baseline_seconds = self
+            .baseline_seconds
+            .get_or_insert(minimum.as_secs_f64().max(1e-6));
+        let tail_index = latencies.len() * 99 / 100;
+        let tail_seconds = latencies.select_nth_unstable(tail_index).1.as_secs_f64();
+        latencies.clear();
+        let is_congested = tail_seconds > CONGESTION_RATIO * (*baseline_seconds + request_seconds);
+        if is_baseline_sample {
+            update_geometric_mean(baseline_seconds, tail_seconds, 0.2);
+        } else if tail_seconds < *baseline_seconds {
+            update_geometric_mean(baseline_seconds, tail_seconds, 0.02);
+        }
+        is_congested
+    }
+}
+
+impl RateController {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            bytes_per_second: f64::INFINITY,
+            capacity_bytes_per_second: MIN_BYTES_PER_SECOND,
+            uncongested_window_count: 0,
+            window_start_time: now,
+            bulk: BulkWindow::default(),
+            foreground: Default::default(),
+        }
+    }
+
+    pub fn get_bytes_per_second(&self) -> f64 {
+        self.bytes_per_second
+    }
+
+    pub fn record_foreground(&mut self, operation: ForegroundOperation, interval: Range<Instant>) {
+        self.advance_window(interval.start);
+        self.foreground[operation as usize]
+            .window_latencies
+            .push(interval.end - interval.start);
+    }
+
+    /// `delay` is the pause after the request, and `request_seconds` its intended duration.
+    pub fn record_bulk(
+        &mut self,
+        byte_count: usize,
+        interval: Range<Instant>,
+        delay: Duration,
+        request_seconds: f64,
+    ) {
+        self.advance_window(interval.start);
+        self.bulk.byte_count += byte_count;
+        self.bulk.busy_time += interval.end - interval.start;
+        self.bulk.delay_time += delay;
+        self.bulk.request_seconds = self.bulk.request_seconds.max(request_seconds);
+    }
+
+    /// Windows advance by start times, so that all requests of one stall fall into the same window.
+    fn advance_window(&mut self, start_time: Instant) {
+        if start_time >= self.window_start_time + WINDOW {
+            self.window_start_time = start_time;
+            self.close_window();
+        }
+    }
+
+    fn get_floor(&self) -> f64 {
+        MIN_BYTES_PER_SECOND.max(FLOOR_SHARE * self.capacity_bytes_per_second)
+    }
+
+    fn close_window(&mut self) {
+        let bulk = mem::take(&mut self.bulk);
+        let demand_time = bulk.busy_time + bulk.delay_time;
+        let throughput = bulk.byte_count as f64 / demand_time.as_secs_f64();
+        let is_disk_limited = throughput < 0.9 * self.bytes_per_second;
+        // Latency that persists at the floor has another cause, and becomes the new baseline.
+        let is_at_floor = self.bytes_per_second <= self.get_floor() && !is_disk_limited;
+        let is_baseline_sample = demand_time < WINDOW / 10 || is_at_floor;
+        let mut is_congested = false;
+        for tracker in &mut self.foreground {
+            is_congested |= tracker.close_window(bulk.request_seconds, is_baseline_sample);
+        }
+        if demand_time < WINDOW / 2 {
+            return;
+        }
+
+        if throughput > self.capacity_bytes_per_second {
+            self.capacity_bytes_per_second = throughput;
+        } else if is_disk_limited {
+            update_geometric_mean(&mut self.capacity_bytes_per_second, throughput, 0.1);
+        }
+        if is_congested {
+            self.uncongested_window_count = 0;
+            // One window says little about the capacity, so it lowers the rate by at most half.
+            let ceiling = self.bytes_per_second.min(self.capacity_bytes_per_second);
+            self.bytes_per_second = self
+                .get_floor()
+                .max(DECREASE_FACTOR * throughput.clamp(0.6 * ceiling, ceiling));
+        } else if !is_disk_limited {
+            self.uncongested_window_count += 1;
+            self.bytes_per_second *= 1.0 + INCREASE_STEP * f64::from(self.uncongested_window_count);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The executors, thread pools, clock and random generator of a real process.
+
+use std::{
+    io,
+    panic::AssertUnwindSafe,
+    time::{Duration, SystemTime},
+};
+
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::{runtime::Handle, task::AbortHandle};
+
+use super::thread_pool::{ThreadPool, ThreadPriority};
+use crate::{Executor, Platform, Pool, task::Job};
+
+pub(super) struct HostPlatform {
+    foreground_executor: Handle,
+    control_executor: Handle,
+    bulk_executor: Handle,
+    owned_executors: Vec<tokio::runtime::Runtime>,
+    query_pool: ThreadPool,
+    background_pool: ThreadPool,
+    core_count: usize,
+}
+
+impl HostPlatform {
+    pub fn new(core_count: usize) -> io::Result<Self> {
+        // A node keeps its data files and several connections per peer open, which exceeds the
+        // usual soft limit of 1,024 descriptors.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(
+            Resource::Nofile,
+            Rlimit {
+                current: maximum,
+                maximum,
+            },
+        )?;
+
+        let query_pool = ThreadPool::new("query", core_count, ThreadPriority::Normal)?;
+        let background_pool = ThreadPool::new("background", core_count, ThreadPriority::Low)?;
+        let control = build_executor("control", 1, ThreadPriority::Normal)?;
+        let bulk = build_executor("bulk", core_count.div_ceil(4), ThreadPriority::Low)?;
+        Ok(Self {
+            foreground_executor: Handle::current(),
+            control_executor: control.handle().clone(),
+            bulk_executor: bulk.handle().clone(),
+            owned_executors: vec![control, bulk],
+            query_pool,
+            background_pool,
+            core_count,
+        })
+    }
+}
+
+fn build_executor(
+    name: &str,
+    thread_count: usize,
+    priority: ThreadPriority,
+) -> io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name(name)
+        .on_thread_start(move || priority.apply_to_current_thread())
+        .enable_all()
+        .build()
+}
+
+impl Platform for HostPlatform {
+    fn spawn_future(&self, executor: Executor, future: BoxFuture<'static, ()>) -> AbortHandle {
+        let executor = match executor {
+            Executor::Foreground => &self.foreground_executor,
+            Executor::Control => &self.control_executor,
+            Executor::Bulk => &self.bulk_executor,
+        };
+        let future = AssertUnwindSafe(future)
+            .catch_unwind()
+            .unwrap_or_else(|_| std::process::abort());
+        executor.spawn(future).abort_handle()
+    }
+
+    fn submit_job(&self, pool: Pool, job: Job) {
+        match pool {
+            Pool::Query => self.query_pool.submit_job(job),
+            Pool::Background => self.background_pool.submit_job(job),
+        }
+    }
+
+    fn get_thread_count(&self, _pool: Pool) -> usize {
+        self.core_count
+    }
+
+    fn generate_random_u64(&self) -> u64 {
+        rand::random()
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn stop_node(&self, reason: &str) -> ! {
+        eprintln!("fatal error, stopping the node: {reason}");
+        std::process::exit(1)
+    }
+}
+
+impl Drop for HostPlatform {
+    fn drop(&mut self) {
+        // A plain drop blocks, which tokio forbids inside a task.
+        self.owned_executors
+            .drain(..)
+            .for_each(tokio::runtime::Runtime::shutdown_background);
+    }
+}

@@ -1,0 +1,223 @@
+//! Tests of the Linux runtime, in temporary directories and on loopback sockets.
+
+use std::{io::ErrorKind, os::unix::process::ExitStatusExt, path::Path, process::Command};
+
+use liveshard_runtime::{
+    AlignedBuffer, BulkClass, CachePolicy, Executor, OpenMode, OpenOptions, Pool, Runtime,
+};
+use rustix::process::{Resource, Rlimit, Signal, getpriority_process, setrlimit};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+const CLASS: BulkClass = BulkClass::Transfer;
+
+fn create_runtime() -> (Runtime, TempDir) {
+    let directory = TempDir::new().unwrap();
+    (Runtime::from_host(directory.path()).unwrap(), directory)
+}
+
+fn generate_content(length: usize) -> Vec<u8> {
+    (0u32..).flat_map(u32::to_le_bytes).take(length).collect()
+}
+
+async fn write_bulk_file(
+    runtime: &Runtime,
+    path: &Path,
+    content: &[u8],
+    cache_policy: CachePolicy,
+) {
+    let mut writer = runtime
+        .get_bulk_io()
+        .create_writer(path, CLASS, cache_policy)
+        .await
+        .unwrap();
+    for chunk in content.chunks(70_001) {
+        writer.write_all(chunk).await.unwrap();
+    }
+    assert_eq!(writer.finish_file().await.unwrap(), content.len() as u64);
+}
+
+#[tokio::test]
+async fn second_user_of_a_data_directory_is_refused() {
+    let (_runtime, directory) = create_runtime();
+    assert_eq!(
+        Runtime::from_host(directory.path()).unwrap_err().kind(),
+        ErrorKind::ResourceBusy
+    );
+}
+
+#[tokio::test]
+async fn files_of_any_length_are_read_back_by_every_reader() {
+    let (runtime, _directory) = create_runtime();
+    let path = Path::new("file");
+    for cache_policy in [CachePolicy::Bypass, CachePolicy::Retain] {
+        for length in [0, 1, 4096, 4097, 2 << 20, 5_000_001] {
+            let content = generate_content(length);
+            write_bulk_file(&runtime, path, &content, cache_policy).await;
+            assert!(runtime.get_bulk_io().read_file(path, CLASS).await.unwrap() == content);
+
+            let (middle, end) = (length as u64 / 3, length as u64);
+            for is_direct in [true, false] {
+                let options = OpenOptions {
+                    is_direct,
+                    ..OpenOptions::default()
+                };
+                let file = runtime
+                    .get_disk()
+                    .open_file_with(path, options)
+                    .await
+                    .unwrap();
+                let parts = file
+                    .read_batch(&[0..middle, middle..middle, middle..end])
+                    .await
+                    .unwrap();
+                assert!(parts.concat() == content);
+                assert_eq!(
+                    file.read_at(middle, length + 1).await.unwrap_err().kind(),
+                    ErrorKind::UnexpectedEof
+                );
+            }
+            runtime.get_bulk_io().warm_file(path, CLASS).await.unwrap();
+            assert!(runtime.get_disk().read_file(path).await.unwrap() == content);
+        }
+    }
+}
+
+#[tokio::test]
+async fn resumed_writer_keeps_the_prefix_and_drops_the_rest() {
+    let (runtime, _directory) = create_runtime();
+    let (path, content) = (Path::new("file"), generate_content(20_000));
+    write_bulk_file(&runtime, path, &content, CachePolicy::Bypass).await;
+    let resume_writer = |offset| {
+        runtime
+            .get_bulk_io()
+            .resume_writer(path, offset, CLASS, CachePolicy::Bypass)
+    };
+    assert!(resume_writer(20_001).await.is_err());
+    let mut writer = resume_writer(5000).await.unwrap();
+    writer.write_all(b"suffix").await.unwrap();
+    writer.finish_file().await.unwrap();
+    assert_eq!(
+        runtime.get_disk().read_file(path).await.unwrap(),
+        [&content[..5000], b"suffix"].concat()
+    );
+}
+
+#[tokio::test]
+async fn durable_direct_write_extends_the_file() {
+    let (runtime, _directory) = create_runtime();
+    let options = OpenOptions {
+        mode: OpenMode::Create,
+        is_direct: true,
+        ..OpenOptions::default()
+    };
+    let file = runtime
+        .get_disk()
+        .open_file_with(Path::new("file"), options)
+        .await
+        .unwrap();
+    let mut buffer = AlignedBuffer::default();
+    buffer.extend_from_slice(b"record");
+    file.write_durably(4096, buffer.into_blocks())
+        .await
+        .unwrap();
+    assert_eq!(file.read_at(4095, 8).await.unwrap(), "\0record\0");
+}
+
+#[tokio::test]
+async fn reclaimer_preserves_hard_links_and_open_handles() {
+    let (runtime, _directory) = create_runtime();
+    let (disk, content) = (runtime.get_disk(), generate_content(9 << 20));
+    disk.create_directory(Path::new("tree/nested"))
+        .await
+        .unwrap();
+    for path in ["tree/linked", "tree/open", "tree/nested/unused"] {
+        write_bulk_file(&runtime, Path::new(path), &content, CachePolicy::Bypass).await;
+    }
+    disk.create_hard_link(Path::new("tree/linked"), Path::new("link"))
+        .await
+        .unwrap();
+    let open_file = disk.open_file(Path::new("tree/open")).await.unwrap();
+
+    runtime.get_reclaimer().enqueue_removal("tree".into());
+    runtime.get_reclaimer().wait_until_idle().await;
+    assert!(!disk.has_path(Path::new("tree")).await.unwrap());
+    assert_eq!(disk.list_directory(Path::new("trash")).await.unwrap(), []);
+    assert!(disk.read_file(Path::new("link")).await.unwrap() == content);
+    assert!(open_file.read_at(0, content.len()).await.unwrap() == content);
+}
+
+#[tokio::test]
+async fn only_background_threads_have_low_priority() {
+    let (runtime, _directory) = create_runtime();
+    let get_nice_value = || getpriority_process(None).unwrap();
+    let (normal, low) = (get_nice_value(), (get_nice_value() + 10).min(19));
+    assert_eq!(
+        runtime.run_blocking(Pool::Query, get_nice_value).await,
+        normal
+    );
+    assert_eq!(
+        runtime.run_blocking(Pool::Background, get_nice_value).await,
+        low
+    );
+    assert_eq!(
+        runtime
+            .spawn_task_on(Executor::Control, async move { get_nice_value() })
+            .await,
+        normal
+    );
+    assert_eq!(
+        runtime
+            .spawn_task_on(Executor::Bulk, async move { get_nice_value() })
+            .await,
+        low
+    );
+}
+
+#[tokio::test]
+async fn split_connection_does_not_depend_on_the_accepting_executor() {
+    let (runtime, _directory) = create_runtime();
+    let mut listener = runtime.get_network().listen("127.0.0.1:0").await.unwrap();
+    let client = runtime
+        .get_network()
+        .connect(&listener.get_local_address())
+        .await
+        .unwrap();
+    let server = listener.accept().await.unwrap();
+    let exchange = runtime.spawn_task_on(Executor::Control, async {
+        let ((mut reader, _), (_, mut writer)) = (server.into_halves()?, client.into_halves()?);
+        tokio::try_join!(reader.read_u8(), writer.write_u8(7))
+    });
+    // This blocks the only foreground thread.
+    assert_eq!(futures::executor::block_on(exchange).unwrap().0, 7);
+}
+
+#[tokio::test]
+async fn panic_in_a_task_aborts_the_process() {
+    const DIRECTORY_VARIABLE: &str = "LIVESHARD_PANIC_TEST_DIRECTORY";
+    if let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE) {
+        setrlimit(
+            Resource::Core,
+            Rlimit {
+                current: Some(0),
+                maximum: Some(0),
+            },
+        )
+        .unwrap();
+        let runtime = Runtime::from_host(Path::new(&directory)).unwrap();
+        runtime
+            .spawn_task::<()>(async { panic!("bug") })
+            .try_join()
+            .await;
+        return;
+    }
+    let directory = TempDir::new().unwrap();
+    let output = Command::new(std::env::current_exe().unwrap())
+        .args(["--exact", "panic_in_a_task_aborts_the_process"])
+        .env(DIRECTORY_VARIABLE, directory.path())
+        .output();
+    assert_eq!(
+        output.unwrap().status.signal(),
+        Some(Signal::ABORT.as_raw())
+    );
+}
