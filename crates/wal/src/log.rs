@@ -1,0 +1,224 @@
+//! The public handle of the log.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use liveshard_model::ReplicaId;
+use liveshard_runtime::{Runtime, Task};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+use crate::{
+    Entry, GroupState, LogPosition, WalError, WalOptions, WalSequence,
+    format::{FIRST_FILE_NUMBER, Mutation, Record},
+    group::Group,
+    maintenance::Maintenance,
+    reader::ReadPlan,
+    recovery::recover_log,
+    state::Shared,
+    writer::Writer,
+};
+
+const MAX_PENDING_BYTES: usize = 64 << 20;
+
+/// Clones share one log, and dropping the last one stops it. A group is created by its first mutation.
+#[derive(Clone)]
+pub struct Wal {
+    shared: Arc<Shared>,
+    _tasks: Arc<[Task<()>; 2]>,
+}
+
+impl Wal {
+    /// Recovers or creates the log in `wal/`. Everything recovered is durable.
+    pub async fn open(runtime: &Runtime, mut options: WalOptions) -> Result<Self, WalError> {
+        let disk_bytes = runtime.get_disk().get_space().await?.total_bytes;
+        options.target_total_bytes = options.target_total_bytes.min(disk_bytes / 8);
+        options.max_file_bytes = options.max_file_bytes.min(disk_bytes / 64);
+
+        let log = recover_log(runtime).await?;
+        let is_new = log.state.files.is_empty();
+        let shared = Arc::new(Shared {
+            runtime: runtime.clone(),
+            options,
+            durable_sequence: watch::Sender::new(log.state.submitted_sequence),
+            state: Mutex::new(log.state),
+            writer_wakeup: Notify::new(),
+            maintenance_wakeup: Notify::new(),
+        });
+        let mut maintenance = Maintenance::new(shared.clone(), log.free_paths);
+        if is_new {
+            maintenance
+                .add_log_file(FIRST_FILE_NUMBER, shared.options.min_file_bytes)
+                .await?;
+        }
+        let mut writer = Writer::new(shared.clone(), log.tail_offset, log.next_batch_number);
+        // An empty batch takes the number of a torn one, so that no later recovery can accept it.
+        writer.commit_records(Vec::new()).await;
+        let tasks = [
+            runtime.spawn_task(writer.run_commit_loop()),
+            runtime.spawn_task(maintenance.run_maintenance_loop()),
+        ];
+        Ok(Self {
+            shared,
+            _tasks: Arc::new(tasks),
+        })
+    }
+
+    pub fn list_groups(&self) -> Vec<ReplicaId> {
+        self.shared.state.lock().groups.keys().copied().collect()
+    }
+
+    /// Returns the state after all submitted mutations, durable or not.
+    pub fn get_group_state(&self, replica_id: ReplicaId) -> Option<GroupState> {
+        self.shared
+            .state
+            .lock()
+            .groups
+            .get(&replica_id)
+            .map(Group::to_state)
+    }
+
+    /// Atomically replaces all entries from `entries[0].index` on. `entries` is non-empty and
+    /// consecutive, and starts in `purged.index + 1..=last index + 1`.
+    pub fn append_entries(&self, replica_id: ReplicaId, entries: Vec<Entry>) -> WalSequence {
+        let first_index = entries.first().expect("entries is not empty").index;
+        assert!(
+            entries.is_sorted_by(|previous, next| previous.index + 1 == next.index),
+            "entries of replica {replica_id} from index {first_index} are not consecutive"
+        );
+        self.shared.submit_record(|state| {
+            let group = state.get_or_create_group(replica_id);
+            let valid_indexes = group.purged.index + 1..=group.get_last_index() + 1;
+            assert!(
+                valid_indexes.contains(&first_index),
+                "replica {replica_id} appends at index {first_index}, expected {valid_indexes:?}"
+            );
+            Record {
+                mutation: Mutation::Append(replica_id),
+                entries,
+            }
+        })
+    }
+
+    pub fn set_hard_state(&self, replica_id: ReplicaId, hard_state: Bytes) -> WalSequence {
+        self.shared.submit_record(|_| {
+            Record::from_mutation(Mutation::SetHardState(replica_id, hard_state))
+        })
+    }
+
+    /// Discards the entries up to and including `index`, which is at most the last index.
+    pub fn purge_prefix(&self, replica_id: ReplicaId, index: u64) -> WalSequence {
+        self.discard_entries(replica_id, |group| {
+            let last_index = group.get_last_index();
+            assert!(
+                index <= last_index,
+                "replica {replica_id} purges index {index}, expected at most {last_index}"
+            );
+            Mutation::Purge(
+                replica_id,
+                group
+                    .get_term(index)
+                    .map_or(group.purged, |term| LogPosition { index, term }),
+            )
+        })
+    }
+
+    /// Discards all entries and keeps the hard state. The next entry is `position.index + 1`.
+    pub fn reset_group(&self, replica_id: ReplicaId, position: LogPosition) -> WalSequence {
+        self.discard_entries(replica_id, |_| Mutation::Reset(replica_id, position))
+    }
+
+    pub fn remove_group(&self, replica_id: ReplicaId) -> WalSequence {
+        self.discard_entries(replica_id, |_| Mutation::Remove(replica_id))
+    }
+
+    /// Returns the longest prefix of the non-empty range `indexes` that exists at the first poll,
+    /// durable or not, and fits in `max_bytes`. The first entry is returned regardless of its size.
+    pub async fn read_entries(
+        &self,
+        replica_id: ReplicaId,
+        indexes: Range<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, WalError> {
+        let plan = ReadPlan::new(&self.shared.state.lock(), replica_id, indexes, max_bytes)?;
+        plan.read_entries().await
+    }
+
+    pub fn get_submitted_sequence(&self) -> WalSequence {
+        self.shared.state.lock().submitted_sequence
+    }
+
+    pub fn get_durable_sequence(&self) -> WalSequence {
+        *self.shared.durable_sequence.borrow()
+    }
+
+    pub fn subscribe_durable_sequence(&self) -> watch::Receiver<WalSequence> {
+        self.shared.durable_sequence.subscribe()
+    }
+
+    pub async fn wait_until_durable(&self, sequence: WalSequence) {
+        self.shared.wait_until_durable(sequence).await;
+    }
+
+    /// Returns the approximate size of the records that are submitted and not yet durable.
+    pub fn get_pending_bytes(&self) -> u64 {
+        self.shared.state.lock().pending_bytes as u64
+    }
+
+    /// While true (too many pending bytes, or a full disk), callers must not append entries:
+    /// reject proposals and drop append messages.
+    pub fn is_overloaded(&self) -> bool {
+        let state = self.shared.state.lock();
+        state.pending_bytes >= MAX_PENDING_BYTES || state.is_disk_full()
+    }
+
+    /// Returns the total size of the group's entries after `index`.
+    pub fn get_retained_bytes(&self, replica_id: ReplicaId, index: u64) -> u64 {
+        self.shared
+            .state
+            .lock()
+            .groups
+            .get(&replica_id)
+            .map_or(0, |group| group.sum_bytes_after(index))
+    }
+
+    /// Returns the groups that should purge, each with the index through which it pins old files.
+    /// Cheap enough to poll on a timer.
+    ///
+    /// Files are old beyond [`WalOptions::target_total_bytes`], and all are on a full disk. A group
+    /// that has no entry within a quarter of that size is reported too, since it is idle and alone
+    /// would keep the log at its full size.
+    pub fn get_pinning_groups(&self) -> BTreeMap<ReplicaId, u64> {
+        let state = self.shared.state.lock();
+        let budget_bytes = if state.is_disk_full() {
+            0
+        } else {
+            self.shared.options.target_total_bytes
+        };
+        let first_kept_file = state.find_first_file_within(budget_bytes);
+        let first_recent_file = state.find_first_file_within(budget_bytes / 4);
+        let find_pinning_index = |group: &Group| {
+            let idle_index = group
+                .find_last_index_before(first_recent_file)
+                .filter(|index| *index == group.get_last_index());
+            idle_index.or_else(|| group.find_last_index_before(first_kept_file))
+        };
+        state
+            .groups
+            .iter()
+            .filter_map(|(id, group)| Some((*id, find_pinning_index(group)?)))
+            .collect()
+    }
+
+    fn discard_entries(
+        &self,
+        replica_id: ReplicaId,
+        build_mutation: impl FnOnce(&Group) -> Mutation,
+    ) -> WalSequence {
+        let sequence = self.shared.submit_record(|state| {
+            Record::from_mutation(build_mutation(state.get_or_create_group(replica_id)))
+        });
+        self.shared.maintenance_wakeup.notify_one();
+        sequence
+    }
+}

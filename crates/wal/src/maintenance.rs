@@ -1,0 +1,207 @@
+//! Releases files that hold no retained entry, and prepares the next file, off the commit path.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use liveshard_runtime::{AlignedBuffer, BLOCK_BYTES, File, IoPriority, OpenMode};
+
+use crate::{
+    format::{DIRECTORY, FileHeader, Mutation, Record, format_log_path},
+    state::{BULK_PRIORITY, LogFile, Shared, open_direct_file},
+};
+
+/// Released files beyond this count are deleted instead of kept for reuse.
+const MAX_FREE_FILE_COUNT: usize = 4;
+const ZERO_FILL_CHUNK_BYTES: u64 = 1 << 20;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Maintenance {
+    shared: Arc<Shared>,
+    /// Files whose content is irrelevant. They are durably not named like log files.
+    free_paths: Vec<PathBuf>,
+}
+
+impl Maintenance {
+    pub fn new(shared: Arc<Shared>, free_paths: Vec<PathBuf>) -> Self {
+        let mut maintenance = Self {
+            shared,
+            free_paths: Vec::new(),
+        };
+        free_paths
+            .into_iter()
+            .for_each(|path| maintenance.add_free_file(path));
+        maintenance
+    }
+
+    pub async fn run_maintenance_loop(mut self) {
+        loop {
+            if let Err(error) = self.release_files().await {
+                self.shared
+                    .runtime
+                    .stop_node(format!("releasing a WAL file failed: {error}"));
+            }
+            let result = self.ensure_spare_file().await;
+            self.shared.state.lock().is_spare_out_of_space = result.is_err();
+            match result {
+                Ok(()) => self.shared.maintenance_wakeup.notified().await,
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                    tracing::warn!(%error, "no disk space for the next WAL file");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                Err(error) => self
+                    .shared
+                    .runtime
+                    .stop_node(format!("preparing a WAL file failed: {error}")),
+            }
+        }
+    }
+
+    /// Adds an empty log file of at least `min_length` bytes.
+    pub async fn add_log_file(&mut self, file_number: u64, min_length: u64) -> io::Result<()> {
+        let (free_path, mode) = match self.free_paths.pop() {
+            Some(path) => (path, OpenMode::Write),
+            None => (self.generate_free_path(), OpenMode::Create),
+        };
+        let runtime = &self.shared.runtime;
+        let prepare_file = async {
+            let bulk_handle = open_direct_file(runtime, &free_path, mode, BULK_PRIORITY).await?;
+            let commit_handle =
+                open_direct_file(runtime, &free_path, OpenMode::Write, IoPriority::Foreground)
+                    .await?;
+            let length = extend_with_zeros(&*bulk_handle, min_length).await?;
+            let header = FileHeader {
+                file_number,
+                salt: runtime.generate_random_u64(),
+            };
+            bulk_handle.write_at(0, header.to_block()).await?;
+            bulk_handle.sync_data().await?;
+            self.rename_durably(&free_path, &format_log_path(file_number))
+                .await?;
+            io::Result::Ok(LogFile {
+                header,
+                length,
+                commit_handle,
+                bulk_handle,
+            })
+        };
+        let file = prepare_file
+            .await
+            .inspect_err(|_| runtime.get_reclaimer().enqueue_removal(free_path))?;
+        self.shared.state.lock().files.insert(file_number, file);
+        Ok(())
+    }
+
+    async fn ensure_spare_file(&mut self) -> io::Result<()> {
+        let min_length = self.shared.options.min_file_bytes;
+        let (file_number, length) = {
+            let state = self.shared.state.lock();
+            if state.has_spare_file() {
+                return Ok(());
+            }
+            let length = if state.has_large_batches || state.is_disk_full() {
+                min_length
+            } else {
+                self.shared
+                    .options
+                    .max_file_bytes
+                    .min(2 * state.files[&state.active_file_number].length)
+            };
+            (state.active_file_number + 1, length)
+        };
+        self.shared.runtime.pass_failpoint("wal.prepare_file").await;
+        let free_bytes = self.shared.runtime.get_disk().get_space().await?.free_bytes;
+        self.add_log_file(file_number, length.min(free_bytes / 4).max(min_length))
+            .await
+    }
+
+    async fn release_files(&mut self) -> io::Result<()> {
+        let released_numbers = {
+            let state = self.shared.state.lock();
+            *state.files.keys().next().expect("the active file exists")
+                ..state.find_first_used_file()
+        };
+        if released_numbers.is_empty() {
+            return Ok(());
+        }
+        // Once the checkpoint is durable, so are the records that discarded the files' entries.
+        let sequence = self.shared.submit_record(|state| {
+            let groups = state
+                .groups
+                .iter()
+                .map(|(id, group)| (*id, group.hard_state.clone(), group.purged))
+                .collect();
+            Record::from_mutation(Mutation::Checkpoint {
+                first_file_number: released_numbers.end,
+                groups,
+            })
+        });
+        self.shared.wait_until_durable(sequence).await;
+        // One durable rename at a time keeps the remaining file numbers consecutive after a crash.
+        for file_number in released_numbers {
+            let free_path = self.generate_free_path();
+            self.rename_durably(&format_log_path(file_number), &free_path)
+                .await?;
+            let file = self
+                .shared
+                .state
+                .lock()
+                .files
+                .remove(&file_number)
+                .expect("file numbers are consecutive");
+            let has_reader = Arc::strong_count(&file.bulk_handle) > 1;
+            drop(file);
+            if has_reader {
+                self.shared
+                    .runtime
+                    .get_reclaimer()
+                    .enqueue_removal(free_path);
+            } else {
+                self.add_free_file(free_path);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_free_file(&mut self, path: PathBuf) {
+        if self.free_paths.len() < MAX_FREE_FILE_COUNT {
+            self.free_paths.push(path);
+        } else {
+            self.shared.runtime.get_reclaimer().enqueue_removal(path);
+        }
+    }
+
+    fn generate_free_path(&self) -> PathBuf {
+        format!(
+            "{DIRECTORY}/{:016x}.free",
+            self.shared.runtime.generate_random_u64()
+        )
+        .into()
+    }
+
+    async fn rename_durably(&self, source: &Path, target: &Path) -> io::Result<()> {
+        let disk = self.shared.runtime.get_disk();
+        disk.rename_path(source, target).await?;
+        disk.sync_parent_directory(target).await
+    }
+}
+
+/// Returns the new length. Unlike blocks from `fallocate`, written blocks can be overwritten
+/// without a file system journal commit.
+async fn extend_with_zeros(file: &dyn File, min_length: u64) -> io::Result<u64> {
+    let block_bytes = BLOCK_BYTES as u64;
+    let mut offset = file.get_len().await? / block_bytes * block_bytes;
+    let length = min_length.next_multiple_of(block_bytes).max(offset);
+    let zeros = AlignedBuffer::from_zeros(ZERO_FILL_CHUNK_BYTES.min(length - offset) as usize)
+        .into_blocks();
+    while offset < length {
+        let chunk_bytes = ZERO_FILL_CHUNK_BYTES.min(length - offset);
+        file.write_at(offset, zeros.slice(..chunk_bytes as usize))
+            .await?;
+        offset += chunk_bytes;
+    }
+    Ok(length)
+}
