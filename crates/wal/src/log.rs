@@ -172,6 +172,17 @@ impl Wal {
         state.pending_bytes >= MAX_PENDING_BYTES || state.is_disk_full()
     }
 
+    /// Returns the size of all log files, including preallocated space.
+    pub fn get_total_bytes(&self) -> u64 {
+        self.shared
+            .state
+            .lock()
+            .files
+            .values()
+            .map(|file| file.length)
+            .sum()
+    }
+
     /// Returns the total size of the group's entries after `index`.
     pub fn get_retained_bytes(&self, replica_id: ReplicaId, index: u64) -> u64 {
         self.shared
