@@ -14,6 +14,9 @@ const WINDOW: Duration = Duration::from_millis(100);
 const CONGESTION_RATIO: f64 = 2.0;
 const DECREASE_FACTOR: f64 = 0.85;
 
+/// A constant, because the first latencies may be measured during a stall that bulk I/O caused.
+const INITIAL_BASELINE_SECONDS: f64 = 0.0005;
+
 /// The rate grows by this fraction times the number of consecutive uncongested windows: slowly near
 /// the limit that it has just found, and quickly once that limit is gone.
 const INCREASE_STEP: f64 = 0.01;
@@ -53,12 +56,12 @@ impl LatencyTracker {
     /// Returns whether the window was congested. The baseline rises only if `is_baseline_sample`.
     fn close_window(&mut self, request_seconds: f64, is_baseline_sample: bool) -> bool {
         let latencies = &mut self.window_latencies;
-        let Some(minimum) = latencies.iter().min() else {
+        if latencies.is_empty() {
             return false;
-        };
+        }
         let baseline_seconds = self
             .baseline_seconds
-            .get_or_insert(minimum.as_secs_f64().max(1e-6));
+            .get_or_insert(INITIAL_BASELINE_SECONDS);
         let tail_index = latencies.len() * 99 / 100;
         let tail_seconds = latencies.select_nth_unstable(tail_index).1.as_secs_f64();
         latencies.clear();

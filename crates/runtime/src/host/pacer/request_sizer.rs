@@ -59,7 +59,8 @@ impl RequestSizer {
             } else {
                 0.1
             };
-            update_geometric_mean(&mut self.fixed_cost_seconds, latency_seconds, weight);
+            let sample = latency_seconds.min(4.0 * self.fixed_cost_seconds);
+            update_geometric_mean(&mut self.fixed_cost_seconds, sample, weight);
         } else if byte_count >= self.last_chosen_bytes / 2
             || latency_seconds > self.get_request_seconds(0.0)
         {
