@@ -1,0 +1,150 @@
+//! REST requests that manage and observe the benchmark's collection.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use reqwest::Method;
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::COLLECTION_NAME;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Deserialize)]
+pub struct Replica {
+    pub shard_id: u32,
+    #[serde(default)]
+    pub peer_id: u64,
+    state: String,
+}
+
+impl Replica {
+    pub fn is_active(&self) -> bool {
+        self.state == "Active"
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Transfer {
+    pub shard_id: u32,
+    pub from: u64,
+    pub to: u64,
+    pub comment: Option<String>,
+}
+
+/// The collection's replicas and transfers, as known to the node `peer_id`.
+#[derive(Deserialize)]
+pub struct Placement {
+    pub peer_id: u64,
+    local_shards: Vec<Replica>,
+    remote_shards: Vec<Replica>,
+    pub shard_transfers: Vec<Transfer>,
+}
+
+impl Placement {
+    pub fn from_json(json: Value) -> Result<Self> {
+        let mut placement: Self = serde_json::from_value(json)?;
+        for replica in &mut placement.local_shards {
+            replica.peer_id = placement.peer_id;
+        }
+        Ok(placement)
+    }
+
+    pub fn iter_replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.local_shards.iter().chain(&self.remote_shards)
+    }
+
+    pub fn count_peer_replicas(&self, peer_id: u64) -> usize {
+        self.iter_replicas()
+            .filter(|replica| replica.peer_id == peer_id)
+            .count()
+    }
+}
+
+/// The REST interface of one node.
+#[derive(Clone)]
+pub struct AdminClient {
+    client: reqwest::Client,
+    base_url: String,
+}
+
+impl AdminClient {
+    pub fn new(base_url: &str) -> Result<Self> {
+        Ok(Self {
+            client: reqwest::Client::builder()
+                .no_proxy()
+                .timeout(REQUEST_TIMEOUT)
+                .build()?,
+            base_url: base_url.trim_end_matches('/').into(),
+        })
+    }
+
+    /// Returns the `result` field of a successful response.
+    pub async fn send_request(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<Value>,
+    ) -> Result<Value> {
+        let url = format!("{}{path}", self.base_url);
+        let mut request = self.client.request(method.clone(), &url);
+        if let Some(body) = body {
+            request = request.json(&body);
+        }
+        let response = request
+            .send()
+            .await
+            .with_context(|| format!("{method} {url} failed"))?;
+        let status = response.status();
+        ensure!(
+            status.is_success(),
+            "{method} {url} returned {status}: {}",
+            response.text().await?
+        );
+        let mut envelope: serde_json::Map<String, Value> = response.json().await?;
+        envelope
+            .remove("result")
+            .with_context(|| format!("{method} {url} returned no result"))
+    }
+
+    pub async fn send_collection_request(
+        &self,
+        method: Method,
+        path_suffix: &str,
+        body: Option<Value>,
+    ) -> Result<Value> {
+        self.send_request(
+            method,
+            &format!("/collections/{COLLECTION_NAME}{path_suffix}"),
+            body,
+        )
+        .await
+    }
+
+    pub async fn get_collection_info(&self) -> Result<Value> {
+        self.send_collection_request(Method::GET, "", None).await
+    }
+
+    pub async fn get_placement(&self) -> Result<Placement> {
+        Placement::from_json(
+            self.send_collection_request(Method::GET, "/cluster", None)
+                .await?,
+        )
+    }
+
+    pub async fn set_optimizer_parameter(&self, name: &str, value: u64) -> Result<()> {
+        let body = serde_json::json!({ "optimizers_config": { name: value } });
+        self.send_collection_request(Method::PATCH, "", Some(body))
+            .await
+            .map(drop)
+    }
+
+    pub async fn list_peer_ids(&self) -> Result<Vec<u64>> {
+        let cluster = self.send_request(Method::GET, "/cluster", None).await?;
+        let peers = cluster["peers"]
+            .as_object()
+            .with_context(|| format!("no peers in {cluster}"))?;
+        peers.keys().map(|peer_id| Ok(peer_id.parse()?)).collect()
+    }
+}

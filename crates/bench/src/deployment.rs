@@ -1,0 +1,192 @@
+//! The cluster under test: started by the benchmark, or already running.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use liveshard_testkit::{
+    ClusterOptions, DiskOptions, DiskSpeed, DiskTraffic, Launcher, LiveshardLauncher, LocalCluster,
+    LocalNode, ResourceUsage, ThrottledDisk, list_allowed_cpus, wait_until,
+};
+use tempfile::TempDir;
+
+use crate::admin::AdminClient;
+use crate::options::{DeploymentOptions, System};
+use crate::qdrant::QdrantLauncher;
+
+const DISK_OPTIONS: DiskOptions = DiskOptions {
+    capacity_bytes: 100 << 30,
+    write_cache_bytes: 0,
+};
+const JOIN_TIMEOUT: Duration = Duration::from_secs(60);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The CPUs of this process, read before it pins itself.
+static ALLOWED_CPUS: std::sync::LazyLock<Vec<usize>> =
+    std::sync::LazyLock::new(|| list_allowed_cpus().expect("a thread can read its own affinity"));
+
+/// Returns the CPUs of each node and those of the benchmark itself.
+pub fn assign_cpus(options: &DeploymentOptions) -> Result<(Vec<Vec<usize>>, &'static [usize])> {
+    let Some(cpus_per_node) = options.cpus_per_node else {
+        return Ok((Vec::new(), &ALLOWED_CPUS));
+    };
+    let server_cpu_count = cpus_per_node.saturating_mul(options.node_count).get();
+    ensure!(
+        server_cpu_count < ALLOWED_CPUS.len(),
+        "the nodes need {server_cpu_count} CPUs and the benchmark needs 1, but {} are available",
+        ALLOWED_CPUS.len()
+    );
+    let (server_cpus, client_cpus) = ALLOWED_CPUS.split_at(server_cpu_count);
+    Ok((
+        server_cpus
+            .chunks(cpus_per_node.get())
+            .map(Vec::from)
+            .collect(),
+        client_cpus,
+    ))
+}
+
+pub struct Deployment {
+    pub grpc_urls: Vec<String>,
+    /// One client per node, by node index.
+    pub admins: Vec<AdminClient>,
+    /// `None` for a cluster that was already running. Dropped before `_directory`.
+    pub cluster: Option<LocalCluster>,
+    _directory: Option<TempDir>,
+    options: DeploymentOptions,
+}
+
+impl Deployment {
+    pub async fn from_options(options: DeploymentOptions) -> Result<Self> {
+        let Some(binary_path) = &options.binary_path else {
+            return Ok(Self {
+                grpc_urls: options.grpc_urls.clone(),
+                admins: options
+                    .http_urls
+                    .iter()
+                    .map(|url| AdminClient::new(url))
+                    .collect::<Result<_>>()?,
+                cluster: None,
+                _directory: None,
+                options,
+            });
+        };
+        let binary_path = std::path::absolute(binary_path)?;
+        let extra_arguments = options.server_arguments.clone();
+        let launcher: Arc<dyn Launcher> = match options.system {
+            System::Liveshard => Arc::new(LiveshardLauncher {
+                binary_path,
+                extra_arguments,
+            }),
+            System::Qdrant => Arc::new(QdrantLauncher {
+                binary_path,
+                extra_arguments,
+            }),
+        };
+        let directory = TempDir::with_prefix_in("liveshard-", &options.work_directory)?;
+        let node_count = options.node_count.get();
+        eprintln!(
+            "Starting {node_count} nodes in {}",
+            directory.path().display()
+        );
+        let cluster_options = ClusterOptions {
+            rack_count: options.rack_count,
+            cpus_by_node: assign_cpus(&options)?.0,
+            disk: options.disk_mib_per_second.map(|_| DISK_OPTIONS),
+            ..ClusterOptions::new(directory.path(), node_count)
+        };
+        let cluster = LocalCluster::start_nodes(launcher, cluster_options).await?;
+        let mut admins = Vec::new();
+        for node in cluster.get_nodes() {
+            let admin = AdminClient::new(&node.get_http_url())?;
+            wait_until(
+                "all nodes to join",
+                JOIN_TIMEOUT,
+                POLL_INTERVAL,
+                async || Ok(admin.list_peer_ids().await?.len() == node_count),
+            )
+            .await?;
+            admins.push(admin);
+        }
+        Ok(Self {
+            grpc_urls: cluster
+                .get_nodes()
+                .iter()
+                .map(LocalNode::get_grpc_url)
+                .collect(),
+            admins,
+            cluster: Some(cluster),
+            _directory: Some(directory),
+            options,
+        })
+    }
+
+    /// Writes dirty pages first, so that a window does not measure the writeback of the ingestion.
+    pub fn throttle_disks(&self) -> Result<()> {
+        let speed = self
+            .options
+            .disk_mib_per_second
+            .map(|mib_per_second| DiskSpeed {
+                bytes_per_second: u64::from(mib_per_second.get()) << 20,
+                operations_per_second: self.options.disk_iops.get(),
+            });
+        self.iter_disks()
+            .try_for_each(|disk| disk.sync_filesystem().map(|()| disk.set_speed(speed)))
+    }
+
+    pub fn unthrottle_disks(&self) {
+        self.iter_disks().for_each(|disk| disk.set_speed(None));
+    }
+
+    /// Returns one entry per node, or none without throttled disks.
+    pub fn list_disk_traffic(&self) -> Vec<DiskTraffic> {
+        self.iter_disks().map(ThrottledDisk::get_traffic).collect()
+    }
+
+    /// Returns an error if a server process has exited by itself.
+    pub fn check_processes(&mut self) -> Result<()> {
+        self.cluster
+            .as_mut()
+            .map_or(Ok(()), LocalCluster::check_processes)
+    }
+
+    pub fn read_resource_usage(&self) -> Result<Option<ResourceUsage>> {
+        self.cluster
+            .as_ref()
+            .map(LocalCluster::read_resource_usage)
+            .transpose()
+    }
+
+    fn iter_nodes(&self) -> impl Iterator<Item = &LocalNode> {
+        self.cluster.iter().flat_map(LocalCluster::get_nodes)
+    }
+
+    fn iter_disks(&self) -> impl Iterator<Item = &ThrottledDisk> {
+        self.iter_nodes().filter_map(LocalNode::get_disk)
+    }
+
+    fn copy_logs(&self) -> Result<()> {
+        let Some(directory) = &self.options.log_directory else {
+            return Ok(());
+        };
+        std::fs::create_dir_all(directory)?;
+        for config in self.iter_nodes().map(LocalNode::get_config) {
+            let destination = directory.join(format!("node-{}.log", config.index));
+            std::fs::copy(&config.log_path, &destination)
+                .with_context(|| destination.display().to_string())?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Deployment {
+    fn drop(&mut self) {
+        // A crashed node is the likely cause of the error that ended the benchmark early.
+        while let Err(error) = self.check_processes() {
+            eprintln!("{error:#}");
+        }
+        if let Err(error) = self.copy_logs() {
+            eprintln!("cannot copy the nodes' logs: {error:#}");
+        }
+    }
+}

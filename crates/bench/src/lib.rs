@@ -1,0 +1,28 @@
+//! Benchmarks liveshard or Qdrant through the same protocol, and checks every answer.
+//! `docs/benchmarks.md` describes the method.
+
+mod admin;
+mod benchmark;
+mod catalog;
+mod checker;
+mod client;
+mod deployment;
+mod ingest;
+mod ledger;
+mod load;
+mod options;
+mod qdrant;
+mod queries;
+mod rebuild;
+mod requests;
+mod statistics;
+mod steady;
+mod tuning;
+
+pub use benchmark::{Report, run_scenario};
+pub use options::CommonOptions;
+pub use rebuild::{RebuildOptions, RebuildReport, measure_rebuild};
+pub use steady::{SteadyOptions, SteadyReport, measure_steady_state};
+
+/// The collection that a benchmark creates. It must not exist beforehand.
+const COLLECTION_NAME: &str = "benchmark_catalog";

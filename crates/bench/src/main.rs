@@ -1,0 +1,29 @@
+//! The `liveshard-bench` command line.
+
+use clap::Parser;
+use liveshard_bench::{
+    RebuildOptions, SteadyOptions, measure_rebuild, measure_steady_state, run_scenario,
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(version, about)]
+enum Scenario {
+    /// Measure latency, recall and searches per CPU-second without faults
+    Steady(SteadyOptions),
+    /// Kill a node under load and measure until redundancy is restored
+    Rebuild(RebuildOptions),
+}
+
+fn main() -> anyhow::Result<()> {
+    match Scenario::parse() {
+        Scenario::Steady(options) => {
+            run_scenario(&options.common, measure_steady_state(&options)).map(drop)
+        }
+        Scenario::Rebuild(options) => {
+            run_scenario(&options.common, measure_rebuild(&options)).map(drop)
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Query vectors, their filters, and their exact nearest neighbors.
+
+use anyhow::Result;
+use clap::ValueEnum;
+use itertools::Itertools;
+use ndarray::{Array2, ArrayView1};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+
+use crate::catalog::{
+    Catalog, FilterKind, Product, ProductFilter, QueryPurpose, Stream, create_rng,
+};
+
+/// Neighbors kept per requested result. The surplus replaces neighbors that writes remove.
+const NEIGHBORS_PER_RESULT: usize = 3;
+const BLOCK_BYTES: usize = 2 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct QueryKey {
+    pub row: usize,
+    pub filter_kind: FilterKind,
+}
+
+pub struct Neighbor {
+    pub id: u64,
+    pub score: f32,
+}
+
+pub struct FilteredQuery {
+    pub filter: ProductFilter,
+    /// The best matching points of the catalog as loaded, by descending score.
+    pub neighbors: Vec<Neighbor>,
+}
+
+impl FilteredQuery {
+    fn add_block(&mut self, first_id: u64, scores: &[f32], products: &[Product], capacity: usize) {
+        let get_threshold = |neighbors: &[Neighbor]| {
+            neighbors
+                .get(capacity - 1)
+                .map_or(f32::NEG_INFINITY, |neighbor| neighbor.score)
+        };
+        let mut threshold = get_threshold(&self.neighbors);
+        for ((&score, product), id) in scores.iter().zip(products).zip(first_id..) {
+            if score > threshold && self.filter.is_match(product) {
+                let rank = self
+                    .neighbors
+                    .partition_point(|neighbor| neighbor.score >= score);
+                self.neighbors.insert(rank, Neighbor { id, score });
+                self.neighbors.truncate(capacity);
+                threshold = get_threshold(&self.neighbors);
+            }
+        }
+    }
+}
+
+/// Each query vector with one filter of each kind.
+pub struct QuerySet {
+    pub limit: usize,
+    vectors: Array2<f32>,
+    /// Indexed by row, then by `FilterKind`.
+    queries: Vec<Vec<FilteredQuery>>,
+}
+
+impl QuerySet {
+    /// Scores every point against every query, on all cores.
+    pub fn new(
+        catalog: &Catalog,
+        purpose: QueryPurpose,
+        row_count: usize,
+        limit: usize,
+    ) -> Result<Self> {
+        let vectors = catalog.load_queries(purpose, row_count)?;
+        let rng = &mut create_rng(Stream::Filters, &[purpose as u64]);
+        let mut create_query = |&kind| FilteredQuery {
+            filter: ProductFilter::new(kind, rng),
+            neighbors: Vec::new(),
+        };
+        let queries: Vec<Mutex<Vec<_>>> = (0..row_count)
+            .map(|_| {
+                Mutex::new(
+                    FilterKind::value_variants()
+                        .iter()
+                        .map(&mut create_query)
+                        .collect(),
+                )
+            })
+            .collect();
+
+        catalog
+            .split_ids(BLOCK_BYTES)
+            .into_par_iter()
+            .for_each(|ids| {
+                let products = ids.clone().map(|id| Product::new(id, 0)).collect_vec();
+                let points = catalog.build_matrix(products.len(), |row| {
+                    catalog.generate_vector(ids.start + row as u64, 0)
+                });
+                let scores = vectors.dot(&points.t());
+                for (scores, queries) in
+                    scores.as_standard_layout().rows().into_iter().zip(&queries)
+                {
+                    let scores = scores
+                        .as_slice()
+                        .expect("rows in standard layout are contiguous");
+                    for query in queries.lock().iter_mut() {
+                        query.add_block(ids.start, scores, &products, limit * NEIGHBORS_PER_RESULT);
+                    }
+                }
+            });
+        Ok(Self {
+            limit,
+            vectors,
+            queries: queries.into_iter().map(Mutex::into_inner).collect(),
+        })
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.queries.len()
+    }
+
+    pub fn get_vector(&self, row: usize) -> ArrayView1<'_, f32> {
+        self.vectors.row(row)
+    }
+
+    pub fn get_query(&self, key: QueryKey) -> &FilteredQuery {
+        &self.queries[key.row][key.filter_kind as usize]
+    }
+
+    /// Returns the nearest neighbor of each query in row order, without duplicates.
+    pub fn list_nearest_ids(&self) -> Vec<u64> {
+        let nearest = self
+            .queries
+            .iter()
+            .flatten()
+            .filter_map(|query| query.neighbors.first());
+        nearest.map(|neighbor| neighbor.id).unique().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neighbors_equal_those_of_a_full_sort() {
+        let catalog = Catalog::from_seed(1, 5_000, 256);
+        assert!(catalog.split_ids(BLOCK_BYTES).len() > 1);
+        let queries = QuerySet::new(&catalog, QueryPurpose::Reporting, 2, 10).unwrap();
+        for &filter_kind in FilterKind::value_variants() {
+            let query = queries.get_query(QueryKey {
+                row: 1,
+                filter_kind,
+            });
+            let expected_ids = (0..catalog.point_count)
+                .filter(|&id| query.filter.is_match(&Product::new(id, 0)))
+                .map(|id| {
+                    (
+                        id,
+                        catalog.generate_vector(id, 0).dot(&queries.get_vector(1)),
+                    )
+                })
+                .sorted_by(|left, right| right.1.total_cmp(&left.1))
+                .map(|(id, _)| id)
+                .take(10 * NEIGHBORS_PER_RESULT);
+            assert!(!query.neighbors.is_empty());
+            itertools::assert_equal(
+                query.neighbors.iter().map(|neighbor| neighbor.id),
+                expected_ids,
+            );
+        }
+    }
+}
