@@ -81,7 +81,7 @@ pub async fn ingest_catalog(
             .await?;
             if infos.iter().any(|info| info["status"] != "green") {
                 green_since = None;
-return Ok(false);
+                return Ok(false);
             }
             Ok(green_since.get_or_insert_with(Instant::now).elapsed() >= MIN_GREEN_DURATION)
         },
@@ -89,7 +89,8 @@ return Ok(false);
     .await?;
     Ok(IngestReport {
         upload_seconds,
-        seconds_until_green: (green_since.expect("the wait ends only when green") - started_at).as_secs_f64(),
+        seconds_until_green: (green_since.expect("the wait ends only when green") - started_at)
+            .as_secs_f64(),
         server_cpu_seconds: deployment
             .read_resource_usage()?
             .map(|usage| usage.cpu_time.as_secs_f64()),

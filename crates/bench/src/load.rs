@@ -154,7 +154,7 @@ impl Workload {
                     }
                     WriteKind::Delete => points.delete(requests.build_delete(id)).await,
                 };
-require_completed_update(response?)
+                require_completed_update(response?)
             })
             .await;
         let sample = Sample::from_reply(Operation::Write, scheduled_at, sent_at, &reply);

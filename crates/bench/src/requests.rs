@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use qdrant_client::qdrant::point_id::PointIdOptions;
 use qdrant_client::qdrant::{
-    DeletePoints, GetPoints, PointId, PointStruct, PointsOperationResponse, UpdateStatus, QuantizationSearchParams, QueryPoints,
-    QueryResponse, ReadConsistency, ReadConsistencyType, SearchParams, SetPayloadPoints,
-    UpsertPoints, WriteOrdering, WriteOrderingType, read_consistency,
+    DeletePoints, GetPoints, PointId, PointStruct, PointsOperationResponse,
+    QuantizationSearchParams, QueryPoints, QueryResponse, ReadConsistency, ReadConsistencyType,
+    SearchParams, SetPayloadPoints, UpdateStatus, UpsertPoints, WriteOrdering, WriteOrderingType,
+    read_consistency,
 };
 use serde::Serialize;
 use tonic::{Response, Status};
@@ -138,9 +139,13 @@ pub fn parse_hits(response: QueryResponse) -> Vec<Hit> {
 }
 
 /// A response with another status, such as `WaitTimeout`, does not acknowledge the write.
-pub fn require_completed_update(response: Response<PointsOperationResponse>) -> Result<Response<PointsOperationResponse>, Status> {
+pub fn require_completed_update(
+    response: Response<PointsOperationResponse>,
+) -> Result<Response<PointsOperationResponse>, Status> {
     match response.get_ref().result.map(|result| result.status()) {
         Some(UpdateStatus::Completed) => Ok(response),
-        status => Err(Status::unknown(format!("update status is {status:?}, expected Completed"))),
+        status => Err(Status::unknown(format!(
+            "update status is {status:?}, expected Completed"
+        ))),
     }
 }

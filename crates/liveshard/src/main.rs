@@ -1,5 +1,6 @@
 //! The `liveshard` command line.
 
+mod demo;
 mod dev;
 
 use clap::Parser;
@@ -12,10 +13,13 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Run a local cluster in the foreground, for development
     Dev(dev::DevOptions),
+    /// Kill a node of a temporary local cluster under load, and measure its rebuild
+    Demo,
 }
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Dev(options) => dev::run_dev_cluster(options),
+        Command::Demo => demo::run_demo(),
     }
 }
