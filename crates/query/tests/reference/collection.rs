@@ -12,7 +12,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 
-const SHARD_COUNT: usize = 4;
 const DIMENSION: usize = 32;
 pub const CATEGORY_COUNT: usize = 16;
 
@@ -38,7 +37,7 @@ pub fn create_id(number: u64) -> PointId {
 }
 
 impl Collection {
-    pub async fn new(runtime: Runtime, distance: Distance) -> Self {
+    pub async fn new(runtime: Runtime, distance: Distance, shard_count: usize) -> Self {
         let options = StorageOptions {
             posting_buffer_rows: 64,
             min_record_file_bytes: 32 << 10,
@@ -53,7 +52,7 @@ impl Collection {
         };
         let schema = [(String::new(), params), ("image".into(), params)].into();
         let mut stores = Vec::new();
-        for shard_index in 0..SHARD_COUNT {
+        for shard_index in 0..shard_count {
             let directory = format!("replicas/{shard_index}");
             stores.push(
                 ReplicaStore::create(&context, Path::new(&directory), &schema, Default::default())
@@ -169,7 +168,7 @@ impl Collection {
 
     async fn apply_write(&mut self, id: PointId, write: ShardWrite) {
         self.log_index += 1;
-        let store = &self.stores[id.compute_hash() as usize % SHARD_COUNT];
+        let store = &self.stores[id.compute_hash() as usize % self.stores.len()];
         assert_eq!(
             store.apply_write(self.log_index, write).await,
             Ok(WriteOutcome::Applied)

@@ -14,10 +14,10 @@ const ALL_PARTS: Projection = Projection {
     vectors: VectorSelector::All,
 };
 
-fn run_test(distance: Distance, test: impl AsyncFnOnce(Collection)) {
+fn run_test(distance: Distance, shard_count: usize, test: impl AsyncFnOnce(Collection)) {
     run_simulation(1, async |simulation| {
         let node = simulation.add_node("node");
-        test(Collection::new(node.get_runtime(), distance).await).await;
+        test(Collection::new(node.get_runtime(), distance, shard_count).await).await;
     });
 }
 
@@ -244,7 +244,7 @@ async fn check_approximate_search(
 
 #[test]
 fn reads_match_reference_without_vector_index() {
-    run_test(Distance::Euclid, async |mut collection| {
+    run_test(Distance::Euclid, 4, async |mut collection| {
         check_reads(&mut collection).await;
         collection.upsert_points(0..1_000).await;
         collection.change_points(0..1_000).await;
@@ -262,7 +262,7 @@ fn reads_match_reference_with_all_indexes_for_each_distance() {
         Distance::Euclid,
         Distance::Manhattan,
     ] {
-        run_test(distance, async |mut collection| {
+        run_test(distance, 4, async |mut collection| {
             collection.upsert_points(0..4_000).await;
             collection.train_codebook().await;
             collection.build_indexes().await;
@@ -275,7 +275,7 @@ fn reads_match_reference_with_all_indexes_for_each_distance() {
 
 #[test]
 fn reads_match_reference_with_two_codebooks_and_unindexed_rows() {
-    run_test(Distance::Cosine, async |mut collection| {
+    run_test(Distance::Cosine, 4, async |mut collection| {
         collection.build_indexes().await;
         collection.upsert_points(0..1_500).await;
         for numbers in [1_500..3_000, 3_000..4_500] {
@@ -299,9 +299,22 @@ fn reads_match_reference_with_two_codebooks_and_unindexed_rows() {
     });
 }
 
+/// Many shards make materialization expensive, so broad filters are evaluated lazily.
+#[test]
+fn reads_match_reference_on_many_shards() {
+    run_test(Distance::Cosine, 256, async |mut collection| {
+        collection.build_indexes().await;
+        collection.upsert_points(0..4_000).await;
+        collection.train_codebook().await;
+        collection.upsert_points(200..4_000).await;
+        collection.change_points(0..4_000).await;
+        check_reads(&mut collection).await;
+    });
+}
+
 #[test]
 fn views_are_unaffected_by_later_writes_and_reindexing() {
-    run_test(Distance::Dot, async |mut collection| {
+    run_test(Distance::Dot, 4, async |mut collection| {
         collection.upsert_points(0..1_500).await;
         collection.train_codebook().await;
         collection.build_indexes().await;
@@ -320,7 +333,7 @@ fn views_are_unaffected_by_later_writes_and_reindexing() {
 
 #[test]
 fn equal_scores_are_ordered_by_id() {
-    run_test(Distance::Dot, async |mut collection| {
+    run_test(Distance::Dot, 4, async |mut collection| {
         let request = create_search(&mut collection, 0, &Filter::default());
         for id in (0..500).rev().map(PointId::Integer) {
             let vectors = [(String::new(), request.vector.clone())].into();
@@ -344,7 +357,7 @@ fn equal_scores_are_ordered_by_id() {
 
 #[test]
 fn retrieve_keeps_request_order_and_projects_records() {
-    run_test(Distance::Dot, async |mut collection| {
+    run_test(Distance::Dot, 4, async |mut collection| {
         collection.upsert_points(0..20).await;
         let ids: Vec<_> = (0..30).rev().chain(0..30).map(create_id).collect();
         let projection = Projection {
@@ -381,7 +394,7 @@ fn retrieve_keeps_request_order_and_projects_records() {
 
 #[test]
 fn long_scan_of_memtable_yields_and_short_scan_does_not() {
-    run_test(Distance::Dot, async |mut collection| {
+    run_test(Distance::Dot, 4, async |mut collection| {
         for (point_count, is_ready) in [(100, true), (400, false)] {
             collection.upsert_points(0..point_count).await;
             let request = create_search(&mut collection, 0, &Filter::default());
