@@ -1,6 +1,8 @@
 //! Benchmarks liveshard or Qdrant through the same protocol, and checks every answer.
 //! `docs/benchmarks.md` describes the method.
 
+#![allow(clippy::disallowed_methods, reason = "never simulated")]
+
 mod admin;
 mod benchmark;
 mod catalog;

@@ -2,6 +2,8 @@
 //!
 //! `liveshard dev`, `liveshard demo`, the benchmark and the process tests share this harness.
 
+#![allow(clippy::disallowed_methods, reason = "never simulated")]
+
 mod cluster;
 mod disk;
 mod launcher;

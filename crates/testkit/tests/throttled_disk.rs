@@ -1,5 +1,7 @@
 //! Run as root: `cargo nextest run -p liveshard-testkit --run-ignored all`.
 
+#![allow(clippy::disallowed_methods, reason = "never simulated")]
+
 use std::fs::File;
 use std::io::Write;
 use std::time::{Duration, Instant};
