@@ -49,7 +49,7 @@ pub enum ProposeError {
 pub enum BarrierError {
     #[error("the replica cannot reach a quorum of its voters")]
     NoQuorum,
-    #[error("the replica is stopped, removed from its group, or waiting for a checkpoint")]
+    #[error("the replica is stopped, removed from its group, or recovering")]
     NotServing,
     #[error("no leader was confirmed, or the replica did not catch up, before the deadline")]
     Timeout,

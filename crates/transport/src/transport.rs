@@ -256,6 +256,11 @@ impl Transport {
             .get_connection(&self.0, class)
     }
 
+    /// Returns the other nodes that `set_peers` named, in ascending order.
+    pub fn list_peers(&self) -> Vec<NodeId> {
+        self.0.peers.load().keys().copied().collect()
+    }
+
     /// This node is always reachable. A node that `set_peers` did not name is down.
     pub fn get_peer_status(&self, node_id: NodeId) -> PeerStatus {
         match self.0.peers.load().get(&node_id) {

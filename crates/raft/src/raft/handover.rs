@@ -49,7 +49,8 @@ impl Raft {
             });
     }
 
-    pub(super) fn is_handing_over(&self) -> bool {
+    /// Returns whether a handover has paused proposals.
+    pub fn is_handing_over(&self) -> bool {
         let handover = self
             .leadership
             .as_ref()

@@ -58,6 +58,7 @@ impl Raft {
             for progress in leadership.progress {
                 self.send_message(progress.member, Body::Resign);
             }
+            self.wait_for_new_leader();
         }
     }
 

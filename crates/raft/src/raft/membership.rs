@@ -35,6 +35,15 @@ impl Raft {
         self.refresh_configuration();
     }
 
+    /// Returns whether a member may be copying a checkpoint, and will then need the log from there.
+    pub fn has_member_catching_up(&self) -> bool {
+        self.configuration.learner.is_some()
+            || self.configuration.is_joint()
+            || self
+                .list_progress()
+                .any(|progress| self.is_live(progress.member) && !progress.is_caught_up(&self.log))
+    }
+
     /// Returns the newer of `configuration` and the decided one.
     pub(super) fn apply_decision<'a>(
         &'a self,

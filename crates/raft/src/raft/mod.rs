@@ -36,6 +36,9 @@ pub struct Startup {
     pub member: Member,
     pub hard_state: HardState,
     pub log: Log,
+    /// The current term of the replica that wrote the checkpoint, or 0. It can exceed that of
+    /// `hard_state`, and the leader of an earlier term may lack the checkpoint's entries.
+    pub checkpoint_term: u64,
     pub live_nodes: Arc<BTreeSet<NodeId>>,
     /// Whether the replica may have had a newer vote or log than this one (G8).
     pub may_be_outdated: bool,
@@ -126,8 +129,7 @@ impl Raft {
             random,
             effects: Vec::new(),
         };
-        // A checkpoint can be ahead of the stored hard state.
-        raft.observe_term(raft.log.get_last_id().term);
+        raft.observe_term(startup.checkpoint_term);
         raft.defer_to_first_founder();
         raft.request_reports();
         raft

@@ -38,15 +38,16 @@ impl Raft {
         self.recovery.is_some()
     }
 
-    /// Returns the voters' nodes that can block the recovery: those that are down or have not
-    /// reported.
+    /// Returns the nodes that can block the recovery: those of voters that are down or have not
+    /// reported. A sole voter has nobody to ask, and awaits its own node.
     pub fn list_awaited_nodes(&self) -> Vec<NodeId> {
         let Some(recovery) = &self.recovery else {
             return Vec::new();
         };
-        self.get_newest_configuration()
+        let configuration = self.get_newest_configuration();
+        configuration
             .list_voters()
-            .filter(|voter| *voter != self.member)
+            .filter(|voter| self.is_witness(configuration, *voter))
             .filter(|voter| !self.is_live(*voter) || !recovery.reports.contains_key(voter))
             .map(|voter| voter.node_id)
             .collect()
@@ -164,8 +165,11 @@ impl Raft {
         } = self.recovery.as_ref()?;
         let configuration = self.get_newest_configuration();
         let is_waived = |voter: Member| waived_nodes.contains(&voter.node_id);
-        let is_missing =
-            |voter| voter != self.member && !reports.contains_key(&voter) && !is_waived(voter);
+        let is_missing = |voter| {
+            self.is_witness(configuration, voter)
+                && !reports.contains_key(&voter)
+                && !is_waived(voter)
+        };
         let term = reports
             .values()
             .map(|(term, _)| *term)
@@ -192,6 +196,10 @@ impl Raft {
             .filter_map(|voter| reports.get(&voter))
             .map(|(_, report)| report.last_id);
         Some((term, last_ids.max().unwrap_or_default()))
+    }
+
+    fn is_witness(&self, configuration: &Configuration, voter: Member) -> bool {
+        voter != self.member || configuration.list_voters().count() == 1
     }
 
     /// Returns the configuration of the most up-to-date known log.

@@ -1,0 +1,146 @@
+//! The apply loop of one group.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use liveshard_raft::{Entry, LogId, MAX_APPEND_BYTES};
+use liveshard_runtime::Task;
+
+use crate::{
+    Applied, Group, ProposeError, StateMachine,
+    checkpoint::{REPLICATION_STATE_FORMAT, ReplicationState, read_entries},
+    deduplication::decode_command,
+};
+
+const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) type Outcome = Result<Applied, ProposeError>;
+
+pub(crate) struct Applier {
+    group: Group,
+    state_machine: Box<dyn StateMachine>,
+    state: ReplicationState,
+    checkpoint_task: Option<Task<()>>,
+}
+
+impl Applier {
+    pub fn new(
+        group: Group,
+        state_machine: Box<dyn StateMachine>,
+        state: ReplicationState,
+    ) -> Self {
+        Self {
+            group,
+            state_machine,
+            state,
+            checkpoint_task: None,
+        }
+    }
+
+    /// Returns after the group has stopped.
+    pub async fn run_apply_loop(mut self) {
+        let shared = self.group.0.clone();
+        let mut has_just_applied = false;
+        loop {
+            let (indexes, mut entries, is_checkpoint_requested) = {
+                let driver = shared.driver.lock();
+                if driver.is_stopped {
+                    break;
+                }
+                let log = driver.raft.get_log();
+                let indexes = self.state.applied_id.index + 1..log.get_commit_index() + 1;
+                self.state.term = driver.raft.get_term();
+                let entries = log.get_cached_entries(indexes.clone(), MAX_APPEND_BYTES);
+                (indexes, entries, driver.retention.is_checkpoint_requested())
+            };
+            self.checkpoint_task
+                .take_if(|task| task.now_or_never().is_some());
+            if self.checkpoint_task.is_none()
+                && (is_checkpoint_requested || self.state_machine.is_checkpoint_due())
+            {
+                self.start_checkpoint();
+            }
+            if indexes.is_empty() {
+                has_just_applied = false;
+                self.wait_for_work().await;
+                continue;
+            }
+            // A long backlog must not monopolize the executor thread.
+            if std::mem::replace(&mut has_just_applied, true) {
+                tokio::task::yield_now().await;
+            }
+            if entries.is_empty() {
+                let result =
+                    read_entries(&shared.context.wal, shared.member.replica_id, indexes).await;
+                entries = result.unwrap_or_else(|error| self.group.stop_node(error));
+            }
+            self.apply_batch(entries).await;
+        }
+        if let Some(task) = self.checkpoint_task {
+            task.await;
+        }
+    }
+
+    async fn wait_for_work(&mut self) {
+        let work_available = self.group.0.apply_work_available.notified();
+        match &mut self.checkpoint_task {
+            None => work_available.await,
+            Some(task) => tokio::select! {
+                () = work_available => {}
+                () = task => self.checkpoint_task = None,
+            },
+        }
+    }
+
+    async fn apply_batch(&mut self, entries: Vec<Entry>) {
+        let mut outcomes: Vec<(LogId, Outcome)> = Vec::with_capacity(entries.len());
+        for entry in entries {
+            if let Some(command) = entry.to_command() {
+                outcomes.push((entry.id, self.apply_command(entry.id.index, &command).await));
+            } else if let Some(configuration) = entry.to_configuration() {
+                self.state.configuration = configuration;
+            }
+            self.state.applied_id = entry.id;
+        }
+        self.state_machine.publish_state();
+        self.group.complete_batch(&self.state, outcomes);
+    }
+
+    async fn apply_command(&mut self, index: u64, encoded: &bytes::Bytes) -> Outcome {
+        let (request_id, command) = decode_command(encoded);
+        if let Some(outcome) = request_id.and_then(|id| self.state.deduplication.find_outcome(id)) {
+            return outcome;
+        }
+        let result = self.state_machine.apply_command(index, command).await;
+        let response = result.unwrap_or_else(|error| {
+            self.group
+                .stop_node(format!("cannot apply entry {index}: {error}"))
+        });
+        let applied = Applied { index, response };
+        if let Some(id) = request_id {
+            self.state.deduplication.record_outcome(id, applied.clone());
+        }
+        Ok(applied)
+    }
+
+    fn start_checkpoint(&mut self) {
+        let index = self.state.applied_id.index;
+        let replication_state = REPLICATION_STATE_FORMAT.encode_value(&self.state);
+        let checkpoint = self
+            .state_machine
+            .start_checkpoint(index, replication_state);
+        let group = self.group.clone();
+        let finish_checkpoint = async move {
+            match checkpoint.await {
+                Ok(()) => group.record_checkpoint(index),
+                Err(error) => {
+                    let replica_id = group.get_member().replica_id;
+                    tracing::warn!(%replica_id, index, %error, "checkpoint failed");
+                    tokio::time::sleep(CHECKPOINT_RETRY_DELAY).await;
+                    group.request_checkpoint(index);
+                }
+            }
+        };
+        self.checkpoint_task = Some(self.group.0.context.runtime.spawn_task(finish_checkpoint));
+    }
+}

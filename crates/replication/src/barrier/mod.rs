@@ -1,0 +1,192 @@
+//! Read indexes for many groups in one round trip, without clocks.
+//!
+//! After a read arrives, its node collects the leader's term and commit index, and the terms of a
+//! quorum of the leader's configuration. If none of those terms is higher, no later leader existed
+//! when the read arrived, so the commit index covers every write acknowledged by then. The order of
+//! these observations does not matter, so they are made in parallel, and the answering node keeps no
+//! state. With three voters, the asking replica and one other suffice. See
+//! `journal/read-barrier.md`.
+
+mod peer_queue;
+mod table;
+
+use std::{sync::Arc, time::Duration};
+
+use liveshard_model::{NodeId, ReplicaId};
+use liveshard_raft::Member;
+use liveshard_transport::{Message, TrafficClass, Transport};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::{Instant, timeout_at},
+};
+
+pub(crate) use self::table::ReadState;
+use self::table::{Answer, Read, Table};
+use crate::{
+    BarrierError,
+    stamps::{Stamp, Stamps},
+};
+
+/// After this delay without an answer, a read asks every voter. The delay doubles per attempt.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(80);
+
+/// Orders the reads and the requests of one node. A request is sent after its ticket is drawn, so
+/// its answers are valid for every read with a lower ticket.
+type Ticket = u64;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Query {
+    from: ReplicaId,
+    to: ReplicaId,
+}
+
+#[derive(Serialize, Deserialize)]
+struct BarrierRequest {
+    /// Tickets restart with each process.
+    process_id: u64,
+    ticket: Ticket,
+    queries: Vec<Query>,
+}
+
+impl Message for BarrierRequest {
+    const NAME: &'static str = "replication.barrier_request";
+    const CLASS: TrafficClass = TrafficClass::Query;
+}
+
+#[derive(Serialize, Deserialize)]
+struct BarrierResponse {
+    process_id: u64,
+    ticket: Ticket,
+    stamp: Stamp,
+    answers: Vec<(Query, Answer)>,
+}
+
+impl Message for BarrierResponse {
+    const NAME: &'static str = "replication.barrier_response";
+    const CLASS: TrafficClass = TrafficClass::Query;
+}
+
+#[derive(Clone)]
+pub(crate) struct ReadBarrier(Arc<SharedBarrier>);
+
+struct SharedBarrier {
+    transport: Transport,
+    stamps: Arc<Stamps>,
+    process_id: u64,
+    table: Mutex<Table>,
+    /// Signals a change of any group's [`ReadState`] other than an advancing commit index.
+    leadership_changed: Notify,
+}
+
+impl ReadBarrier {
+    pub fn start(transport: Transport, stamps: Arc<Stamps>) -> Self {
+        let barrier = Self(Arc::new(SharedBarrier {
+            transport: transport.clone(),
+            process_id: stamps.get_own_stamp().process_id,
+            stamps,
+            table: Mutex::default(),
+            leadership_changed: Notify::new(),
+        }));
+        let receiver = barrier.clone();
+        transport
+            .register_message_handler(move |from, request| receiver.handle_request(from, request));
+        let receiver = barrier.clone();
+        transport.register_message_handler(move |from, response| {
+            receiver.handle_response(from, response)
+        });
+        barrier
+    }
+
+    /// With `None`, the local replica `member` neither asks nor answers.
+    pub fn publish_state(&self, member: Member, state: Option<ReadState>) {
+        let has_leadership_changed = self.0.table.lock().set_state(member, state);
+        if has_leadership_changed {
+            self.0.leadership_changed.notify_waiters();
+        }
+    }
+
+    /// Returns, for each local replica, an index that covers every write acknowledged so far.
+    pub async fn fetch_read_indexes(
+        &self,
+        replica_ids: Vec<ReplicaId>,
+        deadline: Instant,
+    ) -> Vec<Result<u64, BarrierError>> {
+        let mut read = Read::new(replica_ids);
+        let mut retry_delay = MIN_RETRY_DELAY;
+        loop {
+            let leadership_changed = self.0.leadership_changed.notified();
+            let is_retry = read.has_ticket();
+            let now = Instant::now();
+            let (latch, all_answered) = oneshot::channel();
+            let requests = self
+                .0
+                .table
+                .lock()
+                .queue_queries(&mut read, Arc::new(latch), now);
+            requests
+                .into_iter()
+                .for_each(|(node_id, request)| self.send_request(node_id, request));
+            if read.is_complete() || now >= deadline {
+                break;
+            }
+            let retry_time = deadline.min(now + retry_delay);
+            let _ = timeout_at(retry_time, all_answered).await;
+            self.0.table.lock().collect_outcomes(&mut read);
+            if read.is_complete() {
+                break;
+            }
+            if is_retry && timeout_at(retry_time, leadership_changed).await.is_err() {
+                retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+            }
+        }
+        read.outcomes
+    }
+
+    fn send_request(&self, node_id: NodeId, (ticket, queries): (Ticket, Vec<Query>)) {
+        let request = BarrierRequest {
+            process_id: self.0.process_id,
+            ticket,
+            queries,
+        };
+        self.0.transport.send_message(node_id, &request);
+    }
+
+    fn handle_request(&self, from: NodeId, request: BarrierRequest) {
+        let mut answers = Vec::with_capacity(request.queries.len());
+        let table = self.0.table.lock();
+        answers.extend(
+            request
+                .queries
+                .iter()
+                .map(|query| (*query, table.get_answer(query.to))),
+        );
+        drop(table);
+        let response = BarrierResponse {
+            process_id: request.process_id,
+            ticket: request.ticket,
+            stamp: self.0.stamps.get_own_stamp(),
+            answers,
+        };
+        self.0.transport.send_message(from, &response);
+    }
+
+    fn handle_response(&self, from: NodeId, response: BarrierResponse) {
+        if response.process_id != self.0.process_id
+            || !self.0.stamps.accept_stamp(from, response.stamp)
+        {
+            return;
+        }
+        let mut table = self.0.table.lock();
+        table.record_answers(from, response.ticket, &response.answers);
+        let (latches, next_request) = table.complete_request(from, response.ticket);
+        drop(table);
+        if let Some(request) = next_request {
+            self.send_request(from, request);
+        }
+        // The woken readers lock the table, so it is released first.
+        drop(latches);
+    }
+}

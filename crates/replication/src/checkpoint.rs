@@ -1,0 +1,142 @@
+//! The replication state in a checkpoint, and the log that the WAL holds beside it.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use liveshard_model::ReplicaId;
+use liveshard_raft::{
+    Configuration, Entry, HardState, Log, LogId, LoggedConfiguration, MAX_APPEND_BYTES, Member,
+    Payload,
+};
+use liveshard_runtime::FileFormat;
+use liveshard_wal::{LogPosition, Wal, WalError};
+use serde::{Deserialize, Serialize};
+
+use crate::{StartError, deduplication::DeduplicationTable};
+
+pub(crate) const REPLICATION_STATE_FORMAT: FileFormat = FileFormat {
+    magic: *b"LVSREPLS",
+    version: 1,
+};
+pub(crate) const HARD_STATE_FORMAT: FileFormat = FileFormat {
+    magic: *b"LVSHARDS",
+    version: 1,
+};
+
+/// The state that a [`crate::StateMachine`] holds when its group starts.
+pub enum InitialState {
+    /// A founding replica that has no checkpoint yet, also after a restart. All founders pass the
+    /// same list, and its first voter becomes the leader.
+    Founding { voters: Vec<Member> },
+    /// The `replication_state` of the checkpoint, which may come from another replica.
+    Checkpoint { replication_state: Bytes },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReplicationState {
+    pub applied_id: LogId,
+    /// At least the term in which `applied_id` was committed.
+    pub term: u64,
+    pub configuration: LoggedConfiguration,
+    pub deduplication: DeduplicationTable,
+}
+
+/// Everything durable of one replica.
+pub(crate) struct StoredReplica {
+    pub state: ReplicationState,
+    pub checkpoint_index: Option<u64>,
+    pub hard_state: HardState,
+    pub log: Log,
+}
+
+pub(crate) async fn load_replica(
+    wal: &Wal,
+    replica_id: ReplicaId,
+    initial_state: InitialState,
+) -> Result<StoredReplica, StartError> {
+    let to_start_error = |source| StartError::InvalidState { replica_id, source };
+    let has_checkpoint = matches!(initial_state, InitialState::Checkpoint { .. });
+    let state = match initial_state {
+        InitialState::Founding { voters } => ReplicationState {
+            applied_id: LogId::default(),
+            term: 0,
+            configuration: LoggedConfiguration {
+                id: LogId::default(),
+                configuration: Arc::new(Configuration::from_voters(voters)),
+            },
+            deduplication: DeduplicationTable::default(),
+        },
+        InitialState::Checkpoint { replication_state } => REPLICATION_STATE_FORMAT
+            .decode_value(&replication_state)
+            .map_err(to_start_error)?,
+    };
+    let stored = wal.get_group_state(replica_id);
+    if stored.is_some() {
+        // An earlier run of the replica in this process may have unsynced writes.
+        wal.wait_until_durable(wal.get_submitted_sequence()).await;
+    }
+    let mut stored = stored.unwrap_or_default();
+    let hard_state = stored
+        .hard_state
+        .map(|encoded| HARD_STATE_FORMAT.decode_value(&encoded));
+    let hard_state = hard_state
+        .transpose()
+        .map_err(to_start_error)?
+        .unwrap_or_default();
+
+    let LogId { term, index } = state.applied_id;
+    let offset = index
+        .checked_sub(stored.purged.index)
+        .ok_or(StartError::CheckpointTooOld {
+            replica_id,
+            checkpoint_index: index,
+            purged_index: stored.purged.index,
+        })?;
+    // The log can be short or divergent: entries are applied before they are synced, and the
+    // checkpoint may be another replica's.
+    if [&stored.purged.term]
+        .into_iter()
+        .chain(&stored.entry_terms)
+        .nth(offset as usize)
+        != Some(&term)
+    {
+        stored.purged = LogPosition { index, term };
+        stored.entry_terms.clear();
+        wal.reset_group(replica_id, stored.purged);
+    }
+
+    let mut configurations = vec![state.configuration.clone()];
+    let mut unapplied_indexes =
+        index + 1..stored.purged.index + stored.entry_terms.len() as u64 + 1;
+    while !unapplied_indexes.is_empty() {
+        let entries = read_entries(wal, replica_id, unapplied_indexes.clone()).await?;
+        unapplied_indexes.start += entries.len() as u64;
+        configurations.extend(entries.iter().filter_map(Entry::to_configuration));
+    }
+    let purged_id = LogId {
+        term: stored.purged.term,
+        index: stored.purged.index,
+    };
+    Ok(StoredReplica {
+        state,
+        checkpoint_index: has_checkpoint.then_some(index),
+        hard_state,
+        log: Log::new(purged_id, &stored.entry_terms, index, configurations),
+    })
+}
+
+/// Returns a non-empty prefix of `indexes`.
+pub(crate) async fn read_entries(
+    wal: &Wal,
+    replica_id: ReplicaId,
+    indexes: Range<u64>,
+) -> Result<Vec<Entry>, WalError> {
+    let entries = wal
+        .read_entries(replica_id, indexes, MAX_APPEND_BYTES)
+        .await?;
+    let convert_entry = |liveshard_wal::Entry { index, term, data }| Entry {
+        id: LogId { term, index },
+        payload: Payload(data),
+    };
+    Ok(entries.into_iter().map(convert_entry).collect())
+}

@@ -1,0 +1,45 @@
+//! The node-wide services that every group uses.
+
+use std::{sync::Arc, time::Duration};
+
+use liveshard_model::ReplicaId;
+use liveshard_runtime::Runtime;
+use liveshard_transport::Transport;
+use liveshard_wal::Wal;
+use parking_lot::Mutex;
+
+use crate::{barrier::ReadBarrier, outbox::Outbox, stamps::Stamps};
+
+#[derive(Clone, Debug)]
+pub struct ReplicationOptions {
+    /// How long a restarted replica waits for a silent voter before WAL stamps decide (G8).
+    pub rebuild_delay: Duration,
+    /// The log bytes that a group retains behind its checkpoint for an absent voter.
+    pub voter_retention_bytes: u64,
+    /// The same limit while a member copies a checkpoint. It also bounds the size to which such a
+    /// group lets the shared WAL grow.
+    pub transfer_retention_bytes: u64,
+}
+
+impl Default for ReplicationOptions {
+    fn default() -> Self {
+        Self {
+            rebuild_delay: Duration::from_secs(60),
+            voter_retention_bytes: 256 << 20,
+            transfer_retention_bytes: 8 << 30,
+        }
+    }
+}
+
+/// A group may lock any of these while it holds its own lock, so none of them calls into a group.
+pub(crate) struct Context {
+    pub runtime: Runtime,
+    pub transport: Transport,
+    pub wal: Wal,
+    pub options: ReplicationOptions,
+    pub outbox: Outbox,
+    pub barrier: ReadBarrier,
+    pub stamps: Arc<Stamps>,
+    /// The groups that wait for the WAL's durable sequence to advance.
+    pub unsynced_replicas: Mutex<Vec<ReplicaId>>,
+}

@@ -1,0 +1,339 @@
+//! Steps a group's Raft core, executes its effects and publishes its state.
+
+use std::{collections::VecDeque, fmt, ops::Range, sync::atomic::Ordering};
+
+use liveshard_raft::{Condition, Effect, Entry, LogId, LoggedConfiguration, Member, Raft};
+use liveshard_wal::{WalError, WalSequence};
+use tokio::sync::oneshot;
+
+use crate::{
+    BarrierError, Group, GroupStatus,
+    applier::Outcome,
+    barrier::ReadState,
+    checkpoint::{HARD_STATE_FORMAT, ReplicationState, read_entries},
+    retention::Retention,
+};
+
+/// A replica is stalled when a write or a committed entry has waited this long. Counting ticks
+/// instead of time keeps a pause of the whole process from looking like a stall.
+const STALL_TICKS: u32 = 20;
+
+/// The state behind a group's lock.
+pub(crate) struct Driver {
+    pub raft: Raft,
+    pub retention: Retention,
+    /// The appended commands of this replica that are not applied yet, in log order.
+    pub proposals: VecDeque<(LogId, oneshot::Sender<Outcome>)>,
+    pub is_stopped: bool,
+    /// The WAL sequence of each write that the core counts as pending.
+    unsynced_writes: VecDeque<WalSequence>,
+    applied_configuration: LoggedConfiguration,
+    published_read_state: Option<ReadState>,
+    sync_timer: StallTimer,
+    apply_timer: StallTimer,
+    full_log_tick_count: u32,
+    effects: Vec<Effect>,
+}
+
+/// Measures how long a counter takes to reach a sampled target.
+#[derive(Default)]
+struct StallTimer {
+    target: u64,
+    tick_count: u32,
+}
+
+impl StallTimer {
+    fn count_tick(&mut self, completed: u64, submitted: u64) {
+        if completed >= self.target {
+            *self = Self {
+                target: submitted,
+                tick_count: 0,
+            };
+        } else {
+            self.tick_count = self.tick_count.saturating_add(1);
+        }
+    }
+}
+
+/// The node's state at one tick.
+#[derive(Clone, Copy)]
+pub(crate) struct Tick {
+    pub durable_sequence: WalSequence,
+    pub is_log_full: bool,
+    pub is_shutting_down: bool,
+}
+
+impl Driver {
+    pub fn new(raft: Raft, state: &ReplicationState, checkpoint_index: Option<u64>) -> Self {
+        Self {
+            raft,
+            retention: Retention {
+                checkpoint_index,
+                requested_index: None,
+            },
+            proposals: VecDeque::new(),
+            is_stopped: false,
+            unsynced_writes: VecDeque::new(),
+            applied_configuration: state.configuration.clone(),
+            published_read_state: None,
+            sync_timer: StallTimer::default(),
+            apply_timer: StallTimer::default(),
+            full_log_tick_count: 0,
+            effects: Vec::new(),
+        }
+    }
+
+    pub fn set_log_full(&mut self, is_log_full: bool) {
+        self.raft.set_condition(Condition {
+            is_log_full,
+            ..self.raft.get_condition()
+        });
+    }
+
+    /// Returns why a read barrier of `member`, the local replica, cannot succeed.
+    pub fn get_read_error(&self, member: Member) -> Option<BarrierError> {
+        let raft = &self.raft;
+        if self.is_stopped
+            || raft.is_recovering()
+            || raft.get_required_checkpoint_index().is_some()
+            || !raft.get_configuration().has_member(member)
+        {
+            Some(BarrierError::NotServing)
+        } else {
+            (!raft.has_live_quorum()).then_some(BarrierError::NoQuorum)
+        }
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.sync_timer
+            .tick_count
+            .max(self.apply_timer.tick_count)
+            .max(self.full_log_tick_count)
+            >= STALL_TICKS
+    }
+
+    /// A former leader still answers its committed proposals, unless its apply loop is the problem.
+    fn abandon_proposals(&mut self) {
+        let (log, is_stalled) = (
+            self.raft.get_log(),
+            self.apply_timer.tick_count >= STALL_TICKS,
+        );
+        self.proposals.retain(|(id, _)| {
+            !self.is_stopped && !is_stalled && id.index <= log.get_commit_index() && log.has_id(*id)
+        });
+    }
+}
+
+impl Group {
+    /// Feeds `input` to the driver and acts on the result. Does nothing once the group has stopped.
+    pub(crate) fn step_driver<T>(&self, input: impl FnOnce(&mut Driver) -> T) -> Option<T> {
+        let driver = &mut *self.0.driver.lock();
+        if driver.is_stopped {
+            return None;
+        }
+        let previous_commit_index = driver.raft.get_log().get_commit_index();
+        let output = input(driver);
+        let mut effects = std::mem::take(&mut driver.effects);
+        effects.extend(driver.raft.take_effects());
+        // Barriers must see a new term, commit index or configuration before anything else does.
+        self.publish_read_state(driver);
+        effects
+            .drain(..)
+            .for_each(|effect| self.execute_effect(driver, effect));
+        driver.effects = effects;
+        if driver.raft.get_log().get_commit_index() > previous_commit_index {
+            self.0.apply_work_available.notify_one();
+        }
+        if !driver.raft.is_leader() {
+            driver.abandon_proposals();
+        }
+        self.publish_status(driver);
+        Some(output)
+    }
+
+    pub(crate) fn confirm_writes(&self, durable_sequence: WalSequence) {
+        self.step_driver(|driver| {
+            let write_count = driver
+                .unsynced_writes
+                .partition_point(|sequence| *sequence <= durable_sequence);
+            driver.unsynced_writes.drain(..write_count);
+            driver.raft.confirm_writes(write_count);
+            if !driver.unsynced_writes.is_empty() {
+                self.subscribe_to_sync();
+            }
+        });
+    }
+
+    pub(crate) fn handle_tick(&self, tick: Tick) {
+        let mut guard = self.0.driver.lock();
+        let driver = &mut *guard;
+        let log = driver.raft.get_log();
+        driver
+            .apply_timer
+            .count_tick(log.get_applied_index(), log.get_commit_index());
+        let submitted_sequence = driver.unsynced_writes.back().copied().unwrap_or(0);
+        driver
+            .sync_timer
+            .count_tick(tick.durable_sequence, submitted_sequence);
+        driver.full_log_tick_count = if tick.is_log_full {
+            driver.full_log_tick_count.saturating_add(1)
+        } else {
+            0
+        };
+        let condition = Condition {
+            avoids_leadership: tick.is_shutting_down || driver.is_stalled(),
+            is_log_full: tick.is_log_full,
+        };
+        let is_idle = condition == driver.raft.get_condition() && !driver.raft.needs_ticks();
+        drop(guard);
+        if !is_idle {
+            self.step_driver(|driver| {
+                driver.raft.set_condition(condition);
+                driver.raft.handle_tick();
+            });
+        }
+    }
+
+    /// Reports that the entries through `state.applied_id` are applied and published.
+    pub(crate) fn complete_batch(&self, state: &ReplicationState, outcomes: Vec<(LogId, Outcome)>) {
+        self.0
+            .applied_index
+            .store(state.applied_id.index, Ordering::Release);
+        self.0.apply_progressed.notify_waiters();
+        self.step_driver(|driver| {
+            driver.raft.set_applied_index(state.applied_id.index);
+            if driver.applied_configuration.id != state.configuration.id {
+                driver.applied_configuration = state.configuration.clone();
+            }
+            for (id, outcome) in outcomes {
+                if let Some((_, sender)) =
+                    driver.proposals.pop_front_if(|proposal| proposal.0 == id)
+                {
+                    let _ = sender.send(outcome);
+                }
+            }
+        });
+    }
+
+    pub(crate) fn stop_driver(&self) {
+        self.step_driver(|driver| {
+            driver.raft.resign_leadership();
+            driver.is_stopped = true;
+        });
+        self.0.apply_work_available.notify_one();
+        self.0.checkpoint_ended.notify_waiters();
+    }
+
+    pub(crate) fn stop_node(&self, reason: impl fmt::Display) -> ! {
+        let replica_id = self.0.member.replica_id;
+        self.0
+            .context
+            .runtime
+            .stop_node(format!("replica {replica_id}: {reason}"))
+    }
+
+    fn execute_effect(&self, driver: &mut Driver, effect: Effect) {
+        let (context, replica_id) = (&self.0.context, self.0.member.replica_id);
+        match effect {
+            Effect::Send { to, message } => context.outbox.queue_message(replica_id, to, message),
+            Effect::WriteHardState(hard_state) => self.submit_write(driver, || {
+                context
+                    .wal
+                    .set_hard_state(replica_id, HARD_STATE_FORMAT.encode_value(&hard_state))
+            }),
+            Effect::WriteEntries(entries) => self.submit_write(driver, || {
+                let convert_entry = |Entry { id, payload }| liveshard_wal::Entry {
+                    index: id.index,
+                    term: id.term,
+                    data: payload.0,
+                };
+                context
+                    .wal
+                    .append_entries(replica_id, entries.into_iter().map(convert_entry).collect())
+            }),
+            Effect::LoadEntries { to, indexes } => {
+                context
+                    .runtime
+                    .spawn_task(self.clone().load_entries(to, indexes))
+                    .detach();
+            }
+        }
+    }
+
+    /// Subscribes before the write, so that its sync cannot be missed.
+    fn submit_write(&self, driver: &mut Driver, write: impl FnOnce() -> WalSequence) {
+        if driver.unsynced_writes.is_empty() {
+            self.subscribe_to_sync();
+        }
+        driver.unsynced_writes.push_back(write());
+    }
+
+    fn subscribe_to_sync(&self) {
+        self.0
+            .context
+            .unsynced_replicas
+            .lock()
+            .push(self.0.member.replica_id);
+    }
+
+    async fn load_entries(self, to: Member, indexes: Range<u64>) {
+        let entries =
+            match read_entries(&self.0.context.wal, self.0.member.replica_id, indexes).await {
+                Ok(entries) => entries,
+                // The log was purged or truncated meanwhile, which the core already knows.
+                Err(WalError::MissingEntry { .. }) => Vec::new(),
+                Err(error) => self.stop_node(error),
+            };
+        self.step_driver(|driver| driver.raft.send_loaded_entries(to, entries));
+    }
+
+    fn publish_read_state(&self, driver: &mut Driver) {
+        let (raft, member) = (&driver.raft, self.0.member);
+        let state = (!driver.is_stopped && !raft.is_recovering()).then(|| ReadState {
+            term: raft.get_term(),
+            leader: raft.get_leader(),
+            commit_index: raft
+                .has_committed_in_term()
+                .then(|| raft.get_log().get_commit_index()),
+            configuration_id: raft.get_log().get_last_configuration().id,
+            configuration: raft.get_configuration().clone(),
+            error: driver.get_read_error(member),
+        });
+        if state != driver.published_read_state {
+            self.0.context.barrier.publish_state(member, state.clone());
+            if state.as_ref().is_none_or(|state| state.error.is_some()) {
+                self.0.apply_progressed.notify_waiters();
+            }
+            driver.published_read_state = state;
+        }
+    }
+
+    fn publish_status(&self, driver: &Driver) {
+        let (raft, log) = (&driver.raft, driver.raft.get_log());
+        let previous = self.0.status.borrow();
+        let applied_configuration =
+            if driver.applied_configuration.id.index <= log.get_durable_index() {
+                &driver.applied_configuration.configuration
+            } else {
+                &previous.applied_configuration
+            };
+        let status = GroupStatus {
+            term: raft.get_term(),
+            leader: raft.get_leader(),
+            is_leader: raft.is_leader(),
+            has_caught_up: raft
+                .get_catch_up_index()
+                .is_some_and(|index| log.get_applied_index() >= index),
+            is_recovering: raft.is_recovering(),
+            effective_configuration: raft.get_configuration().clone(),
+            applied_configuration: applied_configuration.clone(),
+            required_checkpoint_index: raft.get_required_checkpoint_index(),
+            is_stopped: driver.is_stopped,
+        };
+        if status != *previous {
+            drop(previous);
+            tracing::debug!(replica_id = %self.0.member.replica_id, ?status, "group status changed");
+            self.0.status.send_replace(status);
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Routes the node's events to its groups: messages, WAL syncs, peer changes and ticks.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, atomic::Ordering},
+};
+
+use liveshard_model::NodeId;
+use liveshard_raft::{AUDIT_INTERVAL, Member, Message, TICK_INTERVAL};
+use tokio::time::sleep;
+
+use crate::{
+    Group, Replication,
+    driver::Tick,
+    outbox::{Envelope, RaftBatch},
+};
+
+const TICKS_PER_AUDIT: u128 = AUDIT_INTERVAL.as_millis() / TICK_INTERVAL.as_millis();
+
+impl Replication {
+    /// The loops run until the node stops.
+    pub(crate) fn start_event_loops(&self) {
+        let context = self.0.context.clone();
+        let runtime = context.runtime.clone();
+        let receiver = self.clone();
+        context
+            .transport
+            .register_message_handler(move |from, batch| receiver.handle_batch(from, batch));
+        runtime
+            .spawn_task(self.clone().confirm_synced_writes())
+            .detach();
+        runtime.spawn_task(self.clone().watch_peers()).detach();
+        runtime.spawn_task(self.clone().run_ticker()).detach();
+        runtime
+            .spawn_task(self.clone().stop_groups_when_behind())
+            .detach();
+        let send_batches = async move {
+            context
+                .outbox
+                .send_batches(&context.transport, &context.stamps)
+                .await
+        };
+        runtime.spawn_task(send_batches).detach();
+    }
+
+    fn handle_batch(&self, node_id: NodeId, batch: RaftBatch) {
+        let context = &self.0.context;
+        if !context.stamps.accept_stamp(node_id, batch.stamp) {
+            return;
+        }
+        let is_log_full = context.wal.is_overloaded();
+        let mut envelopes = batch.envelopes.into_iter().peekable();
+        while let Some(Envelope { from, to, message }) = envelopes.next() {
+            let sender = Member {
+                replica_id: from,
+                node_id,
+            };
+            let needs_absence_reply = message != Message::ABSENT;
+            let delivery = self.find_group(to).and_then(|group| {
+                group.step_driver(|driver| {
+                    driver.set_log_full(is_log_full);
+                    driver.raft.handle_message(sender, message);
+                    while let Some(next) =
+                        envelopes.next_if(|next| (next.from, next.to) == (from, to))
+                    {
+                        driver.raft.handle_message(sender, next.message);
+                    }
+                })
+            });
+            if delivery.is_none() && needs_absence_reply {
+                context.outbox.queue_message(to, sender, Message::ABSENT);
+            }
+        }
+    }
+
+    async fn confirm_synced_writes(self) {
+        let context = &self.0.context;
+        let mut durable_sequences = context.wal.subscribe_durable_sequence();
+        let mut replica_ids = Vec::new();
+        durable_sequences.mark_changed();
+        while durable_sequences.changed().await.is_ok() {
+            let durable_sequence = *durable_sequences.borrow_and_update();
+            std::mem::swap(&mut replica_ids, &mut context.unsynced_replicas.lock());
+            for group in replica_ids
+                .drain(..)
+                .filter_map(|replica_id| self.find_group(replica_id))
+            {
+                group.confirm_writes(durable_sequence);
+            }
+        }
+    }
+
+    async fn watch_peers(self) {
+        let mut peer_changes = self.0.context.transport.subscribe_peer_changes();
+        peer_changes.mark_changed();
+        while peer_changes.changed().await.is_ok() {
+            self.refresh_peer_view();
+        }
+    }
+
+    pub(crate) fn refresh_peer_view(&self) {
+        let transport = &self.0.context.transport;
+        let mut view = self.0.peer_view.lock();
+        let generations: BTreeMap<NodeId, u64> = transport
+            .list_peers()
+            .into_iter()
+            .map(|node_id| (node_id, transport.get_peer_status(node_id)))
+            .filter(|(_, status)| !status.is_down)
+            .map(|(node_id, status)| (node_id, status.connection_generation))
+            .collect();
+        if generations == view.connection_generations {
+            return;
+        }
+        let reconnected_nodes: Vec<NodeId> = generations
+            .iter()
+            .filter(|(node_id, generation)| {
+                view.connection_generations.get(node_id) != Some(generation)
+            })
+            .map(|(node_id, _)| *node_id)
+            .collect();
+        view.live_nodes = Arc::new(generations.keys().copied().collect());
+        view.connection_generations = generations;
+        for group in self.list_groups() {
+            group.step_driver(|driver| {
+                driver.raft.set_live_nodes(view.live_nodes.clone());
+                reconnected_nodes
+                    .iter()
+                    .for_each(|node_id| driver.raft.handle_reconnection(*node_id));
+            });
+        }
+    }
+
+    async fn run_ticker(self) {
+        let context = &self.0.context;
+        for tick_number in (1..=TICKS_PER_AUDIT).cycle() {
+            sleep(TICK_INTERVAL).await;
+            let tick = Tick {
+                durable_sequence: context.wal.get_durable_sequence(),
+                is_log_full: context.wal.is_overloaded(),
+                is_shutting_down: self.0.is_shutting_down.load(Ordering::Relaxed),
+            };
+            let groups = self.list_groups();
+            groups.iter().for_each(|group| group.handle_tick(tick));
+            let is_audit = tick_number == TICKS_PER_AUDIT;
+            context
+                .stamps
+                .announce_stamp(self.waive_awaited_nodes(&groups), is_audit);
+            if is_audit {
+                self.audit_groups(&groups);
+            }
+        }
+    }
+
+    /// Lets recovering replicas proceed where the stamps allow. Returns the down nodes they await.
+    fn waive_awaited_nodes(&self, groups: &[Group]) -> BTreeSet<NodeId> {
+        let context = &self.0.context;
+        let mut down_nodes = BTreeSet::new();
+        for group in groups {
+            let awaited_nodes = group.0.driver.lock().raft.list_awaited_nodes();
+            for node_id in awaited_nodes {
+                if context
+                    .stamps
+                    .can_waive_node(node_id, group.0.start_time.elapsed())
+                {
+                    group.step_driver(|driver| driver.raft.waive_node(node_id));
+                } else if context.transport.get_peer_status(node_id).is_down {
+                    down_nodes.insert(node_id);
+                }
+            }
+        }
+        down_nodes
+    }
+
+    /// All groups audit at once, so that their probes share one batch per peer.
+    fn audit_groups(&self, groups: &[Group]) {
+        let pinning_indexes = self.0.context.wal.get_pinning_groups();
+        for group in groups {
+            group.step_driver(|driver| driver.raft.audit_peers());
+            let pinning_index = pinning_indexes.get(&group.0.member.replica_id);
+            group.purge_log(pinning_index.map_or(0, |index| group.request_checkpoint(*index)));
+            // The apply loop polls `is_checkpoint_due`.
+            group.0.apply_work_available.notify_one();
+        }
+    }
+
+    async fn stop_groups_when_behind(self) {
+        self.wait_until_found_behind().await;
+        self.list_groups().iter().for_each(Group::stop_driver);
+    }
+}

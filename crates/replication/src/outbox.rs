@@ -1,0 +1,88 @@
+//! Coalesces the Raft messages of all groups into batches per peer.
+
+use std::collections::BTreeMap;
+
+use liveshard_model::{NodeId, ReplicaId};
+use liveshard_raft::{Body, Member};
+use liveshard_transport::{Message, TrafficClass, Transport};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use crate::stamps::{Stamp, Stamps};
+
+/// A receiver handles nothing of a batch until all of it has arrived.
+const TARGET_BATCH_BYTES: usize = 256 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    pub message: liveshard_raft::Message,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RaftBatch {
+    pub stamp: Stamp,
+    pub envelopes: Vec<Envelope>,
+}
+
+impl Message for RaftBatch {
+    const NAME: &'static str = "replication.raft";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+}
+
+/// Bounded by the groups' flow control. Keeps the order of the messages to each peer.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    queues: Mutex<BTreeMap<NodeId, Vec<Envelope>>>,
+    message_queued: Notify,
+}
+
+impl Outbox {
+    pub fn queue_message(&self, from: ReplicaId, to: Member, message: liveshard_raft::Message) {
+        let mut queues = self.queues.lock();
+        let was_empty = queues.is_empty();
+        queues.entry(to.node_id).or_default().push(Envelope {
+            from,
+            to: to.replica_id,
+            message,
+        });
+        drop(queues);
+        if was_empty {
+            self.message_queued.notify_one();
+        }
+    }
+
+    pub async fn send_batches(&self, transport: &Transport, stamps: &Stamps) {
+        loop {
+            self.message_queued.notified().await;
+            let queues = std::mem::take(&mut *self.queues.lock());
+            // Taken after the messages, so it covers every write that they acknowledge.
+            let stamp = stamps.get_own_stamp();
+            for (node_id, queue) in queues {
+                let mut queue = queue.into_iter();
+                while queue.len() > 0 {
+                    let envelope_count = count_batch_envelopes(queue.as_slice());
+                    let envelopes = queue.by_ref().take(envelope_count).collect();
+                    transport.send_message(node_id, &RaftBatch { stamp, envelopes });
+                }
+            }
+        }
+    }
+}
+
+fn count_batch_envelopes(envelopes: &[Envelope]) -> usize {
+    let mut byte_count = 0;
+    let last_position = envelopes.iter().position(|envelope| {
+        if let Body::Append(append) = &envelope.message.body {
+            byte_count += append
+                .entries
+                .iter()
+                .map(|entry| entry.payload.0.len())
+                .sum::<usize>();
+        }
+        byte_count >= TARGET_BATCH_BYTES
+    });
+    last_position.map_or(envelopes.len(), |position| position + 1)
+}

@@ -1,0 +1,261 @@
+//! The set of groups that run on one node.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use futures::{FutureExt, future::Shared};
+use liveshard_model::{NodeId, ReplicaId};
+use liveshard_raft::{Condition, Member, Raft, Startup};
+use liveshard_runtime::{Runtime, Task};
+use liveshard_transport::Transport;
+use liveshard_wal::Wal;
+use parking_lot::{Mutex, RwLock};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    BarrierError, Group, InitialState, ReplicationOptions, RequestLease, StartError, StateMachine,
+    applier::Applier,
+    barrier::ReadBarrier,
+    checkpoint::load_replica,
+    context::Context,
+    deduplication::RequestIdAllocator,
+    driver::Driver,
+    group::{HANDOVER_TIMEOUT, POLL_INTERVAL},
+    outbox::Outbox,
+    stamps::Stamps,
+};
+
+/// All groups of one node. Clones share them.
+#[derive(Clone)]
+pub struct Replication(pub(crate) Arc<Registry>);
+
+/// Lock order: `peer_view`, `groups`, a group's driver, then anything in `context`.
+pub(crate) struct Registry {
+    pub context: Arc<Context>,
+    pub peer_view: Mutex<PeerView>,
+    pub is_shutting_down: AtomicBool,
+    groups: RwLock<BTreeMap<ReplicaId, RunningGroup>>,
+    /// The replicas from an earlier process that have not passed the old-disk check (G8).
+    unverified_replicas: Mutex<BTreeSet<ReplicaId>>,
+    request_ids: RequestIdAllocator,
+}
+
+/// The state of the failure detector that all running groups have been told.
+#[derive(Default)]
+pub(crate) struct PeerView {
+    pub live_nodes: Arc<BTreeSet<NodeId>>,
+    pub connection_generations: BTreeMap<NodeId, u64>,
+}
+
+#[derive(Clone)]
+struct RunningGroup {
+    group: Group,
+    apply_task: Shared<Task<()>>,
+}
+
+impl Replication {
+    /// Registers the peer handlers and keeps the file `wal-stamps`. `transport` needs its identity
+    /// only from the first group or request id on, and should know its peers by then.
+    pub async fn start(
+        runtime: Runtime,
+        transport: Transport,
+        wal: Wal,
+        options: ReplicationOptions,
+    ) -> io::Result<Self> {
+        let stamps = Stamps::start(&runtime, &transport, &wal, options.rebuild_delay).await?;
+        let replication = Self(Arc::new(Registry {
+            unverified_replicas: Mutex::new(wal.list_groups().into_iter().collect()),
+            context: Arc::new(Context {
+                barrier: ReadBarrier::start(transport.clone(), stamps.clone()),
+                runtime,
+                transport,
+                wal,
+                options,
+                outbox: Outbox::default(),
+                stamps,
+                unsynced_replicas: Mutex::default(),
+            }),
+            peer_view: Mutex::default(),
+            is_shutting_down: AtomicBool::new(false),
+            groups: RwLock::default(),
+            request_ids: RequestIdAllocator::default(),
+        }));
+        replication.start_event_loops();
+        Ok(replication)
+    }
+
+    /// Starts the local replica `member`, which must not be running, with whatever log and vote the
+    /// WAL holds for it. Waits for no peer. The group runs until [`Self::stop_group`].
+    pub async fn start_group(
+        &self,
+        member: Member,
+        initial_state: InitialState,
+        state_machine: impl StateMachine,
+    ) -> Result<Group, StartError> {
+        let (context, replica_id) = (&self.0.context, member.replica_id);
+        if let Some(previous) = self.find_group(replica_id) {
+            assert!(
+                previous.get_status().is_stopped,
+                "replica {replica_id} is already running"
+            );
+            self.stop_group(replica_id).await;
+        }
+        let stored = load_replica(&context.wal, replica_id, initial_state).await?;
+        self.refresh_peer_view();
+        let peer_view = self.0.peer_view.lock();
+        let raft = Raft::new(Startup {
+            member,
+            hard_state: stored.hard_state,
+            log: stored.log,
+            checkpoint_term: stored.state.term,
+            live_nodes: peer_view.live_nodes.clone(),
+            may_be_outdated: self.0.unverified_replicas.lock().contains(&replica_id),
+            random_seed: context.runtime.generate_random_u64(),
+        });
+        let driver = Driver::new(raft, &stored.state, stored.checkpoint_index);
+        let group = Group::new(member, context.clone(), driver);
+        let applier = Applier::new(group.clone(), Box::new(state_machine), stored.state);
+        let running = RunningGroup {
+            group: group.clone(),
+            apply_task: context
+                .runtime
+                .spawn_task(applier.run_apply_loop())
+                .shared(),
+        };
+        let previous = self.0.groups.write().insert(replica_id, running);
+        assert!(
+            previous.is_none(),
+            "replica {replica_id} was started twice at once"
+        );
+        if context.stamps.found_behind.is_cancelled() {
+            group.stop_driver();
+        }
+        group.step_driver(|_| ());
+        Ok(group)
+    }
+
+    /// Stops the replica if it runs, and keeps its log and vote. Returns once a running checkpoint
+    /// has ended and the state machine is dropped. Cancel safe.
+    pub async fn stop_group(&self, replica_id: ReplicaId) {
+        let Some(RunningGroup { group, apply_task }) =
+            self.0.groups.read().get(&replica_id).cloned()
+        else {
+            return;
+        };
+        group.stop_driver();
+        if !group.0.driver.lock().raft.may_be_outdated() {
+            self.0.unverified_replicas.lock().remove(&replica_id);
+        }
+        apply_task.await;
+        self.0
+            .groups
+            .write()
+            .retain(|_, running| !Arc::ptr_eq(&running.group.0, &group.0));
+    }
+
+    /// Stops the replica and durably deletes its log and vote. It must never start again, so make
+    /// its data unopenable first.
+    pub async fn destroy_group(&self, replica_id: ReplicaId) {
+        self.stop_group(replica_id).await;
+        let wal = &self.0.context.wal;
+        wal.wait_until_durable(wal.remove_group(replica_id)).await;
+    }
+
+    /// Returns the replicas that have a log or a vote in the WAL, running or not.
+    pub fn list_stored_groups(&self) -> Vec<ReplicaId> {
+        self.0.context.wal.list_groups()
+    }
+
+    /// Waits until each of `groups` has published every write acknowledged before this call, and
+    /// returns the outcomes in the same order. Waits through a failover; fails at once for a group
+    /// without a reachable quorum. All concurrent calls share one message per peer.
+    pub async fn wait_for_read_barrier(
+        &self,
+        groups: &[&Group],
+        deadline: Instant,
+    ) -> Vec<Result<(), BarrierError>> {
+        let replica_ids = groups
+            .iter()
+            .map(|group| group.0.member.replica_id)
+            .collect();
+        let read_indexes = self
+            .0
+            .context
+            .barrier
+            .fetch_read_indexes(replica_ids, deadline)
+            .await;
+        let mut outcomes = Vec::with_capacity(groups.len());
+        for (group, read_index) in groups.iter().zip(read_indexes) {
+            outcomes.push(match read_index {
+                Ok(index) if !group.has_applied(index) => {
+                    group.wait_until_applied(index, deadline).await
+                }
+                outcome => outcome.map(drop),
+            });
+        }
+        outcomes
+    }
+
+    /// Reserves the id of one write. Hold the lease across all its retries. One id may be used for
+    /// one command in each of several groups.
+    pub fn allocate_request_id(&self) -> RequestLease {
+        let context = &self.0.context;
+        self.0.request_ids.allocate_id(
+            context.transport.get_node_id(),
+            context.stamps.get_own_stamp().process_id,
+        )
+    }
+
+    /// For shutdown: hands over every leadership that has an eligible successor, and makes this
+    /// node the last choice in later elections. Returns within about two seconds.
+    pub async fn hand_over_leaderships(&self) {
+        self.0.is_shutting_down.store(true, Ordering::Relaxed);
+        let deadline = Instant::now() + HANDOVER_TIMEOUT;
+        let mut groups = self.list_groups();
+        while !groups.is_empty() && Instant::now() < deadline {
+            for group in &groups {
+                group.step_driver(|Driver { raft, .. }| {
+                    raft.set_condition(Condition {
+                        avoids_leadership: true,
+                        ..raft.get_condition()
+                    });
+                });
+            }
+            sleep(POLL_INTERVAL).await;
+            // The successor may still need this node's vote and its first acknowledgement.
+            groups.retain(|group| {
+                let is_in_transition = group.step_driver(|Driver { raft, .. }| {
+                    raft.is_handing_over()
+                        || (raft.get_leader_hint().is_some() && !raft.has_committed_in_term())
+                });
+                is_in_transition == Some(true)
+            });
+        }
+    }
+
+    /// Resolves once a peer has proved that this node's disk is older than one that it used before
+    /// (G8). From then on, also after restarts, its replicas are stopped. The caller must discard
+    /// the data directory and join as a new node.
+    pub async fn wait_until_found_behind(&self) {
+        self.0.context.stamps.found_behind.cancelled().await;
+    }
+
+    pub(crate) fn find_group(&self, replica_id: ReplicaId) -> Option<Group> {
+        Some(self.0.groups.read().get(&replica_id)?.group.clone())
+    }
+
+    pub(crate) fn list_groups(&self) -> Vec<Group> {
+        self.0
+            .groups
+            .read()
+            .values()
+            .map(|running| running.group.clone())
+            .collect()
+    }
+}

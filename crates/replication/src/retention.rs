@@ -1,0 +1,99 @@
+//! When a group takes a checkpoint, and how much log it keeps behind one.
+
+use std::ops::Range;
+
+use crate::Group;
+
+pub(crate) struct Retention {
+    /// The index of the last durable checkpoint.
+    pub checkpoint_index: Option<u64>,
+    /// An applied index that the next checkpoint must cover.
+    pub requested_index: Option<u64>,
+}
+
+impl Retention {
+    pub fn is_checkpoint_requested(&self) -> bool {
+        self.requested_index > self.checkpoint_index
+    }
+}
+
+impl Group {
+    /// Returns once a checkpoint that covers the current applied index is durable, or `None` if the
+    /// group stops first. The value is the index of that checkpoint.
+    pub async fn create_checkpoint(&self) -> Option<u64> {
+        let index = self.request_checkpoint(u64::MAX);
+        loop {
+            let checkpoint_ended = self.0.checkpoint_ended.notified();
+            {
+                let driver = self.0.driver.lock();
+                if driver.is_stopped {
+                    return None;
+                }
+                if driver.retention.checkpoint_index >= Some(index) {
+                    return driver.retention.checkpoint_index;
+                }
+            }
+            checkpoint_ended.await;
+        }
+    }
+
+    /// Requests a checkpoint that covers the applied entries through `index`, and returns the last.
+    pub(crate) fn request_checkpoint(&self, index: u64) -> u64 {
+        let mut driver = self.0.driver.lock();
+        let index = index.min(driver.raft.get_log().get_applied_index());
+        driver.retention.requested_index = driver.retention.requested_index.max(Some(index));
+        self.0.apply_work_available.notify_one();
+        index
+    }
+
+    pub(crate) fn record_checkpoint(&self, index: u64) {
+        self.0.driver.lock().retention.checkpoint_index = Some(index);
+        self.0.checkpoint_ended.notify_waiters();
+        self.purge_log(0);
+    }
+
+    /// Purges the checkpointed entries that every member has, those beyond the retention limit, and
+    /// those through `pinning_index`, which keep the WAL from reclaiming its oldest files.
+    pub(crate) fn purge_log(&self, pinning_index: u64) {
+        let (wal, options) = (&self.0.context.wal, &self.0.context.options);
+        let replica_id = self.0.member.replica_id;
+        self.step_driver(|driver| {
+            let raft = &mut driver.raft;
+            let purged_index = raft.get_log().get_purged_index();
+            let checkpoint_index = driver.retention.checkpoint_index.unwrap_or(0);
+            let (limit_bytes, pinning_index) = if !raft.has_member_catching_up() {
+                (options.voter_retention_bytes, pinning_index)
+            } else if wal.get_total_bytes() > options.transfer_retention_bytes {
+                (options.transfer_retention_bytes, pinning_index)
+            } else {
+                (options.transfer_retention_bytes, 0)
+            };
+            let min_index = raft
+                .get_replicated_index()
+                .max(pinning_index)
+                .clamp(purged_index, checkpoint_index);
+            let index = find_first_index(min_index..checkpoint_index, |index| {
+                wal.get_retained_bytes(replica_id, index)
+                    - wal.get_retained_bytes(replica_id, checkpoint_index)
+                    <= limit_bytes
+            });
+            if index > purged_index {
+                raft.purge_log(index);
+                wal.purge_prefix(replica_id, index);
+            }
+        });
+    }
+}
+
+/// Returns the first of `indexes` for which the monotonic `predicate` holds, or `indexes.end`.
+fn find_first_index(mut indexes: Range<u64>, predicate: impl Fn(u64) -> bool) -> u64 {
+    while !indexes.is_empty() {
+        let middle_index = indexes.start.midpoint(indexes.end);
+        if predicate(middle_index) {
+            indexes.end = middle_index;
+        } else {
+            indexes.start = middle_index + 1;
+        }
+    }
+    indexes.end
+}

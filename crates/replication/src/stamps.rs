@@ -1,0 +1,269 @@
+//! Detects a node that returns with an old disk (G8).
+//!
+//! A node stamps its messages with its durable WAL sequence, and every peer remembers the highest.
+//! A process that starts below that sequence has lost durable writes. Its peers drop its messages
+//! and tell it so. A node whose disk is current is never found behind.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+
+use liveshard_model::NodeId;
+use liveshard_runtime::{FileFormat, Runtime};
+use liveshard_transport::{Message, TrafficClass, Transport};
+use liveshard_wal::{Wal, WalSequence};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+const FILE_NAME: &str = "wal-stamps";
+const FILE_FORMAT: FileFormat = FileFormat {
+    magic: *b"LVSSTAMP",
+    version: 1,
+};
+/// A peer that restarts forgets the stamps of at most this period.
+const SAVE_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    /// Increases with each start of the node.
+    pub process_id: u64,
+    start_sequence: WalSequence,
+    durable_sequence: WalSequence,
+}
+
+/// Carries a stamp to peers that share no group with the sender.
+#[derive(Serialize, Deserialize)]
+struct Announcement {
+    stamp: Stamp,
+    /// The nodes for whose reports the sender's replicas wait.
+    awaited_nodes: BTreeSet<NodeId>,
+}
+
+impl Message for Announcement {
+    const NAME: &'static str = "replication.stamp";
+    const CLASS: TrafficClass = TrafficClass::Control;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Verdict {
+    process_id: u64,
+    is_behind: bool,
+    /// The awaited nodes that have left the cluster or have been down for the rebuild delay.
+    dead_nodes: BTreeSet<NodeId>,
+}
+
+impl Message for Verdict {
+    const NAME: &'static str = "replication.stamp_verdict";
+    const CLASS: TrafficClass = TrafficClass::Control;
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct StampFile {
+    process_id: u64,
+    is_behind: bool,
+    peers: BTreeMap<NodeId, PeerRecord>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct PeerRecord {
+    process_id: u64,
+    durable_sequence: WalSequence,
+}
+
+#[derive(Default)]
+struct Verification {
+    /// The peers that have accepted this process's stamp.
+    witnesses: BTreeSet<NodeId>,
+    awaited_nodes: BTreeSet<NodeId>,
+    dead_nodes: BTreeSet<NodeId>,
+    announced_sequence: WalSequence,
+}
+
+pub(crate) struct Stamps {
+    transport: Transport,
+    wal: Wal,
+    rebuild_delay: Duration,
+    start_time: Instant,
+    process_id: u64,
+    start_sequence: WalSequence,
+    file: Mutex<StampFile>,
+    verification: Mutex<Verification>,
+    pub found_behind: CancellationToken,
+}
+
+impl Stamps {
+    pub async fn start(
+        runtime: &Runtime,
+        transport: &Transport,
+        wal: &Wal,
+        rebuild_delay: Duration,
+    ) -> io::Result<Arc<Self>> {
+        let file = FILE_FORMAT.read_file(runtime, Path::new(FILE_NAME)).await?;
+        let mut file: StampFile = file.unwrap_or_default();
+        // The clock covers an old or full disk, and the counter covers a clock that was set back.
+        file.process_id = (file.process_id + 1).max(runtime.get_unix_time().as_micros() as u64);
+        save_file(runtime, &file).await;
+        let stamps = Arc::new(Self {
+            transport: transport.clone(),
+            wal: wal.clone(),
+            rebuild_delay,
+            start_time: Instant::now(),
+            process_id: file.process_id,
+            start_sequence: wal.get_durable_sequence(),
+            file: Mutex::new(file.clone()),
+            verification: Mutex::default(),
+            found_behind: CancellationToken::new(),
+        });
+        if file.is_behind {
+            stamps.found_behind.cancel();
+        }
+        let receiver = stamps.clone();
+        transport.register_message_handler(move |from, message| {
+            receiver.handle_announcement(from, message)
+        });
+        let receiver = stamps.clone();
+        transport
+            .register_message_handler(move |from, message| receiver.handle_verdict(from, message));
+        runtime
+            .spawn_task(stamps.clone().save_changes(runtime.clone(), file))
+            .detach();
+        Ok(stamps)
+    }
+
+    pub fn get_own_stamp(&self) -> Stamp {
+        Stamp {
+            process_id: self.process_id,
+            start_sequence: self.start_sequence,
+            durable_sequence: self.wal.get_durable_sequence(),
+        }
+    }
+
+    /// Records `stamp`, and returns whether the message that carried it may be handled.
+    pub fn accept_stamp(&self, from: NodeId, stamp: Stamp) -> bool {
+        let mut file = self.file.lock();
+        let record = file.peers.entry(from).or_default();
+        if record.process_id == stamp.process_id || record.durable_sequence <= stamp.start_sequence
+        {
+            record.process_id = stamp.process_id;
+            record.durable_sequence = record.durable_sequence.max(stamp.durable_sequence);
+            return !file.is_behind;
+        }
+        drop(file);
+        // For a delayed message of an earlier process, the current process ignores this verdict.
+        let verdict = Verdict {
+            process_id: stamp.process_id,
+            is_behind: true,
+            dead_nodes: BTreeSet::new(),
+        };
+        self.transport.send_message(from, &verdict);
+        false
+    }
+
+    /// Sends the own stamp to each peer that has not accepted one yet. Sends it to all peers if
+    /// `awaited_nodes` has changed, or if `is_audit` and the peers may have news or lack some.
+    pub fn announce_stamp(&self, awaited_nodes: BTreeSet<NodeId>, is_audit: bool) {
+        let stamp = self.get_own_stamp();
+        let mut recipients = self.transport.list_peers();
+        let mut verification = self.verification.lock();
+        let has_news = stamp.durable_sequence > verification.announced_sequence;
+        if awaited_nodes != verification.awaited_nodes
+            || (is_audit && (has_news || !awaited_nodes.is_empty()))
+        {
+            verification.announced_sequence = stamp.durable_sequence;
+            verification.awaited_nodes = awaited_nodes.clone();
+        } else {
+            recipients.retain(|node_id| !verification.witnesses.contains(node_id));
+        }
+        drop(verification);
+        let announcement = Announcement {
+            stamp,
+            awaited_nodes,
+        };
+        for node_id in recipients {
+            self.transport.send_message(node_id, &announcement);
+        }
+    }
+
+    /// Returns whether a replica that has waited for `wait_time` may recover without `node_id`.
+    pub fn can_waive_node(&self, node_id: NodeId, wait_time: Duration) -> bool {
+        let peers = self.transport.list_peers();
+        let is_down = |node_id| self.transport.get_peer_status(node_id).is_down;
+        let verification = self.verification.lock();
+        let mut silent_peers = peers
+            .iter()
+            .copied()
+            .filter(|peer| !verification.witnesses.contains(peer));
+        if self.found_behind.is_cancelled() {
+            false
+        } else if node_id == self.transport.get_node_id() {
+            silent_peers.all(is_down)
+        } else {
+            let is_dead = verification.dead_nodes.contains(&node_id) && is_down(node_id);
+            (is_dead || wait_time >= self.rebuild_delay) && 2 * silent_peers.count() <= peers.len()
+        }
+    }
+
+    fn handle_announcement(&self, from: NodeId, announcement: Announcement) {
+        if !self.accept_stamp(from, announcement.stamp) {
+            return;
+        }
+        let mut dead_nodes = announcement.awaited_nodes;
+        dead_nodes.retain(|node_id| {
+            let status = self.transport.get_peer_status(*node_id);
+            let silence = status.last_heard.unwrap_or(self.start_time).elapsed();
+            status.is_down
+                && (silence >= self.rebuild_delay || !self.transport.list_peers().contains(node_id))
+        });
+        let verdict = Verdict {
+            process_id: announcement.stamp.process_id,
+            is_behind: false,
+            dead_nodes,
+        };
+        self.transport.send_message(from, &verdict);
+    }
+
+    fn handle_verdict(&self, from: NodeId, verdict: Verdict) {
+        if verdict.process_id != self.process_id || self.found_behind.is_cancelled() {
+            return;
+        }
+        if verdict.is_behind {
+            tracing::error!(peer = %from, self.start_sequence, "the WAL is older than one that this node used before");
+            self.file.lock().is_behind = true;
+            self.found_behind.cancel();
+        } else {
+            let mut verification = self.verification.lock();
+            verification.witnesses.insert(from);
+            verification.dead_nodes.extend(verdict.dead_nodes);
+        }
+    }
+
+    async fn save_changes(self: Arc<Self>, runtime: Runtime, mut saved_file: StampFile) {
+        while !saved_file.is_behind {
+            self.found_behind
+                .run_until_cancelled(sleep(SAVE_INTERVAL))
+                .await;
+            let file = self.file.lock().clone();
+            if file == saved_file || save_file(&runtime, &file).await {
+                saved_file = file;
+            } else {
+                sleep(SAVE_INTERVAL).await;
+            }
+        }
+    }
+}
+
+/// Returns whether `file` is durable. A failure, such as a full disk, only weakens the detection.
+async fn save_file(runtime: &Runtime, file: &StampFile) -> bool {
+    let result = FILE_FORMAT
+        .write_file(runtime, Path::new(FILE_NAME), file)
+        .await;
+    result
+        .inspect_err(|error| tracing::warn!(%error, "cannot write {FILE_NAME}"))
+        .is_ok()
+}

@@ -1,0 +1,10 @@
+//! Runs the production driver, WAL and transport in the simulator.
+
+mod cluster;
+mod failover;
+mod list_machine;
+mod membership;
+mod old_disk;
+mod random_faults;
+mod reads;
+mod retention;

@@ -1,0 +1,113 @@
+//! The read barrier.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use liveshard_simulator::{DiskOperation, run_simulation};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{Cluster, TIMEOUT, run_cluster_test};
+
+#[test]
+fn a_follower_serves_a_write_that_its_disk_has_not_synced() {
+    run_cluster_test(3, 3, async |cluster| {
+        cluster.nodes[2]
+            .get_disk()
+            .hold_operation(DiskOperation::Sync);
+        cluster.append_value(0, 7).await.unwrap();
+        assert_eq!(cluster.read_values(2).await, Ok(vec![7]));
+        let progress = cluster.get_replica(2).group.get_progress();
+        assert!(
+            progress.durable_index < progress.applied_index,
+            "{progress:?}"
+        );
+    });
+}
+
+#[test]
+fn f23_a_resumed_leader_serves_no_stale_read() {
+    for voter_count in [3, 5] {
+        run_cluster_test(voter_count, voter_count, async |cluster| {
+            // With five voters, a follower is paused too, and still confirms the old term.
+            let (minority, majority) = [0, 1, 2, 3, 4][..voter_count].split_at(voter_count / 2);
+            cluster.append_value(0, 1).await.unwrap();
+            let overwrite_and_resume = async {
+                sleep(Duration::from_millis(1)).await;
+                minority
+                    .iter()
+                    .for_each(|index| cluster.nodes[*index].pause_process());
+                let leader = cluster.wait_for_leader(majority).await;
+                cluster.append_value(leader, 2).await.unwrap();
+                let paused_nodes = &cluster.nodes[..minority.len()];
+                cluster.simulation.get_network().isolate_nodes(paused_nodes);
+                paused_nodes.iter().for_each(|node| node.resume_process());
+                assert!(cluster.get_status(0).is_leader);
+                join_all(minority.iter().map(|index| cluster.read_values(*index))).await
+            };
+            let (_, outcomes) = tokio::join!(cluster.read_values(0), overwrite_and_resume);
+            assert!(outcomes.iter().all(Result::is_err), "{outcomes:?}");
+
+            cluster.simulation.get_network().heal_partitions();
+            sleep(TIMEOUT).await;
+            assert_eq!(cluster.read_values(0).await, Ok(vec![1, 2]));
+        });
+    }
+}
+
+#[test]
+fn a_silent_follower_does_not_delay_reads_until_its_failure_is_detected() {
+    for silent_index in [1, 2] {
+        run_cluster_test(3, 3, async |cluster| {
+            cluster.nodes[silent_index].pause_process();
+            let start_time = Instant::now();
+            assert_eq!(cluster.read_values(0).await, Ok(vec![]));
+            assert!(start_time.elapsed() < Duration::from_millis(50));
+        });
+    }
+}
+
+#[test]
+fn a_barrier_over_many_groups_takes_one_round_trip_and_is_shared_by_concurrent_reads() {
+    const GROUP_COUNT: usize = 30;
+    const LATENCY_MS: u64 = 1;
+    for node_count in [3, 5] {
+        run_simulation(0, async |simulation| {
+            let list_founders = |group_index| {
+                (0..node_count)
+                    .map(|rank| (group_index + rank) % node_count)
+                    .collect()
+            };
+            let cluster = Cluster::start(
+                simulation,
+                node_count,
+                (0..GROUP_COUNT).map(list_founders).collect(),
+            )
+            .await;
+            let replicas: Vec<_> = (0..GROUP_COUNT)
+                .map(|index| cluster.get_group_replica(index, 0))
+                .collect();
+            let groups: Vec<_> = replicas.iter().map(|replica| &replica.group).collect();
+            let (replication, network) =
+                (cluster.get_replication(0), cluster.simulation.get_network());
+            let measure_reads = async |read_count| {
+                let (start_time, start_bytes) = (Instant::now(), network.get_sent_bytes());
+                let reads = (0..read_count)
+                    .map(|_| replication.wait_for_read_barrier(&groups, start_time + TIMEOUT));
+                assert!(join_all(reads).await.concat().iter().all(Result::is_ok));
+                (start_time.elapsed(), network.get_sent_bytes() - start_bytes)
+            };
+            network.set_latency_ms(LATENCY_MS..=LATENCY_MS);
+            // The first read opens the connections.
+            measure_reads(1).await;
+            sleep(Duration::from_millis(100)).await;
+
+            let (duration, single_read_bytes) = measure_reads(1).await;
+            assert_eq!(duration, Duration::from_millis(2 * LATENCY_MS));
+            let (_, concurrent_read_bytes) = measure_reads(200).await;
+            assert!(
+                concurrent_read_bytes < 3 * single_read_bytes,
+                "{concurrent_read_bytes} and {single_read_bytes}"
+            );
+        });
+    }
+}
