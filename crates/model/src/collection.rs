@@ -70,6 +70,15 @@ pub struct FieldSchema {
     pub tuning: TuningParams,
 }
 
+impl FieldSchema {
+    pub fn get_text_params(&self) -> Option<TextParams> {
+        match self.field_type {
+            FieldType::Text(params) => Some(params),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FieldType {
     Keyword,

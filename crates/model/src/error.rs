@@ -34,6 +34,12 @@ pub enum Error {
     Internal(String),
 }
 
+impl Error {
+    pub fn from_unknown_point(id: crate::PointId) -> Self {
+        Self::NotFound(format!("No point with id {id} found"))
+    }
+}
+
 impl From<std::io::Error> for Error {
     fn from(error: std::io::Error) -> Self {
         Self::Internal(error.to_string())

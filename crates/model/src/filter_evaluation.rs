@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde_json::{Number, Value};
 
 use crate::{
-    Condition, FieldType, Filter, JsonObject, JsonPath, MatchValue, PathStep, PayloadSchema,
+    Condition, FieldSchema, Filter, JsonObject, JsonPath, MatchValue, PathStep, PayloadSchema,
     PointId, Predicate, Range, parse_datetime,
 };
 
@@ -73,10 +73,7 @@ impl Filter {
                     let path = JsonPath {
                         steps: [prefix, &key.steps].concat(),
                     };
-                    *params = match schema.get(&path).map(|field| field.field_type) {
-                        Some(FieldType::Text(params)) => Some(params),
-                        _ => None,
-                    };
+                    *params = schema.get(&path).and_then(FieldSchema::get_text_params);
                 }
                 Condition::Nested { key, filter } => {
                     filter.bind_text_params_under(&extend_nested_prefix(prefix, key), schema);

@@ -16,8 +16,8 @@ pub trait Service: Send + Sync + 'static {
     async fn list_collections(&self) -> Result<Vec<String>>;
     async fn create_collection(&self, name: &str, request: CreateCollection) -> Result<()>;
     async fn update_collection(&self, name: &str, request: UpdateCollection) -> Result<()>;
-    /// Returns whether the collection existed.
-    async fn delete_collection(&self, name: &str) -> Result<bool>;
+    /// Returns whether the collection existed. Without `force`, each of its shards needs a quorum.
+    async fn delete_collection(&self, name: &str, force: bool) -> Result<bool>;
     async fn get_collection_config(&self, name: &str) -> Result<CollectionConfig>;
     async fn get_collection_info(&self, name: &str) -> Result<CollectionInfo>;
     /// Creates or replaces the payload index of `key`, or deletes it if `schema` is `None`.
@@ -29,8 +29,9 @@ pub trait Service: Send + Sync + 'static {
     ) -> Result<()>;
 
     async fn list_aliases(&self) -> Result<Vec<Alias>>;
-    /// Applies all `operations` or none.
-    async fn update_aliases(&self, operations: Vec<AliasOperation>) -> Result<()>;
+    /// Applies all `operations` or none. Without `force`, each shard of a collection that loses an
+    /// alias needs a quorum.
+    async fn update_aliases(&self, operations: Vec<AliasOperation>, force: bool) -> Result<()>;
 
     /// Returns the highest log index that the write received, which clients see as `operation_id`.
     async fn write_points(&self, name: &str, request: WriteRequest) -> Result<u64>;

@@ -1,7 +1,7 @@
 //! The entries of a shard's log.
 
 use bytes::Bytes;
-use liveshard_model::{MapVersion, PointId};
+use liveshard_model::{Error, MapVersion, PointId};
 use liveshard_storage::ShardWrite;
 use serde::{Deserialize, Serialize};
 
@@ -26,11 +26,13 @@ impl ShardCommand {
 }
 
 /// Deduplication tables store responses, so the variant order is part of the stored format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ShardResponse {
     Applied,
     /// Nothing changed.
     PointNotFound(PointId),
+    /// Nothing changed.
+    Rejected(Error),
     /// Nothing changed. The name must be resolved again, by `minimum_version` or a later map.
     StaleMap {
         minimum_version: MapVersion,

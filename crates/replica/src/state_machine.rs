@@ -59,6 +59,7 @@ impl StateMachine for ShardStateMachine {
                 match outcome.map_err(io::Error::other)? {
                     WriteOutcome::Applied => ShardResponse::Applied,
                     WriteOutcome::PointNotFound(id) => ShardResponse::PointNotFound(id),
+                    WriteOutcome::Rejected(error) => ShardResponse::Rejected(error),
                 }
             }
             ShardCommand::RaiseMinimumMapVersion(version) => {

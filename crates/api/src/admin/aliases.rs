@@ -26,13 +26,17 @@ pub async fn list_aliases(
     })
 }
 
-pub async fn update_aliases(service: &dyn Service, request: proto::ChangeAliases) -> Result<()> {
+pub async fn update_aliases(
+    service: &dyn Service,
+    request: proto::ChangeAliases,
+    force: bool,
+) -> Result<()> {
     let operations = request
         .actions
         .into_iter()
         .map(convert_operation)
         .collect::<Result<_>>()?;
-    service.update_aliases(operations).await
+    service.update_aliases(operations, force).await
 }
 
 fn convert_operation(operation: proto::AliasOperations) -> Result<AliasOperation> {

@@ -72,7 +72,7 @@ pub async fn delete_collection(
     request: proto::DeleteCollection,
 ) -> Result<CollectionOperationResponse> {
     service
-        .delete_collection(&request.collection_name)
+        .delete_collection(&request.collection_name, false)
         .await
         .map(build_response)
 }
@@ -81,7 +81,7 @@ pub async fn update_aliases(
     service: &dyn Service,
     request: proto::ChangeAliases,
 ) -> Result<CollectionOperationResponse> {
-    aliases::update_aliases(service, request).await?;
+    aliases::update_aliases(service, request, false).await?;
     Ok(build_response(true))
 }
 

@@ -59,7 +59,7 @@ pub async fn update_collection(mut call: Call) -> Result<bool> {
 
 pub async fn delete_collection(call: Call) -> Result<bool> {
     call.service
-        .delete_collection(call.get_collection_name())
+        .delete_collection(call.get_collection_name(), call.parse_flag("force")?)
         .await
 }
 
@@ -126,6 +126,6 @@ pub async fn update_aliases(mut call: Call) -> Result<bool> {
         )));
     }
     let request = call.parse_message().await?;
-    aliases::update_aliases(&*call.service, request).await?;
+    aliases::update_aliases(&*call.service, request, call.parse_flag("force")?).await?;
     Ok(true)
 }

@@ -123,7 +123,7 @@ impl Service for RecordingService {
         Ok(())
     }
 
-    async fn delete_collection(&self, name: &str) -> Result<bool> {
+    async fn delete_collection(&self, name: &str, _force: bool) -> Result<bool> {
         self.record_collection_call(name, Call::Configure).await?;
         Ok(self.config.lock().take().is_some())
     }
@@ -175,7 +175,7 @@ impl Service for RecordingService {
         Ok(["c", "d"].map(build_alias).into())
     }
 
-    async fn update_aliases(&self, operations: Vec<AliasOperation>) -> Result<()> {
+    async fn update_aliases(&self, operations: Vec<AliasOperation>, _force: bool) -> Result<()> {
         self.record_call(Call::UpdateAliases(operations)).await
     }
 
