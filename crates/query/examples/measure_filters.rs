@@ -3,6 +3,7 @@
 //! Usage: `cargo run --release -p liveshard-query --example measure_filters -- DATA_DIRECTORY`
 //!
 //! The first run writes about 2 GB to the directory, and later runs reuse it.
+#![allow(clippy::disallowed_methods)]
 
 use std::{
     collections::BTreeSet,
