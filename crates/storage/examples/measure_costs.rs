@@ -1,6 +1,7 @@
 //! Measures the cost of each storage operation on one replica in a temporary directory.
 //!
 //! `cargo run --release -p liveshard-storage --example measure_costs -- POINT_COUNT DIMENSION`
+#![allow(clippy::disallowed_methods)]
 
 use std::{
     path::Path,

@@ -281,9 +281,7 @@ fn load_field_file(
 ) -> io::Result<RoaringBitmap> {
     let mut file: FieldFile = FIELD_FORMAT.decode_value(&content)?;
     file.retain(|(row, _)| !obsolete_rows.contains(*row));
-    for (row, values) in &file {
-        index.set_row_values(*row, values);
-    }
+    index.insert_rows(&file);
     Ok(file.iter().map(|(row, _)| *row).collect())
 }
 

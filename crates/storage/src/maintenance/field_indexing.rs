@@ -67,13 +67,13 @@ async fn scan_payloads(
     for batch in log.split_batches(rows, replica.get_options().batch_rows, |row| {
         log.get_sequence(row)
     }) {
-        replica
-            .get_runtime()
-            .pass_failpoint("storage.index_fields")
-            .await;
         let records = log.read_rows(batch, ReadPriority::Bulk).await?;
         let changes = replica
             .submit_update(|state| state.payload_changes.replace(BTreeMap::new()))
+            .await;
+        replica
+            .get_runtime()
+            .pass_failpoint("storage.index_fields")
             .await;
         let batch = batch.to_vec();
         let job = move || {

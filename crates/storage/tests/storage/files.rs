@@ -265,13 +265,13 @@ fn codebook_is_collected_only_after_the_last_manifest_releases_it() {
 
 #[test]
 fn file_written_again_during_its_removal_survives() {
-    for seed in 0..40 {
+    for (seed, codebook_index) in itertools::iproduct!(0..40, 0..CODEBOOKS.len()) {
         run_simulation(seed, async |simulation| {
             let replica = TestReplica::create(simulation.add_node("a")).await;
             replica.node.get_disk().set_sync_latency_ms(0..=0);
             let (codebook_store, content) = (
                 replica.context.get_codebook_store(),
-                CODEBOOKS[0].1.to_bytes(),
+                CODEBOOKS[codebook_index].1.to_bytes(),
             );
             let collect_garbage = async {
                 for _ in 0..seed {

@@ -316,3 +316,57 @@ fn closing_cancels_held_jobs_and_stops_all_disk_writes() {
         replica.restart_node().await;
     });
 }
+
+#[test]
+fn field_index_includes_writes_made_during_its_last_batch() {
+    run_simulation(8, async |simulation| {
+        let mut replica = TestReplica::create(simulation.add_node("a")).await;
+        replica
+            .apply_write(Workload::new(8).generate_upsert(0..20, None))
+            .await;
+        let failpoint = replica
+            .node
+            .get_failpoints()
+            .hold_failpoint("storage.index_fields");
+        replica
+            .store
+            .set_index_targets(create_targets(None, &[("price", FieldType::Integer)]));
+        failpoint.wait_for_hits(1).await;
+        replica.apply_write(create_price_update([1], 500)).await;
+        replica.apply_write(create_deletion([2])).await;
+        drop(failpoint);
+        wait_for_background_work().await;
+        assert!(!replica.store.load_view().get_statistics().is_indexing);
+        replica.check_content().await;
+    });
+}
+
+#[test]
+fn codebook_change_can_be_reverted_while_it_runs() {
+    for delay_ms in (0..200).step_by(20) {
+        run_simulation(delay_ms, async |simulation| {
+            let mut replica = TestReplica::create(simulation.add_node("a")).await;
+            replica
+                .apply_write(Workload::new(9).generate_upsert(0..400, Some(0)))
+                .await;
+            replica.take_final_checkpoint().await;
+            replica.node.get_disk().set_latency_ms(5..=10);
+            let merge_failpoint = replica
+                .node
+                .get_failpoints()
+                .hold_failpoint("storage.merge");
+            replica
+                .store
+                .set_index_targets(create_targets(Some(1), &[]));
+            sleep(Duration::from_millis(delay_ms)).await;
+            replica
+                .store
+                .set_index_targets(create_targets(Some(0), &[]));
+            replica.take_final_checkpoint().await;
+            assert!(!replica.store.load_view().get_statistics().is_indexing);
+            replica.check_content().await;
+            drop(merge_failpoint);
+            replica.restart_node().await;
+        });
+    }
+}
