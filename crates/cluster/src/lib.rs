@@ -4,7 +4,8 @@
 //! A node calls [`join_cluster`], then opens its WAL and starts replication, then calls
 //! [`Cluster::start`].
 //!
-//! The failpoint `cluster.publish_map` delays the publication of received map versions.
+//! The failpoint `cluster.publish_map` delays the publication of received map versions, and
+//! `cluster.fetch_checkpoint` the install of a metadata replica.
 
 mod cluster;
 mod controller;

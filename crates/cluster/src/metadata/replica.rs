@@ -119,6 +119,8 @@ impl ReplicaHost {
     }
 
     async fn fetch_checkpoint(&self, replica: Replica) -> Checkpoint {
+        let runtime = &self.membership.runtime;
+        runtime.pass_failpoint("cluster.fetch_checkpoint").await;
         loop {
             match self.client.call_leader(&FetchCheckpoint(replica)).await {
                 Ok(checkpoint) => return checkpoint,

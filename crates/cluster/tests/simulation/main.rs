@@ -1,0 +1,5 @@
+mod controller;
+mod harness;
+mod identity;
+mod metadata;
+mod random_faults;
