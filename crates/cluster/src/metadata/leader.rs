@@ -67,7 +67,11 @@ impl Rpc for ReadVersion {
 
 /// Requests a new checkpoint for a current member.
 #[derive(Serialize, Deserialize)]
-pub(super) struct FetchCheckpoint(pub Replica);
+pub(super) struct FetchCheckpoint {
+    pub replica: Replica,
+    /// Whether the requester has neither a log nor a vote of `replica`.
+    pub is_first_install: bool,
+}
 
 impl Rpc for FetchCheckpoint {
     const NAME: &'static str = "cluster.fetch_checkpoint";
@@ -102,7 +106,7 @@ pub(super) fn register_handlers(transport: &Transport, slot: &VoterSlot) {
     register_leader_handler(
         transport,
         slot,
-        |voter, FetchCheckpoint(replica)| async move { voter.export_checkpoint(replica).await },
+        |voter, request: FetchCheckpoint| async move { voter.export_checkpoint(request).await },
     );
 }
 
@@ -176,9 +180,13 @@ impl Voter {
         })
     }
 
-    async fn export_checkpoint(&self, replica: Replica) -> Result<Checkpoint, Refusal> {
-        // Without the barrier, a deposed leader could recreate a destroyed replica (F18).
-        self.confirm_version().await?;
+    async fn export_checkpoint(&self, request: FetchCheckpoint) -> Result<Checkpoint, Refusal> {
+        // Without the barrier, a deposed leader could recreate a destroyed replica (F18). A lagging
+        // voter must not need it, because the quorum may depend on that voter's catch-up.
+        if request.is_first_install {
+            self.confirm_version().await?;
+        }
+        let replica = request.replica;
         let configuration = self.group.get_status().effective_configuration;
         if !configuration.has_member(to_member(replica)) {
             return Err(Refusal::new(format!(

@@ -2,7 +2,7 @@
 
 use std::{error::Error, sync::Arc, time::Duration};
 
-use liveshard_replication::{Decision, Group, InitialState};
+use liveshard_replication::{Decision, Group, GroupStatus, InitialState};
 use liveshard_shard_map::{Replica, TransferStage};
 use tokio::time::sleep;
 
@@ -84,26 +84,28 @@ impl ReplicaHost {
             })
             .await
         };
+        let mut replacement = None;
         loop {
-            let checkpoint = tokio::select! {
+            let (checkpoint, is_stored) = tokio::select! {
                 biased;
                 _ = wait_for_retirement() => break,
-                Some(checkpoint) = async { checkpoint.take() } => checkpoint,
-                checkpoint = self.fetch_checkpoint(replica) => {
-                    if let Err(error) = checkpoint.write_file(runtime).await {
-                        tracing::warn!(%error, "cannot store the metadata checkpoint");
-                        sleep(INSTALL_RETRY_DELAY).await;
-                        continue;
-                    }
-                    checkpoint
-                }
+                Some(checkpoint) = async { checkpoint.take() } => (checkpoint, true),
+                Some(checkpoint) = async { replacement.take() } => (checkpoint, false),
+                checkpoint = self.fetch_checkpoint(replica) => (checkpoint, false),
             };
+            if !is_stored && let Err(error) = checkpoint.write_file(runtime).await {
+                tracing::warn!(%error, "cannot store the metadata checkpoint");
+                sleep(INSTALL_RETRY_DELAY).await;
+                replacement = Some(checkpoint);
+                continue;
+            }
             let voter = Arc::new(self.start_voter(checkpoint).await?);
-            let mut statuses = voter.group.subscribe_status();
             self.slot.store(Some(voter.clone()));
             tokio::select! {
                 _ = wait_for_retirement() => {}
-                _ = statuses.wait_for(|status| status.required_checkpoint_index.is_some()) => {}
+                checkpoint = self.fetch_required_checkpoint(replica, &voter.group) => {
+                    replacement = Some(checkpoint);
+                }
                 () = self.report_decisions(&voter.group) => {}
                 () = run_leader_tasks(&voter) => {}
             }
@@ -118,11 +120,29 @@ impl ReplicaHost {
         Ok(())
     }
 
+    /// Resolves once `group` is behind the leader's purged log. The replica keeps voting during the
+    /// fetch, because the leader can fail and its successor may need that vote.
+    async fn fetch_required_checkpoint(&self, replica: Replica, group: &Group) -> Checkpoint {
+        let is_required = |status: &GroupStatus| status.required_checkpoint_index.is_some();
+        loop {
+            drop(group.subscribe_status().wait_for(is_required).await);
+            let checkpoint = self.fetch_checkpoint(replica).await;
+            if is_required(&group.get_status()) {
+                return checkpoint;
+            }
+        }
+    }
+
     async fn fetch_checkpoint(&self, replica: Replica) -> Checkpoint {
         let runtime = &self.membership.runtime;
         runtime.pass_failpoint("cluster.fetch_checkpoint").await;
+        let stored_ids = self.client.replication.list_stored_groups();
+        let request = FetchCheckpoint {
+            replica,
+            is_first_install: !stored_ids.contains(&replica.replica_id),
+        };
         loop {
-            match self.client.call_leader(&FetchCheckpoint(replica)).await {
+            match self.client.call_leader(&request).await {
                 Ok(checkpoint) => return checkpoint,
                 Err(error) => tracing::warn!(%error, "cannot fetch the metadata checkpoint"),
             }

@@ -67,7 +67,10 @@ async fn enter_joint_configuration(
     voter: &Voter,
     change: &VoterChange,
 ) -> Result<(), ProposeError> {
-    let add_learner = change.added.map(to_member).map(ChangeStep::AddLearner);
+    // An earlier leader may have entered the joint configuration, which supersedes `AddLearner`.
+    let configuration = voter.group.get_status().effective_configuration;
+    let learner = (change.added.map(to_member)).filter(|&added| !configuration.has_member(added));
+    let add_learner = learner.map(ChangeStep::AddLearner);
     let new_voters = change.compute_new_voters().into_iter().map(to_member);
     for step in add_learner
         .into_iter()

@@ -75,14 +75,14 @@ fn concurrent_linearizable_reads_share_requests() {
 }
 
 #[test]
-fn a_voter_behind_the_compacted_log_catches_up() {
+fn a_voter_behind_the_compacted_log_catches_up_across_a_failover() {
     run_simulation(5, async |simulation| {
         let harness = Harness::start_cluster(&simulation, 3).await;
         let hosts = harness.list_hosts_by_role().await;
         let installs = hosts[2]
             .node
             .get_failpoints()
-            .count_hits("cluster.fetch_checkpoint");
+            .hold_failpoint("cluster.fetch_checkpoint");
         hosts[2].node.kill_process();
         for _ in 0..1000 {
             hosts[0]
@@ -93,8 +93,8 @@ fn a_voter_behind_the_compacted_log_catches_up() {
         sleep(GUARANTEE_TIMEOUT).await;
         hosts[2].restart_process();
         installs.wait_for_hits(1).await;
-        sleep(GUARANTEE_TIMEOUT).await;
         hosts[0].node.kill_process();
+        drop(installs);
         hosts[2].create_collection("products").await.unwrap();
     });
 }
