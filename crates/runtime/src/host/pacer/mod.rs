@@ -8,6 +8,7 @@
 //!   and then stalls every request, so [`RateController`] keeps the rate below the point at which
 //!   foreground latency rises.
 
+mod budget_estimator;
 mod rate_controller;
 mod request_sizer;
 #[cfg(test)]
@@ -92,12 +93,12 @@ impl Pacer {
     ) -> Duration {
         let sizer = &mut self.sizers[operation as usize];
         sizer.record_request(byte_count, (interval.end - interval.start).as_secs_f64());
-        if interval.end >= self.foreground_active_until {
-            return Duration::ZERO;
+        if interval.end < self.foreground_active_until {
+            let budget =
+                Duration::from_secs_f64(byte_count as f64 / self.controller.get_bytes_per_second());
+            self.next_request_time =
+                self.next_request_time.max(interval.start - MAX_CREDIT) + budget;
         }
-        let budget =
-            Duration::from_secs_f64(byte_count as f64 / self.controller.get_bytes_per_second());
-        self.next_request_time = self.next_request_time.max(interval.start - MAX_CREDIT) + budget;
         let delay = self
             .next_request_time
             .saturating_duration_since(interval.end);

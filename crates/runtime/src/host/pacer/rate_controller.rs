@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{ForegroundOperation, update_geometric_mean};
+use super::{ForegroundOperation, budget_estimator::BudgetEstimator, update_geometric_mean};
 
 const WINDOW: Duration = Duration::from_millis(100);
 
@@ -19,7 +19,10 @@ const INITIAL_BASELINE_SECONDS: f64 = 0.0005;
 
 /// The rate grows by this fraction times the number of consecutive uncongested windows: slowly near
 /// the limit that it has just found, and quickly once that limit is gone.
-const INCREASE_STEP: f64 = 0.01;
+const INCREASE_STEP: f64 = 0.005;
+
+/// A bulk request has stalled if it takes this multiple of its intended duration.
+const STALL_RATIO: f64 = 10.0;
 
 /// The rate stays above this share of the capacity, so that repairs always end.
 const FLOOR_SHARE: f64 = 0.25;
@@ -30,6 +33,7 @@ pub(super) struct RateController {
     bytes_per_second: f64,
     /// The throughput of the windows in which the disk, not the rate, was the limit.
     capacity_bytes_per_second: f64,
+    budget: BudgetEstimator,
     uncongested_window_count: u32,
     window_start_time: Instant,
     bulk: BulkWindow,
@@ -43,6 +47,7 @@ struct BulkWindow {
     busy_time: Duration,
     delay_time: Duration,
     request_seconds: f64,
+    has_stall: bool,
 }
 
 #[derive(Default)]
@@ -80,6 +85,7 @@ impl RateController {
         Self {
             bytes_per_second: f64::INFINITY,
             capacity_bytes_per_second: MIN_BYTES_PER_SECOND,
+            budget: BudgetEstimator::default(),
             uncongested_window_count: 0,
             window_start_time: now,
             bulk: BulkWindow::default(),
@@ -110,6 +116,8 @@ impl RateController {
         self.bulk.byte_count += byte_count;
         self.bulk.busy_time += interval.end - interval.start;
         self.bulk.delay_time += delay;
+        self.bulk.has_stall |=
+            (interval.end - interval.start).as_secs_f64() > STALL_RATIO * request_seconds;
         self.bulk.request_seconds = self.bulk.request_seconds.max(request_seconds);
     }
 
@@ -146,16 +154,20 @@ impl RateController {
         } else if is_disk_limited {
             update_geometric_mean(&mut self.capacity_bytes_per_second, throughput, 0.1);
         }
+        self.budget
+            .record_window(bulk.byte_count, demand_time, is_congested && bulk.has_stall);
+        let mut rate = self.bytes_per_second;
         if is_congested {
-            self.uncongested_window_count = 0;
             // One window says little about the capacity, so it lowers the rate by at most half.
-            let ceiling = self.bytes_per_second.min(self.capacity_bytes_per_second);
-            self.bytes_per_second = self
-                .get_floor()
-                .max(DECREASE_FACTOR * throughput.clamp(0.6 * ceiling, ceiling));
+            rate = rate.min(self.capacity_bytes_per_second);
+            rate = DECREASE_FACTOR * throughput.clamp(0.6 * rate, rate);
         } else if !is_disk_limited {
             self.uncongested_window_count += 1;
-            self.bytes_per_second *= 1.0 + INCREASE_STEP * f64::from(self.uncongested_window_count);
+            rate *= 1.0 + INCREASE_STEP * f64::from(self.uncongested_window_count);
         }
+        if is_congested || rate >= self.budget.get_ceiling() {
+            self.uncongested_window_count = 0;
+        }
+        self.bytes_per_second = rate.min(self.budget.get_ceiling()).max(self.get_floor());
     }
 }

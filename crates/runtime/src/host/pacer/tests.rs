@@ -13,6 +13,8 @@ struct DiskModel {
     fixed_cost_seconds: f64,
     bytes_per_second: f64,
     budget_bytes_per_second: Option<f64>,
+    /// How much unused budget accumulates.
+    max_credit_bytes: f64,
     idle_time: f64,
     period_end_time: f64,
     remaining_budget_bytes: f64,
@@ -35,7 +37,8 @@ impl DiskModel {
                 start_time = start_time.max(self.period_end_time);
                 self.period_end_time += BUDGET_PERIOD_SECONDS;
                 self.remaining_budget_bytes =
-                    self.remaining_budget_bytes.min(0.0) + rate * BUDGET_PERIOD_SECONDS;
+                    self.remaining_budget_bytes.min(self.max_credit_bytes)
+                        + rate * BUDGET_PERIOD_SECONDS;
             }
             self.remaining_budget_bytes -= byte_count as f64;
         }
@@ -92,10 +95,10 @@ fn run_model(
         .get(latencies.len() * 99 / 100)
         .copied()
         .unwrap_or_default();
-    dbg!(Outcome {
+    Outcome {
         bulk_bytes_per_second: bulk_bytes as f64 / RUN_SECONDS,
         foreground_p99_seconds
-    })
+    }
 }
 
 #[test]
@@ -133,16 +136,19 @@ fn high_latency_disk_keeps_most_of_its_throughput() {
 #[test]
 fn rate_stays_within_a_byte_budget() {
     for rate in [20e6, 150e6, 1e9] {
-        let disk = DiskModel {
-            budget_bytes_per_second: Some(rate),
-            ..DiskModel::new(100e-6, 3e9)
-        };
-        let outcome = run_model(disk, 200.0, |_| 0.0);
-        assert!(outcome.foreground_p99_seconds < 0.01, "{rate}: {outcome:?}");
-        assert!(
-            outcome.bulk_bytes_per_second > 0.75 * rate,
-            "{rate}: {outcome:?}"
-        );
+        for max_credit_bytes in [0.0, 0.2 * rate] {
+            let disk = DiskModel {
+                budget_bytes_per_second: Some(rate),
+                max_credit_bytes,
+                ..DiskModel::new(100e-6, 3e9)
+            };
+            let outcome = run_model(disk, 200.0, |_| 0.0);
+            assert!(outcome.foreground_p99_seconds < 0.01, "{rate}: {outcome:?}");
+            assert!(
+                outcome.bulk_bytes_per_second > 0.75 * rate,
+                "{rate}: {outcome:?}"
+            );
+        }
     }
 }
 
