@@ -113,8 +113,9 @@ fn replicas_with_different_checkpoints_and_crashes_converge_on_record_files() {
 
 #[test]
 fn power_loss_at_each_step_of_a_checkpoint_leaves_a_complete_state() {
-    for step_count in 0.. {
-        let was_complete = run_simulation(step_count, async |simulation| {
+    const SEEDS_PER_STEP: u64 = 24;
+    for seed in 0.. {
+        let was_complete = run_simulation(seed, async |simulation| {
             let mut replica = TestReplica::create(simulation.add_node("a")).await;
             let mut workload = Workload::new(0);
             replica.node.get_disk().set_sync_latency_ms(0..=0);
@@ -126,7 +127,7 @@ fn power_loss_at_each_step_of_a_checkpoint_leaves_a_complete_state() {
                 .apply_write(workload.generate_upsert(4..14, Some(0)))
                 .await;
             drop(replica.start_checkpoint());
-            for _ in 0..step_count / 4 {
+            for _ in 0..seed / SEEDS_PER_STEP {
                 tokio::task::yield_now().await;
             }
             let was_complete = replica
@@ -135,16 +136,16 @@ fn power_loss_at_each_step_of_a_checkpoint_leaves_a_complete_state() {
                 .get_manifest()
                 .get_log_index()
                 == 2;
-            if step_count % 4 == 0 {
+            if seed % 4 == 0 {
                 replica.restart_node().await;
             }
             replica.node.cut_power();
             replica.restart_node().await;
             was_complete
         });
-        assert!(step_count < 10_000, "checkpoint did not complete");
+        assert!(seed < 2500 * SEEDS_PER_STEP, "checkpoint did not complete");
         if was_complete {
-            assert!(step_count > 100);
+            assert!(seed > 25 * SEEDS_PER_STEP);
             return;
         }
     }
