@@ -1,0 +1,37 @@
+//! The origin of staged bytes.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use liveshard_model::Result;
+use liveshard_runtime::{Executor, Runtime};
+use liveshard_storage::FileDescriptor;
+
+/// The number of chunks of one file that are requested or buffered.
+const PIPELINE_DEPTH: usize = 4;
+
+/// Supplies the content-named files of a manifest.
+#[async_trait]
+pub(crate) trait ChunkSource: Send + Sync {
+    /// Returns a chunk that has passed `FileDescriptor::verify_chunk`. Fails with
+    /// `Error::Unavailable` if the source may recover.
+    async fn read_chunk(&self, file: &FileDescriptor, chunk_index: usize) -> Result<Bytes>;
+}
+
+/// Returns the chunks of `file` from `first_index` on, in order. Reads continue while the consumer
+/// is busy, up to `PIPELINE_DEPTH` chunks.
+pub(crate) fn stream_chunks(
+    runtime: &Runtime,
+    source: &Arc<dyn ChunkSource>,
+    file: &FileDescriptor,
+    first_index: usize,
+) -> impl Stream<Item = Result<Bytes>> + Unpin {
+    let reads = (first_index..file.get_chunk_count()).map(move |chunk_index| {
+        let (source, file) = (source.clone(), file.clone());
+        let read = async move { source.read_chunk(&file, chunk_index).await };
+        runtime.spawn_task_on(Executor::Bulk, read)
+    });
+    stream::iter(reads).buffered(PIPELINE_DEPTH)
+}

@@ -1,0 +1,37 @@
+//! The state that the tasks of one reconciler share.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use arc_swap::ArcSwap;
+use liveshard_cluster::Cluster;
+use liveshard_model::{ReplicaId, ShardKey};
+use liveshard_replica::{ShardReplica, ShardTable};
+use liveshard_replication::Replication;
+use liveshard_runtime::Runtime;
+use liveshard_storage::StorageContext;
+use liveshard_transport::Transport;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::staging::Staging;
+
+pub(crate) struct Context {
+    pub runtime: Runtime,
+    pub transport: Transport,
+    pub replication: Replication,
+    pub cluster: Cluster,
+    pub storage: Arc<StorageContext>,
+    pub table: ArcSwap<ShardTable>,
+    /// The staging directory of each supervised replica, for progress reports.
+    pub stagings: Mutex<BTreeMap<ReplicaId, Arc<Staging>>>,
+    /// Limits the installs of voters. The controller limits those of transfer targets.
+    pub reinstall_permits: Semaphore,
+    /// One permit: a codebook is buffered whole, and concurrent installs need the same one.
+    pub codebook_permit: Semaphore,
+}
+
+impl Context {
+    pub fn find_replica(&self, shard_key: ShardKey) -> Option<Arc<ShardReplica>> {
+        self.table.load().get(&shard_key).cloned()
+    }
+}

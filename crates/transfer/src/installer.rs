@@ -1,0 +1,178 @@
+//! Stages a checkpoint from the shard's other replicas, and defines the retry policy of installs.
+
+use std::{sync::Arc, time::Duration};
+
+use liveshard_model::{Error, NodeId, Result};
+use liveshard_shard_map::{Command, ShardMap, Transfer};
+use liveshard_storage::{Manifest, StoredCodebook};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    chunk_source::ChunkSource,
+    codebooks::copy_codebook,
+    context::Context,
+    peer::{PeerCheckpoint, Target},
+    staging::Staging,
+};
+
+/// A transfer is aborted after this many errors other than `Error::Unavailable`.
+const MAX_FAILURE_COUNT: u32 = 6;
+/// A transfer is aborted once its sources have been unavailable for this long without progress.
+const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(600);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+
+pub(crate) struct Installer {
+    context: Arc<Context>,
+    target: Target,
+    staging: Arc<Staging>,
+    /// Keeps the codebooks of the staged manifest until the replica references them.
+    codebooks: Vec<Arc<StoredCodebook>>,
+    /// Selects the source of the next manifest.
+    attempt_count: usize,
+    failure_count: u32,
+    /// When the sources became unavailable, and the staged byte count at that time.
+    outage: Option<(Instant, u64)>,
+}
+
+/// Returns the running transfer that adds `target`.
+pub(crate) fn find_running_transfer(map: &ShardMap, target: Target) -> Option<&Transfer> {
+    let transfer = map.get_shard(target.shard_key)?.transfer.as_ref()?;
+    (transfer.is_running() && transfer.added?.replica_id == target.replica_id).then_some(transfer)
+}
+
+impl Installer {
+    pub fn new(context: Arc<Context>, target: Target, staging: Arc<Staging>) -> Self {
+        Self {
+            context,
+            target,
+            staging,
+            codebooks: Vec::new(),
+            attempt_count: 0,
+            failure_count: 0,
+            outage: None,
+        }
+    }
+
+    pub fn get_target(&self) -> Target {
+        self.target
+    }
+
+    pub fn is_transfer_target(&self) -> bool {
+        find_running_transfer(&self.context.cluster.load_map(), self.target).is_some()
+    }
+
+    /// Makes one attempt to stage a checkpoint at `min_log_index` or later. Cancel safe.
+    pub async fn stage_checkpoint(&mut self, min_log_index: u64) -> Result<Manifest> {
+        let context = &*self.context;
+        let _permit = match self.is_transfer_target() {
+            true => None,
+            false => Some(context.reinstall_permits.acquire().await),
+        };
+        context
+            .runtime
+            .pass_failpoint("transfer.fetch_manifest")
+            .await;
+        let node_ids = self.list_sources();
+        let source_id = self.select_source(&node_ids)?;
+        self.attempt_count += 1;
+        let (checkpoint, manifest) =
+            PeerCheckpoint::acquire_lease(context, source_id, self.target, min_log_index).await?;
+        let (log_index, size_bytes) = (manifest.get_log_index(), manifest.get_size_bytes());
+        tracing::info!(%source_id, log_index, size_bytes, "staging a checkpoint");
+
+        let start_time = Instant::now();
+        let source: Arc<dyn ChunkSource> = Arc::new(checkpoint.create_source(&node_ids));
+        let download = async {
+            let mut codebooks = Vec::new();
+            for file in manifest.get_codebooks() {
+                codebooks.push(copy_codebook(context, &source, file).await?);
+            }
+            self.codebooks = codebooks;
+            self.staging
+                .stage_files(&source, manifest.get_files())
+                .await
+        };
+        tokio::select! {
+            result = download => result?,
+            error = checkpoint.renew_until_obsolete(&node_ids) => return Err(error),
+        }
+        tracing::info!(duration = ?start_time.elapsed(), "staged the checkpoint");
+        Ok(manifest)
+    }
+
+    /// Reports that the replica is open. A transfer keeps its failure count until it is decided.
+    pub fn record_start(&mut self) {
+        self.codebooks.clear();
+        self.outage = None;
+        if !self.is_transfer_target() {
+            self.failure_count = 0;
+        }
+    }
+
+    /// Waits before the next attempt, and aborts a transfer that has exhausted its retries. A voter
+    /// has no transfer to abort, so it retries until the map removes it.
+    pub async fn handle_failure(&mut self, error: Error) {
+        let mut outage_duration = Duration::ZERO;
+        if let Error::Unavailable(_) = error {
+            let staged_byte_count = self.staging.get_progress().staged_byte_count;
+            self.outage
+                .take_if(|(_, byte_count)| staged_byte_count > *byte_count);
+            let (start_time, _) = self.outage.get_or_insert_with(|| {
+                tracing::info!(%error, "waiting for a source");
+                (Instant::now(), staged_byte_count)
+            });
+            outage_duration = start_time.elapsed();
+        } else {
+            self.failure_count = self.failure_count.saturating_add(1);
+            tracing::warn!(%error, self.failure_count, "cannot install the replica");
+        }
+
+        let cluster = &self.context.cluster;
+        let transfer_id =
+            find_running_transfer(&cluster.load_map(), self.target).map(|transfer| transfer.id);
+        if let Some(transfer_id) = transfer_id
+            && (self.failure_count >= MAX_FAILURE_COUNT
+                || outage_duration >= UNAVAILABILITY_TIMEOUT)
+        {
+            let reason = format!(
+                "Peer {} did not install the replica in {} attempts: {error}",
+                cluster.get_node_id(),
+                self.attempt_count
+            );
+            let command = Command::abort_transfer(self.target.shard_key, transfer_id, &reason);
+            let result = cluster.submit_command(command).await;
+            tracing::warn!(%transfer_id, reason, ?result, "requested the abort of the transfer");
+        }
+        let backoff = MIN_RETRY_DELAY * 2u32.saturating_pow(self.failure_count.saturating_sub(1));
+        sleep(backoff.max(outage_duration / 10).min(MAX_RETRY_DELAY)).await;
+    }
+
+    /// Returns the other nodes with authoritative replicas, the transfer's preferred source first.
+    /// The preferred leader, which has the most foreground work, is otherwise last.
+    fn list_sources(&self) -> Vec<NodeId> {
+        let map = self.context.cluster.load_map();
+        let shard = map.get_shard(self.target.shard_key);
+        let mut node_ids = shard.map(|shard| shard.list_node_ids()).unwrap_or_default();
+        node_ids.retain(|&node_id| node_id != self.context.cluster.get_node_id());
+        node_ids.reverse();
+        let preferred_id =
+            find_running_transfer(&map, self.target).and_then(|transfer| transfer.source_node_id);
+        node_ids.sort_by_key(|&node_id| Some(node_id) != preferred_id);
+        node_ids
+    }
+
+    /// Consecutive attempts use different sources, in case one has a corrupt file (F11).
+    fn select_source(&self, node_ids: &[NodeId]) -> Result<NodeId> {
+        let mut reachable_ids = node_ids.to_vec();
+        reachable_ids
+            .retain(|&node_id| self.context.transport.get_peer_status(node_id).is_reachable);
+        if reachable_ids.is_empty() {
+            let shard_key = self.target.shard_key;
+            return Err(Error::Unavailable(format!(
+                "no other replica of shard {shard_key} is reachable"
+            )));
+        }
+        Ok(reachable_ids[self.attempt_count % reachable_ids.len()])
+    }
+}

@@ -1,0 +1,20 @@
+//! Makes the replicas of one node match the shard map.
+//!
+//! The [`Reconciler`] runs one supervisor task per replica. A supervisor opens its replica, or
+//! stages a checkpoint in a separate directory and installs it with a rename. It then drives the
+//! replica's part of each cutover. Every decision is a function of the current map, the group's
+//! status and the files on disk, so a restart and a skipped map version need no special case.
+//! See `journal/staged-install.md`.
+
+mod chunk_source;
+mod codebooks;
+mod context;
+mod cutover;
+mod garbage;
+mod installer;
+mod peer;
+mod reconciler;
+mod staging;
+mod supervisor;
+
+pub use reconciler::Reconciler;

@@ -1,0 +1,121 @@
+//! The protocol by which a node copies checkpoints and codebooks from other nodes.
+//!
+//! The receiver pulls. No request modifies a replica, so a delayed or repeated message of a
+//! cancelled transfer is harmless (F09), and a slow receiver applies backpressure by not asking.
+
+mod checkpoint;
+mod server;
+mod source;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+pub(crate) use checkpoint::PeerCheckpoint;
+use liveshard_model::{ContentHash, Error, NodeId, ReplicaId, Result, ShardKey};
+use liveshard_storage::FileDescriptor;
+use liveshard_transport::{Rpc, TrafficClass, Transport};
+use serde::{Deserialize, Serialize};
+pub(crate) use server::start_server;
+pub(crate) use source::PeerSource;
+use tokio::time::timeout;
+
+/// A source releases a checkpoint whose lease has not been renewed for this long (F04).
+const LEASE_TIMEOUT: Duration = Duration::from_secs(20);
+const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The replica that receives a checkpoint.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Target {
+    pub shard_key: ShardKey,
+    pub replica_id: ReplicaId,
+}
+
+/// Identifies the reference that keeps a checkpoint's files on its source.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct LeaseId {
+    target: Target,
+    /// Keeps the delayed release of one attempt from ending the lease of the next.
+    nonce: u64,
+}
+
+/// Leases a checkpoint whose configuration includes the target, and returns its manifest.
+#[derive(Serialize, Deserialize)]
+struct LeaseCheckpoint {
+    lease_id: LeaseId,
+    min_log_index: u64,
+}
+
+impl Rpc for LeaseCheckpoint {
+    const NAME: &'static str = "transfer.lease_checkpoint";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+    type Response = Result<Bytes>;
+}
+
+/// Extends the lease, if the node has it. The shard's leader returns its purged log index.
+#[derive(Serialize, Deserialize)]
+struct RenewLease(LeaseId);
+
+impl Rpc for RenewLease {
+    const NAME: &'static str = "transfer.renew_lease";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+    type Response = Option<u64>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReleaseLease(LeaseId);
+
+impl liveshard_transport::Message for ReleaseLease {
+    const NAME: &'static str = "transfer.release_lease";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+}
+
+/// Reads from a codebook, from the leased checkpoint, or from the node's latest checkpoint of the
+/// target's shard. Fails with `Error::NotFound` if none of them has the file.
+#[derive(Serialize, Deserialize)]
+struct ReadChunk {
+    lease_id: Option<LeaseId>,
+    hash: ContentHash,
+    chunk_index: usize,
+}
+
+impl Rpc for ReadChunk {
+    const NAME: &'static str = "transfer.read_chunk";
+    const CLASS: TrafficClass = TrafficClass::Bulk;
+    type Response = Result<Bytes>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct DescribeCodebook(ContentHash);
+
+impl Rpc for DescribeCodebook {
+    const NAME: &'static str = "transfer.describe_codebook";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+    type Response = Result<FileDescriptor>;
+}
+
+pub(crate) async fn fetch_codebook_descriptor(
+    transport: &Transport,
+    node_id: NodeId,
+    hash: ContentHash,
+) -> Result<FileDescriptor> {
+    const TIMEOUT: Duration = Duration::from_secs(10);
+    call_peer(transport, node_id, &DescribeCodebook(hash), TIMEOUT).await?
+}
+
+/// Fails with `Error::Unavailable` if no response arrives within `max_duration`.
+async fn call_peer<R: Rpc>(
+    transport: &Transport,
+    node_id: NodeId,
+    request: &R,
+    max_duration: Duration,
+) -> Result<R::Response> {
+    let cause = match timeout(max_duration, transport.call(node_id, request)).await {
+        Ok(Ok(response)) => return Ok(response),
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => format!("no response within {max_duration:?}"),
+    };
+    Err(Error::Unavailable(format!(
+        "{} failed on peer {node_id}: {cause}",
+        R::NAME
+    )))
+}

@@ -1,0 +1,185 @@
+//! The sending side: leases checkpoints and serves their chunks.
+
+use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use liveshard_model::{ContentHash, Error, NodeId, Result};
+use liveshard_replication::Member;
+use liveshard_runtime::BulkClass;
+use liveshard_storage::{Checkpoint, StoredFile};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    DescribeCodebook, LEASE_RENEWAL_INTERVAL, LEASE_TIMEOUT, LeaseCheckpoint, LeaseId, ReadChunk,
+    ReleaseLease, RenewLease, Target,
+};
+use crate::context::Context;
+
+/// How long a request waits for the entry that adds its target. The target then asks again.
+const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(2);
+
+struct Server {
+    context: Arc<Context>,
+    leases: Mutex<BTreeMap<LeaseId, Lease>>,
+}
+
+struct Lease {
+    checkpoint: Arc<Checkpoint>,
+    renewal_time: Instant,
+}
+
+pub(crate) fn start_server(context: &Arc<Context>) {
+    let transport = &context.transport;
+    let server = Arc::new(Server {
+        context: context.clone(),
+        leases: Mutex::default(),
+    });
+    let handler = server.clone();
+    transport
+        .register_handler(move |from, request| handler.clone().lease_checkpoint(from, request));
+    let handler = server.clone();
+    transport.register_handler(move |_, RenewLease(lease_id)| ready(handler.renew_lease(lease_id)));
+    let handler = server.clone();
+    transport.register_message_handler(move |_, ReleaseLease(released_id)| {
+        handler.release_leases(|lease_id, _| *lease_id == released_id);
+    });
+    let handler = server.clone();
+    transport.register_handler(move |_, request| handler.clone().read_chunk(request));
+    let handler = server.clone();
+    transport.register_handler(move |_, DescribeCodebook(hash)| {
+        ready(
+            handler
+                .find_file(None, hash)
+                .map(|file| file.get_descriptor().clone()),
+        )
+    });
+    context.runtime.spawn_task(server.expire_leases()).detach();
+}
+
+impl Server {
+    /// Depends only on the shard's log, so a source with a stale map serves too.
+    async fn lease_checkpoint(
+        self: Arc<Self>,
+        node_id: NodeId,
+        LeaseCheckpoint {
+            lease_id,
+            min_log_index,
+        }: LeaseCheckpoint,
+    ) -> Result<Bytes> {
+        let Target {
+            shard_key,
+            replica_id,
+        } = lease_id.target;
+        let create_error = |cause: &str| {
+            let source_id = self.context.cluster.get_node_id();
+            Error::Unavailable(format!("shard {shard_key} on peer {source_id} {cause}"))
+        };
+        let replica = self.context.find_replica(shard_key);
+        let replica = replica.ok_or_else(|| create_error("is not running"))?;
+        let group = replica.get_group();
+
+        // The group retains its log for the target from the entry that made it a member.
+        let member = Member {
+            replica_id,
+            node_id,
+        };
+        let mut statuses = group.subscribe_status();
+        let membership =
+            statuses.wait_for(|status| status.applied_configuration.has_member(member));
+        if timeout(MEMBERSHIP_TIMEOUT, membership).await.is_err() {
+            return Err(create_error(&format!(
+                "does not have replica {replica_id} as a member"
+            )));
+        }
+        let applied_index = group.get_progress().applied_index;
+        let required_index = group.get_status().required_checkpoint_index.unwrap_or(0);
+        let min_log_index = min_log_index.max(required_index);
+        if applied_index < min_log_index {
+            return Err(create_error(&format!(
+                "has applied index {applied_index}, expected at least {min_log_index}"
+            )));
+        }
+
+        self.context
+            .runtime
+            .pass_failpoint("transfer.create_checkpoint")
+            .await;
+        group
+            .create_checkpoint()
+            .await
+            .ok_or_else(|| create_error("has stopped"))?;
+        let checkpoint = replica.get_store().get_checkpoint();
+        let manifest_bytes = checkpoint.get_manifest_bytes().clone();
+        let lease = Lease {
+            checkpoint,
+            renewal_time: Instant::now(),
+        };
+        self.leases.lock().insert(lease_id, lease);
+        Ok(manifest_bytes)
+    }
+
+    fn renew_lease(&self, lease_id: LeaseId) -> Option<u64> {
+        if let Some(lease) = self.leases.lock().get_mut(&lease_id) {
+            lease.renewal_time = Instant::now();
+        }
+        let replica = self.context.find_replica(lease_id.target.shard_key)?;
+        let group = replica.get_group();
+        group
+            .get_status()
+            .is_leader
+            .then(|| group.get_progress().purged_index)
+    }
+
+    fn release_leases(&self, is_released: impl FnMut(&LeaseId, &mut Lease) -> bool) {
+        for (_, lease) in self.leases.lock().extract_if(.., is_released) {
+            self.context.runtime.get_reclaimer().enqueue_drop(lease);
+        }
+    }
+
+    async fn expire_leases(self: Arc<Self>) {
+        loop {
+            sleep(LEASE_RENEWAL_INTERVAL).await;
+            self.release_leases(|_, lease| lease.renewal_time.elapsed() >= LEASE_TIMEOUT);
+        }
+    }
+
+    async fn read_chunk(self: Arc<Self>, request: ReadChunk) -> Result<Bytes> {
+        self.context
+            .runtime
+            .pass_failpoint("transfer.read_chunk")
+            .await;
+        let file = self.find_file(request.lease_id, request.hash)?;
+        let chunk = file
+            .read_chunk(request.chunk_index, BulkClass::Transfer)
+            .await;
+        chunk.inspect_err(|error| tracing::warn!(%error, "cannot serve a chunk"))
+    }
+
+    fn find_file(&self, lease_id: Option<LeaseId>, hash: ContentHash) -> Result<Arc<StoredFile>> {
+        let find_in_lease = || {
+            self.leases
+                .lock()
+                .get(&lease_id?)?
+                .checkpoint
+                .get_file(hash)
+                .cloned()
+        };
+        let find_in_replica = || {
+            let replica = self.context.find_replica(lease_id?.target.shard_key)?;
+            replica.get_store().get_checkpoint().get_file(hash).cloned()
+        };
+        let find_codebook = || {
+            let codebook = self
+                .context
+                .storage
+                .get_codebook_store()
+                .get_codebook(hash)?;
+            Some(codebook.get_file().clone())
+        };
+        (find_in_lease()
+            .or_else(find_in_replica)
+            .or_else(find_codebook))
+        .ok_or_else(|| Error::NotFound(format!("file {hash} does not exist")))
+    }
+}

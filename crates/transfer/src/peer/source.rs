@@ -1,0 +1,152 @@
+//! Spreads chunk reads over the nodes that have a file.
+
+use std::{
+    collections::BTreeMap,
+    pin::pin,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use liveshard_model::{ContentHash, Error, NodeId, Result};
+use liveshard_storage::FileDescriptor;
+use liveshard_transport::Transport;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{LeaseId, ReadChunk};
+use crate::chunk_source::ChunkSource;
+
+/// A read fails once its peer has answered no read for this long. A deadline per read would fail a
+/// throttled transfer that makes progress (F04).
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The retries of one read on one peer after connection errors.
+const MAX_RETRY_COUNT: u32 = 3;
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Sends each read to the peer with the fewest pending reads, so a busy disk receives fewer.
+/// Files are named by content, so any peer that has the name has the same bytes.
+pub(crate) struct PeerSource {
+    transport: Transport,
+    lease_id: Option<LeaseId>,
+    peers: Vec<Peer>,
+}
+
+struct Peer {
+    node_id: NodeId,
+    /// Reads are cancelled only together with the whole source.
+    pending_read_count: AtomicUsize,
+    last_response_time: Mutex<Instant>,
+    /// Makes a peer with a stalled disk the last choice for all files.
+    has_timed_out: AtomicBool,
+    /// The files that are not requested from this peer again, and why.
+    failures: Mutex<BTreeMap<ContentHash, Error>>,
+}
+
+impl PeerSource {
+    pub fn new(transport: Transport, node_ids: &[NodeId]) -> Self {
+        let peers = node_ids.iter().map(|&node_id| Peer {
+            node_id,
+            pending_read_count: AtomicUsize::new(0),
+            last_response_time: Mutex::new(Instant::now()),
+            has_timed_out: AtomicBool::new(false),
+            failures: Mutex::default(),
+        });
+        Self {
+            transport,
+            lease_id: None,
+            peers: peers.collect(),
+        }
+    }
+
+    pub(super) fn with_lease(self, lease_id: LeaseId) -> Self {
+        Self {
+            lease_id: Some(lease_id),
+            ..self
+        }
+    }
+
+    fn select_peer(&self, hash: ContentHash) -> Option<&Peer> {
+        let candidates = self
+            .peers
+            .iter()
+            .filter(|peer| !peer.failures.lock().contains_key(&hash));
+        candidates.min_by_key(|peer| {
+            let is_reachable = self.transport.get_peer_status(peer.node_id).is_reachable;
+            (
+                !is_reachable,
+                peer.has_timed_out.load(Relaxed),
+                peer.pending_read_count.load(Relaxed),
+            )
+        })
+    }
+
+    async fn request_chunk(&self, peer: &Peer, request: &ReadChunk) -> Result<Bytes> {
+        let mut retry_count = 0;
+        loop {
+            let mut call = pin!(self.transport.call(peer.node_id, request));
+            let mut deadline = Instant::now() + IDLE_TIMEOUT;
+            let result = loop {
+                if let Ok(result) = timeout_at(deadline, &mut call).await {
+                    break result;
+                }
+                deadline = *peer.last_response_time.lock() + IDLE_TIMEOUT;
+                if deadline <= Instant::now() {
+                    peer.has_timed_out.store(true, Relaxed);
+                    return Err(Error::Unavailable(format!(
+                        "no response for {IDLE_TIMEOUT:?}"
+                    )));
+                }
+            };
+            match result {
+                Ok(response) => {
+                    *peer.last_response_time.lock() = Instant::now();
+                    return response;
+                }
+                Err(_) if retry_count < MAX_RETRY_COUNT => retry_count += 1,
+                Err(error) => return Err(Error::Unavailable(error.to_string())),
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// The error is `Error::Internal` if some peer's copy is corrupt or unreadable.
+    fn describe_failures(&self, hash: ContentHash) -> Error {
+        let mut message = format!("no peer can provide file {hash}");
+        let mut is_corrupt = false;
+        for peer in &self.peers {
+            if let Some(error) = peer.failures.lock().get(&hash) {
+                message += &format!("; peer {}: {error}", peer.node_id);
+                is_corrupt |= matches!(error, Error::Internal(_));
+            }
+        }
+        if is_corrupt {
+            Error::Internal(message)
+        } else {
+            Error::Unavailable(message)
+        }
+    }
+}
+
+#[async_trait]
+impl ChunkSource for PeerSource {
+    async fn read_chunk(&self, file: &FileDescriptor, chunk_index: usize) -> Result<Bytes> {
+        let request = ReadChunk {
+            lease_id: self.lease_id,
+            hash: file.hash,
+            chunk_index,
+        };
+        while let Some(peer) = self.select_peer(file.hash) {
+            peer.pending_read_count.fetch_add(1, Relaxed);
+            let response = self.request_chunk(peer, &request).await;
+            peer.pending_read_count.fetch_sub(1, Relaxed);
+            match response.and_then(|chunk| file.verify_chunk(chunk_index, &chunk).map(|()| chunk))
+            {
+                Ok(chunk) => return Ok(chunk),
+                Err(error) => peer.failures.lock().insert(file.hash, error),
+            };
+        }
+        Err(self.describe_failures(file.hash))
+    }
+}

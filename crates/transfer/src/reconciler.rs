@@ -1,0 +1,147 @@
+//! Starts a supervisor for each replica that the map assigns to this node.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+};
+
+use arc_swap::{ArcSwap, Guard};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use liveshard_cluster::Cluster;
+use liveshard_model::{ContentHash, NodeId, ReplicaId, Result, TransferId, TransferProgress};
+use liveshard_replica::ShardTable;
+use liveshard_replication::Replication;
+use liveshard_runtime::{Runtime, Task};
+use liveshard_storage::{StorageContext, StoredCodebook};
+use liveshard_transport::Transport;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+use tracing::Instrument;
+
+use crate::{
+    chunk_source::ChunkSource,
+    codebooks::{copy_codebook, delete_unused_codebooks},
+    context::Context,
+    garbage::{Supervision, collect_garbage},
+    peer::{PeerSource, fetch_codebook_descriptor, start_server},
+    staging::Staging,
+    supervisor::Supervisor,
+};
+
+const MAX_CONCURRENT_REINSTALLS: usize = 4;
+
+/// Owns the replicas of one node. Clones share them.
+#[derive(Clone)]
+pub struct Reconciler(Arc<Context>);
+
+impl Reconciler {
+    /// Registers the peer handlers and starts tasks that run until the node stops.
+    pub fn start(
+        runtime: Runtime,
+        transport: Transport,
+        replication: Replication,
+        cluster: Cluster,
+        storage: Arc<StorageContext>,
+    ) -> Self {
+        let context = Arc::new(Context {
+            runtime: runtime.clone(),
+            transport,
+            replication,
+            cluster,
+            storage,
+            table: ArcSwap::default(),
+            stagings: Mutex::default(),
+            reinstall_permits: Semaphore::new(MAX_CONCURRENT_REINSTALLS),
+            codebook_permit: Semaphore::new(1),
+        });
+        start_server(&context);
+        let reporter = context.clone();
+        context.cluster.set_report_source(move || {
+            let table = reporter.table.load();
+            let sizes = table.iter().map(|(key, replica)| {
+                let checkpoint = replica.get_store().get_checkpoint();
+                (*key, checkpoint.get_manifest().get_size_bytes())
+            });
+            sizes.collect()
+        });
+        runtime
+            .spawn_task(reconcile_replicas(context.clone()))
+            .detach();
+        runtime
+            .spawn_task(delete_unused_codebooks(context.clone()))
+            .detach();
+        Self(context)
+    }
+
+    /// Returns all running replicas, including learners. Drop the guard before any `.await`.
+    pub fn load_table(&self) -> Guard<Arc<ShardTable>> {
+        self.0.table.load()
+    }
+
+    /// Returns the progress of the transfers whose target is this node.
+    pub fn get_transfer_progress(&self) -> BTreeMap<TransferId, TransferProgress> {
+        let (map, stagings) = (self.0.cluster.load_map(), self.0.stagings.lock());
+        let entries = map.iter_transfers().filter_map(|transfer| {
+            let staging = stagings.get(&transfer.added?.replica_id)?;
+            Some((transfer.id, staging.get_progress()))
+        });
+        entries.collect()
+    }
+
+    /// Copies the codebook `hash` from the node `source` into the codebook store.
+    pub async fn fetch_codebook(
+        &self,
+        source: NodeId,
+        hash: ContentHash,
+    ) -> Result<Arc<StoredCodebook>> {
+        let transport = &self.0.transport;
+        let file = fetch_codebook_descriptor(transport, source, hash).await?;
+        let source: Arc<dyn ChunkSource> = Arc::new(PeerSource::new(transport.clone(), &[source]));
+        copy_codebook(&self.0, &source, &file).await
+    }
+}
+
+/// Performs no I/O, so no replica's work delays the reaction to a map (F03).
+async fn reconcile_replicas(context: Arc<Context>) {
+    let mut maps = context.cluster.subscribe_map();
+    let mut tasks = FuturesUnordered::new();
+    let (supervisions, mut receiver) = watch::channel(start_supervisors(&context, &tasks));
+    receiver.mark_changed();
+    let _collector = context
+        .runtime
+        .spawn_task(collect_garbage(context.clone(), receiver));
+    loop {
+        tokio::select! {
+            _ = maps.changed() => {}
+            Some(replica_id) = tasks.next() => drop(context.stagings.lock().remove(&replica_id)),
+        }
+        supervisions.send_replace(start_supervisors(&context, &tasks));
+    }
+}
+
+/// Adds a task to `tasks` for each local member of the current map that has none.
+fn start_supervisors(
+    context: &Arc<Context>,
+    tasks: &FuturesUnordered<Task<ReplicaId>>,
+) -> Arc<Supervision> {
+    let (runtime, map) = (&context.runtime, context.cluster.load_map());
+    let mut stagings = context.stagings.lock();
+    for (collection, shard, member) in map.iter_node_members(context.cluster.get_node_id()) {
+        let replica_id = member.replica_id;
+        if let Entry::Vacant(entry) = stagings.entry(replica_id) {
+            let staging = entry.insert(Arc::new(Staging::new(runtime.clone(), replica_id)));
+            let supervisor = Supervisor::new(
+                context.clone(),
+                collection.clone(),
+                shard.clone(),
+                member,
+                staging.clone(),
+            );
+            let span = tracing::error_span!("replica", shard = %shard.key, id = %replica_id);
+            let supervision = supervisor.supervise_replica().instrument(span);
+            tasks.push(runtime.spawn_task(supervision.map(move |()| replica_id)));
+        }
+    }
+    let replica_ids = stagings.keys().copied().collect();
+    Arc::new(Supervision { map, replica_ids })
+}

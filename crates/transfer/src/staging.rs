@@ -1,0 +1,252 @@
+//! The directory in which the next state of a replica is assembled.
+//!
+//! The names in `staging/<replica_id>/` are the only record of progress:
+//!
+//! - `<hash>.partial` is incomplete. A download resumes after its longest valid prefix.
+//! - `<hash>` is verified and durable.
+//! - `manifest` commits the install. From then on, also after a crash, the directory replaces
+//!   `replicas/<replica_id>/` before the replica is opened.
+
+use std::{
+    collections::BTreeSet,
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use liveshard_model::{Error, ReplicaId, Result, TransferProgress};
+use liveshard_runtime::{BulkClass, CachePolicy, Executor, Runtime};
+use liveshard_storage::{FileDescriptor, MANIFEST_FILE_NAME, Manifest};
+use parking_lot::Mutex;
+
+use crate::chunk_source::{ChunkSource, stream_chunks};
+
+const REPLICAS_DIRECTORY: &str = "replicas";
+const STAGING_DIRECTORY: &str = "staging";
+const PARTIAL_SUFFIX: &str = ".partial";
+/// Overlaps the fsync and the first round trip of one file with the download of others.
+const PARALLEL_FILE_COUNT: usize = 3;
+
+pub(crate) struct Staging {
+    runtime: Runtime,
+    directory: PathBuf,
+    replica_directory: PathBuf,
+    progress: Mutex<TransferProgress>,
+}
+
+/// Returns the replicas that have a replica directory or a staging directory.
+pub(crate) async fn list_stored_replicas(runtime: &Runtime) -> io::Result<BTreeSet<ReplicaId>> {
+    let mut names = list_names(runtime, Path::new(REPLICAS_DIRECTORY)).await?;
+    names.extend(list_names(runtime, Path::new(STAGING_DIRECTORY)).await?);
+    let ids = names.iter().filter_map(|name| name.parse().ok());
+    Ok(ids.map(ReplicaId).collect())
+}
+
+/// A missing `directory` has no names.
+async fn list_names(runtime: &Runtime, directory: &Path) -> io::Result<BTreeSet<String>> {
+    match runtime.get_disk().list_directory(directory).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),
+        entries => Ok(entries?.into_iter().map(|entry| entry.name).collect()),
+    }
+}
+
+impl Staging {
+    pub fn new(runtime: Runtime, replica_id: ReplicaId) -> Self {
+        Self {
+            runtime,
+            directory: Path::new(STAGING_DIRECTORY).join(replica_id.to_string()),
+            replica_directory: Path::new(REPLICAS_DIRECTORY).join(replica_id.to_string()),
+            progress: Mutex::default(),
+        }
+    }
+
+    pub fn get_replica_directory(&self) -> &Path {
+        &self.replica_directory
+    }
+
+    /// The progress of the latest `stage_files`, including the bytes that it reused.
+    pub fn get_progress(&self) -> TransferProgress {
+        *self.progress.lock()
+    }
+
+    /// Whether the staging directory or the replica directory exists.
+    pub async fn has_directory(&self) -> io::Result<bool> {
+        let disk = self.runtime.get_disk();
+        Ok(disk.has_path(&self.directory).await? || disk.has_path(&self.replica_directory).await?)
+    }
+
+    /// Makes the directory contain exactly `files`. It reads from `source` only what neither an
+    /// earlier attempt nor the replica directory provides. Cancel safe; the replica may be running.
+    pub async fn stage_files(
+        self: &Arc<Self>,
+        source: &Arc<dyn ChunkSource>,
+        files: &[FileDescriptor],
+    ) -> Result<()> {
+        let disk = self.runtime.get_disk();
+        disk.create_directory(&self.directory).await?;
+        let staged_names = list_names(&self.runtime, &self.directory).await?;
+        let expected_names: BTreeSet<_> = files.iter().map(FileDescriptor::get_file_name).collect();
+        for name in &staged_names {
+            if !expected_names.contains(name.trim_end_matches(PARTIAL_SUFFIX)) {
+                let path = self.directory.join(name);
+                self.runtime.get_reclaimer().move_to_trash(&path).await?;
+            }
+        }
+
+        let mut missing_files = files.to_vec();
+        missing_files.retain(|file| !staged_names.contains(&file.get_file_name()));
+        *self.progress.lock() = TransferProgress {
+            staged_byte_count: sum_sizes(files) - sum_sizes(&missing_files),
+            total_byte_count: sum_sizes(files),
+        };
+        self.check_free_space(&missing_files).await?;
+
+        let tasks = missing_files.into_iter().map(|file| {
+            let staging = self.clone().stage_file(source.clone(), file);
+            self.runtime.spawn_task_on(Executor::Bulk, staging)
+        });
+        let results = stream::iter(tasks).buffer_unordered(PARALLEL_FILE_COUNT);
+        results.try_collect::<()>().await?;
+        self.runtime.pass_failpoint("transfer.sync").await;
+        self.sync_directory(&self.directory).await;
+        Ok(())
+    }
+
+    /// Commits the install of `manifest`, whose files are staged. The replica must be stopped.
+    pub async fn commit_manifest(&self, manifest: &Manifest) -> io::Result<()> {
+        self.runtime.pass_failpoint("transfer.commit").await;
+        let path = self.directory.join(MANIFEST_FILE_NAME);
+        let disk = self.runtime.get_disk();
+        disk.write_atomically(&path, manifest.to_bytes()).await
+    }
+
+    /// Replaces the replica directory if an install is committed. The replica must be stopped.
+    pub async fn finish_install(&self) -> io::Result<()> {
+        let (disk, reclaimer) = (self.runtime.get_disk(), self.runtime.get_reclaimer());
+        if !disk
+            .has_path(&self.directory.join(MANIFEST_FILE_NAME))
+            .await?
+        {
+            return Ok(());
+        }
+        // After a process crash, the manifest can be visible without being durable.
+        self.sync_directory(&self.directory).await;
+        self.runtime.pass_failpoint("transfer.replace").await;
+        disk.create_directory(Path::new(REPLICAS_DIRECTORY)).await?;
+        reclaimer.move_to_trash(&self.replica_directory).await?;
+        self.runtime.pass_failpoint("transfer.rename").await;
+        disk.rename_path(&self.directory, &self.replica_directory)
+            .await?;
+        self.sync_directory(Path::new(REPLICAS_DIRECTORY)).await;
+        self.sync_directory(Path::new(STAGING_DIRECTORY)).await;
+        Ok(())
+    }
+
+    pub async fn discard_files(&self) -> io::Result<()> {
+        self.runtime
+            .get_reclaimer()
+            .move_to_trash(&self.directory)
+            .await
+    }
+
+    async fn check_free_space(&self, missing_files: &[FileDescriptor]) -> Result<()> {
+        let local_names = list_names(&self.runtime, &self.replica_directory).await?;
+        let required_bytes = sum_sizes(
+            (missing_files.iter()).filter(|file| !local_names.contains(&file.get_file_name())),
+        );
+        let available_bytes = self.runtime.get_disk().get_space().await?.free_bytes;
+        if required_bytes > available_bytes {
+            return Err(Error::Internal(format!(
+                "staging requires {required_bytes} bytes, but {available_bytes} bytes are available"
+            )));
+        }
+        Ok(())
+    }
+
+    async fn stage_file(
+        self: Arc<Self>,
+        source: Arc<dyn ChunkSource>,
+        file: FileDescriptor,
+    ) -> Result<()> {
+        let (disk, name) = (self.runtime.get_disk(), file.get_file_name());
+        let (path, local_path) = (
+            self.directory.join(&name),
+            self.replica_directory.join(&name),
+        );
+        // The link fails if the running replica has deleted its file since the verification.
+        if self.count_valid_chunks(&local_path, &file).await == Some(file.get_chunk_count())
+            && disk.create_hard_link(&local_path, &path).await.is_ok()
+        {
+            self.progress.lock().staged_byte_count += file.size_bytes;
+            return Ok(());
+        }
+        let partial_path = self.directory.join(name + PARTIAL_SUFFIX);
+        self.download_file(&source, &file, &partial_path).await?;
+        Ok(disk.rename_path(&partial_path, &path).await?)
+    }
+
+    async fn download_file(
+        &self,
+        source: &Arc<dyn ChunkSource>,
+        file: &FileDescriptor,
+        path: &Path,
+    ) -> Result<()> {
+        // The written pages stay cached, which warms the replica without a second read (F17).
+        let (class, cache_policy) = (BulkClass::Transfer, CachePolicy::Retain);
+        let bulk_io = self.runtime.get_bulk_io();
+        let first_index = self.count_valid_chunks(path, file).await.unwrap_or(0);
+        let offset = file.get_chunk_range(first_index).start;
+        let mut writer = match offset {
+            0 => bulk_io.create_writer(path, class, cache_policy).await?,
+            _ => {
+                bulk_io
+                    .resume_writer(path, offset, class, cache_policy)
+                    .await?
+            }
+        };
+        self.progress.lock().staged_byte_count += offset;
+        let mut chunks = stream_chunks(&self.runtime, source, file, first_index);
+        while let Some(chunk) = chunks.try_next().await? {
+            self.runtime.pass_failpoint("transfer.write_chunk").await;
+            writer.write_all(&chunk).await?;
+            self.progress.lock().staged_byte_count += chunk.len() as u64;
+        }
+        writer.finish_file().await?;
+        Ok(())
+    }
+
+    /// Returns the number of leading chunks of `file` that `path` holds, or `None` if `path` cannot
+    /// be opened or is longer than `file`.
+    async fn count_valid_chunks(&self, path: &Path, file: &FileDescriptor) -> Option<usize> {
+        let reader = self
+            .runtime
+            .get_bulk_io()
+            .open_reader(path, BulkClass::Transfer)
+            .await;
+        let reader = reader
+            .ok()
+            .filter(|reader| reader.get_len() <= file.size_bytes)?;
+        for chunk_index in 0..file.get_chunk_count() {
+            let range = file.get_chunk_range(chunk_index);
+            let chunk = reader
+                .read_at(range.start, (range.end - range.start) as usize)
+                .await;
+            if !chunk.is_ok_and(|chunk| file.verify_chunk(chunk_index, &chunk).is_ok()) {
+                return Some(chunk_index);
+            }
+        }
+        Some(file.get_chunk_count())
+    }
+
+    async fn sync_directory(&self, directory: &Path) {
+        if let Err(error) = self.runtime.get_disk().sync_directory(directory).await {
+            self.runtime
+                .stop_node(format!("cannot sync {}: {error}", directory.display()));
+        }
+    }
+}
+
+fn sum_sizes<'a>(files: impl IntoIterator<Item = &'a FileDescriptor>) -> u64 {
+    files.into_iter().map(|file| file.size_bytes).sum()
+}

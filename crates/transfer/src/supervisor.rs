@@ -1,0 +1,263 @@
+//! The task that owns one replica, from its creation or install until it is retired.
+
+use std::{convert::Infallible, future::pending, sync::Arc};
+
+use liveshard_model::{Error, Result};
+use liveshard_replica::{ShardReplica, ShardTable};
+use liveshard_replication::Group;
+use liveshard_shard_map::{Collection, Replica, Shard, ShardMap};
+use liveshard_storage::{Manifest, ReplicaStore};
+
+use crate::{
+    context::Context,
+    cutover::follow_map,
+    garbage::wait_for_deletion_version,
+    installer::{Installer, find_running_transfer},
+    peer::Target,
+    staging::Staging,
+};
+
+/// Bounds the delay of a cutover whose target has restarted.
+const MAX_WARMED_BYTES: u64 = 4 << 30;
+
+pub(crate) struct Supervisor {
+    context: Arc<Context>,
+    /// From the map that started the supervisor. Only their immutable fields are used.
+    collection: Arc<Collection>,
+    shard: Arc<Shard>,
+    member: Replica,
+    staging: Arc<Staging>,
+    installer: Installer,
+    running_replica: Option<Arc<ShardReplica>>,
+}
+
+impl Supervisor {
+    pub fn new(
+        context: Arc<Context>,
+        collection: Arc<Collection>,
+        shard: Arc<Shard>,
+        member: Replica,
+        staging: Arc<Staging>,
+    ) -> Self {
+        let target = Target {
+            shard_key: shard.key,
+            replica_id: member.replica_id,
+        };
+        Self {
+            installer: Installer::new(context.clone(), target, staging.clone()),
+            context,
+            collection,
+            shard,
+            member,
+            staging,
+            running_replica: None,
+        }
+    }
+
+    /// Returns once the map has retired the replica, and nothing writes to its directories.
+    pub async fn supervise_replica(mut self) {
+        let (cluster, shard_key, member) =
+            (self.context.cluster.clone(), self.shard.key, self.member);
+        let is_retired = |map: &ShardMap| {
+            map.get_shard(shard_key)
+                .and_then(|shard| shard.find_member(member.node_id))
+                != Some(member)
+        };
+        tokio::select! {
+            biased;
+            _ = cluster.wait_for_map(is_retired) => {}
+            never = self.maintain_replica() => match never {},
+        }
+        self.stop_replica().await;
+    }
+
+    async fn maintain_replica(&mut self) -> Infallible {
+        // The files of an earlier process may have left the page cache.
+        let is_cache_cold = self.staging.has_directory().await.unwrap_or(true);
+        loop {
+            let result = match self.start_replica(is_cache_cold).await {
+                Ok(replica) => self.run_until_reinstall(&replica).await,
+                Err(Error::NotFound(_)) => self.install_checkpoint().await,
+                Err(error) => {
+                    self.installer.handle_failure(error).await;
+                    self.install_checkpoint().await
+                }
+            };
+            if let Err(error) = result {
+                self.installer.handle_failure(error).await;
+            }
+        }
+    }
+
+    /// Opens the replica, starts its group and publishes it. Fails with `Error::NotFound` if it has
+    /// no files and must be copied from another replica.
+    async fn start_replica(&mut self, is_cache_cold: bool) -> Result<Arc<ShardReplica>> {
+        let Context {
+            runtime,
+            replication,
+            storage,
+            table,
+            ..
+        } = &*self.context;
+        self.staging.finish_install().await?;
+        let store = match ReplicaStore::open(storage, self.staging.get_replica_directory()).await {
+            Err(error @ Error::NotFound(_)) => self.create_store_if_new().await?.ok_or(error)?,
+            result => result?,
+        };
+        if self.installer.is_transfer_target() {
+            // The leader enters the joint configuration as soon as the started learner catches up.
+            if is_cache_cold {
+                store.warm_files(MAX_WARMED_BYTES).await?;
+            }
+            runtime.pass_failpoint("transfer.start_learner").await;
+        }
+        let replica =
+            Arc::new(ShardReplica::start(replication, &self.shard, self.member, store).await?);
+        self.running_replica = Some(replica.clone());
+        self.installer.record_start();
+        runtime.pass_failpoint("transfer.publish").await;
+        table.rcu(|table| {
+            let mut table = ShardTable::clone(table);
+            // A retired replica of the same shard may still be stopping. It has a lower id.
+            let entry = table
+                .entry(self.shard.key)
+                .or_insert_with(|| replica.clone());
+            if entry.get_group().get_member().replica_id < self.member.replica_id {
+                *entry = replica.clone();
+            }
+            table
+        });
+        Ok(replica)
+    }
+
+    /// For a replica without files: creates an empty store if it is a founding replica that has
+    /// never voted or acknowledged an entry.
+    async fn create_store_if_new(&self) -> Result<Option<ReplicaStore>> {
+        let context = &self.context;
+        if context
+            .replication
+            .list_stored_groups()
+            .contains(&self.member.replica_id)
+        {
+            return Ok(None);
+        }
+        let map = wait_for_deletion_version(context).await?;
+        let is_founder = self.shard.founding_replicas.contains(&self.member)
+            && !map.is_replica_retired(self.member.replica_id);
+        let is_authoritative = is_authoritative(&map, self.installer.get_target());
+        let is_transfer_target = find_running_transfer(&map, self.installer.get_target()).is_some();
+        drop(map);
+        if is_founder {
+            let (directory, schema) = (
+                self.staging.get_replica_directory(),
+                &self.collection.config.vectors,
+            );
+            return ShardReplica::create_founding_store(&context.storage, directory, schema)
+                .await
+                .map(Some);
+        }
+        if is_transfer_target {
+            return Ok(None);
+        }
+        if is_authoritative {
+            tracing::error!(
+                "the replica has lost its files, its log and its vote, so it cannot restart under \
+                 its id; move it to another peer or drop it"
+            );
+        }
+        pending().await
+    }
+
+    /// Stages and commits a checkpoint for a replica that is not running.
+    async fn install_checkpoint(&mut self) -> Result<()> {
+        let target = self.installer.get_target();
+        let is_obsolete = |map: &ShardMap| {
+            !is_authoritative(map, target) && find_running_transfer(map, target).is_none()
+        };
+        tokio::select! {
+            biased;
+            _ = self.context.cluster.wait_for_map(is_obsolete) => {}
+            manifest = self.installer.stage_checkpoint(0) => {
+                return Ok(self.staging.commit_manifest(&manifest?).await?);
+            }
+        }
+        // The map has decided against the replica, and retires it next.
+        self.staging.discard_files().await?;
+        pending().await
+    }
+
+    /// Runs the replica until it is behind the leader's purged log and a checkpoint is staged. It
+    /// keeps voting during the download.
+    async fn run_until_reinstall(&mut self, replica: &ShardReplica) -> Result<()> {
+        let context = self.context.clone();
+        let manifest = tokio::select! {
+            biased;
+            never = follow_map(&context, replica) => match never {},
+            manifest = self.stage_when_behind(replica.get_group()) => manifest,
+        };
+        self.stop_replica().await;
+        // Another leader may have supplied the missing entries just before the stop.
+        if manifest.get_log_index() > replica.get_group().get_progress().applied_index {
+            self.staging.commit_manifest(&manifest).await?;
+        }
+        Ok(())
+    }
+
+    async fn stage_when_behind(&mut self, group: &Group) -> Manifest {
+        let mut statuses = group.subscribe_status();
+        let mut may_have_staged_files = true;
+        loop {
+            let status = statuses.borrow_and_update().clone();
+            let Some(min_log_index) = status.required_checkpoint_index else {
+                if status.has_caught_up && may_have_staged_files {
+                    may_have_staged_files = self.staging.discard_files().await.is_err();
+                }
+                statuses.changed().await.expect("the group owns the sender");
+                continue;
+            };
+            may_have_staged_files = true;
+            if self.installer.is_transfer_target() {
+                let error = Error::Overloaded(format!(
+                    "the log was purged through index {min_log_index} before the learner caught up"
+                ));
+                self.installer.handle_failure(error).await;
+            }
+            let result = tokio::select! {
+                result = self.installer.stage_checkpoint(min_log_index) => result,
+                _ = statuses.wait_for(|status| {
+                    status.required_checkpoint_index.is_none() && status.has_caught_up
+                }) => continue,
+            };
+            match result {
+                Ok(manifest) => return manifest,
+                Err(error) => self.installer.handle_failure(error).await,
+            }
+        }
+    }
+
+    /// Reads in flight keep their views and open files (F22). Cancel safe.
+    async fn stop_replica(&mut self) {
+        let Some(replica) = &self.running_replica else {
+            return;
+        };
+        self.context.table.rcu(|table| {
+            let mut table = ShardTable::clone(table);
+            table.retain(|_, entry| !Arc::ptr_eq(entry, replica));
+            table
+        });
+        // The group stops first, because a write to a closed store is fatal. Closing the store
+        // then cancels the checkpoint that the group may be waiting for.
+        self.context
+            .replication
+            .stop_group(self.member.replica_id)
+            .await;
+        replica.get_store().close_store().await;
+        self.running_replica = None;
+    }
+}
+
+fn is_authoritative(map: &ShardMap, target: Target) -> bool {
+    map.get_shard(target.shard_key).is_some_and(|shard| {
+        (shard.replicas.iter()).any(|replica| replica.replica_id == target.replica_id)
+    })
+}
