@@ -6,6 +6,9 @@
 //! `rest` and `grpc` each convert point requests directly to the model. Administrative requests
 //! have one implementation, in `admin`.
 
+// The protocol servers do not run in simulation.
+#![allow(clippy::disallowed_methods)]
+
 mod admin;
 mod errors;
 mod grpc;

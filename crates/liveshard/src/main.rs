@@ -2,6 +2,7 @@
 
 mod demo;
 mod dev;
+mod serve;
 
 use clap::Parser;
 
@@ -11,6 +12,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(version, about)]
 enum Command {
+    /// Run one node of a cluster
+    Serve(serve::ServeOptions),
     /// Run a local cluster in the foreground, for development
     Dev(dev::DevOptions),
     /// Kill a node of a temporary local cluster under load, and measure its rebuild
@@ -19,6 +22,7 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
+        Command::Serve(options) => serve::run_server(options),
         Command::Dev(options) => dev::run_dev_cluster(options),
         Command::Demo => demo::run_demo(),
     }

@@ -1,0 +1,192 @@
+//! `liveshard serve`: one node.
+
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    num::{NonZeroU64, NonZeroUsize},
+    os::unix::process::CommandExt,
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use liveshard_node::{ClusterOptions, Exit, Node, NodeOptions};
+use liveshard_runtime::Runtime;
+use liveshard_shard_map::{ControllerPolicy, NodeLocation};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::{EnvFilter, filter::LevelFilter};
+
+/// How long requests in flight may take after SIGTERM.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(clap::Args)]
+pub struct ServeOptions {
+    /// Directory for all data of this node; created if missing
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Address of the REST interface
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:6333")]
+    http_addr: String,
+    /// Address of the gRPC interface
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:6334")]
+    grpc_addr: String,
+    /// Address on which this node listens for other nodes
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:6335")]
+    peer_addr: String,
+    /// Address by which other nodes reach --peer-addr [default: --peer-addr]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise_addr: Option<String>,
+    /// Failure domain of this node; the replicas of a shard are spread over racks
+    #[arg(long, value_name = "NAME", default_value = "default")]
+    rack: String,
+    /// How long a node stays unreachable before its replicas are rebuilt on other nodes
+    #[arg(long, value_name = "DURATION", default_value_t = ControllerPolicy::default().rebuild_delay.into())]
+    rebuild_delay: humantime::Duration,
+    /// Found a cluster if this node and all nodes of --join are uninitialized
+    #[arg(long)]
+    bootstrap: bool,
+    /// Peer addresses of other nodes of the cluster
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    join: Vec<String>,
+    /// Limit on concurrent transfers to a node, and separately on those from a node
+    #[arg(long, value_name = "COUNT", default_value = ControllerPolicy::default().max_transfers_per_node.to_string())]
+    max_transfers_per_node: NonZeroUsize,
+    /// Limit on this node's transfer disk traffic [default: adapts to foreground latency]
+    #[arg(long, value_name = "BYTES_PER_SECOND")]
+    max_transfer_rate: Option<NonZeroU64>,
+    /// Allow addresses other than loopback, although no traffic is authenticated or encrypted
+    #[arg(long)]
+    insecure: bool,
+}
+
+impl ServeOptions {
+    fn validate_addresses(&self) -> Result<()> {
+        for (flag, address) in [
+            ("--http-addr", &self.http_addr),
+            ("--grpc-addr", &self.grpc_addr),
+            ("--peer-addr", &self.peer_addr),
+        ] {
+            ensure!(
+                resolve_address(flag, address)?.all(|address| address.ip().is_loopback())
+                    || self.insecure,
+                "{flag} {address} is not a loopback address, and anyone who reaches it could read and delete all data. \
+                 Pass --insecure if the network is trusted"
+            );
+        }
+        ensure!(
+            self.advertise_addr.is_some()
+                || resolve_address("--peer-addr", &self.peer_addr)?
+                    .all(|address| !address.ip().is_unspecified() && address.port() != 0),
+            "other nodes cannot connect to --peer-addr {}; set --advertise-addr",
+            self.peer_addr
+        );
+        Ok(())
+    }
+
+    fn to_node_options(&self) -> NodeOptions {
+        let peer_address = self
+            .advertise_addr
+            .as_ref()
+            .unwrap_or(&self.peer_addr)
+            .clone();
+        let cluster = ClusterOptions {
+            location: NodeLocation {
+                peer_address,
+                rack: self.rack.clone(),
+            },
+            bootstrap: self.bootstrap,
+            join_addresses: self
+                .join
+                .iter()
+                .map(|address| address.trim().to_owned())
+                .filter(|address| !address.is_empty())
+                .collect(),
+            policy: ControllerPolicy {
+                rebuild_delay: self.rebuild_delay.into(),
+                max_transfers_per_node: self.max_transfers_per_node.get(),
+            },
+        };
+        NodeOptions::new(self.peer_addr.clone(), cluster)
+    }
+}
+
+fn resolve_address(flag: &str, address: &str) -> Result<impl Iterator<Item = SocketAddr>> {
+    address
+        .to_socket_addrs()
+        .with_context(|| format!("cannot resolve {flag} {address}; expected HOST:PORT"))
+}
+
+pub fn run_server(options: ServeOptions) -> Result<()> {
+    options.validate_addresses()?;
+    let filter = EnvFilter::builder()
+        .with_default_directive(LevelFilter::INFO.into())
+        .from_env()?;
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(false)
+        .with_writer(std::io::stderr)
+        .init();
+    // Each replica keeps its vector and payload files open.
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+    // Acknowledged writes are durable and startup always recovers from the log, so the node's tasks
+    // need no orderly end. They run until the process exits.
+    let executor = Box::leak(Box::new(tokio::runtime::Runtime::new()?));
+    match executor.block_on(serve_until_exit(&options))? {
+        None => Ok(()),
+        Some(Exit::Removed(message)) => bail!(message),
+        Some(Exit::Rejoin) => {
+            let error = std::process::Command::new(std::env::current_exe()?)
+                .args(std::env::args_os().skip(1))
+                .exec();
+            Err(error).context("cannot restart to rejoin the cluster")
+        }
+    }
+}
+
+/// Returns `None` after SIGTERM or SIGINT.
+async fn serve_until_exit(options: &ServeOptions) -> Result<Option<Exit>> {
+    let (mut terminate, mut interrupt) = (
+        signal(SignalKind::terminate())?,
+        signal(SignalKind::interrupt())?,
+    );
+    let runtime = Runtime::from_host(&options.data_dir)
+        .with_context(|| format!("cannot open --data-dir {}", options.data_dir.display()))?;
+    runtime
+        .get_bulk_io()
+        .set_transfer_limit(options.max_transfer_rate);
+    let bind = async |address: &str| {
+        TcpListener::bind(address)
+            .await
+            .with_context(|| format!("cannot listen on {address}"))
+    };
+    let (node, shutdown) = (Node::new(), CancellationToken::new());
+    let rest = runtime.spawn_task(liveshard_api::serve_rest(
+        bind(&options.http_addr).await?,
+        node.clone(),
+        shutdown.clone(),
+    ));
+    let grpc = runtime.spawn_task(liveshard_api::serve_grpc(
+        bind(&options.grpc_addr).await?,
+        node.clone(),
+        shutdown.clone(),
+    ));
+    let stop_on_signal = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("handing over leaderships and finishing requests");
+        node.prepare_shutdown().await;
+        shutdown.cancel();
+        tokio::time::sleep(DRAIN_TIMEOUT).await;
+        tracing::warn!("requests are still running after {DRAIN_TIMEOUT:?}");
+    };
+    tokio::select! {
+        exit = node.run_until_exit(runtime, options.to_node_options()) => Ok(Some(exit?)),
+        result = async { tokio::try_join!(rest, grpc) } => Ok(result.map(|_| None)?),
+        () = stop_on_signal => Ok(None),
+    }
+}

@@ -1,0 +1,192 @@
+//! Changes of collections and aliases.
+
+use futures::future::join_all;
+use liveshard_model::{
+    AliasOperation, Error, FieldSchema, JsonPath, MapVersion, Result, UpdateCollection,
+};
+use liveshard_replica::ShardCommand;
+use liveshard_shard_map::Command;
+
+use crate::{
+    context::Context,
+    target::{Target, TargetError},
+    write::propose_to_shard,
+};
+
+pub(crate) async fn update_collection(
+    context: &Context,
+    name: &str,
+    update: UpdateCollection,
+) -> Result<()> {
+    update.validate()?;
+    let collection_id = context.resolve_current_target(name).await?.collection.id;
+    context
+        .cluster
+        .submit_command(Command::UpdateCollection {
+            collection_id,
+            update,
+        })
+        .await
+        .map(drop)
+}
+
+pub(crate) async fn set_payload_index(
+    context: &Context,
+    name: &str,
+    key: JsonPath,
+    schema: Option<FieldSchema>,
+) -> Result<()> {
+    let collection = context.resolve_current_target(name).await?.collection;
+    if let Some(schema) = &schema {
+        collection.config.validate_payload_index(&key, schema)?;
+    }
+    let get_text_params =
+        |schema: Option<&FieldSchema>| schema.and_then(FieldSchema::get_text_params);
+    let changes_results = get_text_params(schema.as_ref())
+        != get_text_params(collection.config.payload_schema.get(&key));
+    let version = context
+        .cluster
+        .submit_command(Command::SetPayloadIndex {
+            collection_id: collection.id,
+            key,
+            schema,
+        })
+        .await?;
+    // Coordinators copy the tokenizer into filters, so none may keep using an older map.
+    if changes_results {
+        let fence = fence_collection(context, Target::from_collection(collection), version).await;
+        fence.map_err(|error| {
+            Error::UnknownOutcome(format!(
+                "The index changed, but some peers may not use it yet. {error}"
+            ))
+        })?;
+    }
+    Ok(())
+}
+
+pub(crate) async fn delete_collection(context: &Context, name: &str, force: bool) -> Result<bool> {
+    let Some(&collection_id) = context
+        .cluster
+        .read_linearizable_map()
+        .await?
+        .collection_names
+        .get(name)
+    else {
+        return Ok(false);
+    };
+    let create_command = |rebind_version| Command::DeleteCollection {
+        collection_id,
+        rebind_version,
+    };
+    match rebind_names(context, vec![name.to_owned()], force, create_command).await {
+        Ok(()) => Ok(true),
+        // A concurrent request deleted it.
+        Err(_)
+            if !context
+                .cluster
+                .load_map()
+                .collections
+                .contains_key(&collection_id) =>
+        {
+            Ok(false)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+pub(crate) async fn update_aliases(
+    context: &Context,
+    operations: Vec<AliasOperation>,
+    force: bool,
+) -> Result<()> {
+    operations.iter().try_for_each(AliasOperation::validate)?;
+    let names = context
+        .cluster
+        .read_linearizable_map()
+        .await?
+        .list_rebound_aliases(&operations)?;
+    let create_command = |rebind_version| Command::UpdateAliases {
+        operations,
+        rebind_version,
+    };
+    if names.is_empty() {
+        return context
+            .cluster
+            .submit_command(create_command(None))
+            .await
+            .map(drop);
+    }
+    rebind_names(context, names, force, |version| {
+        create_command(Some(version))
+    })
+    .await
+}
+
+/// Commits a command that unbinds `names`, after every shard of their collections has agreed to
+/// reject older maps. With `force`, a shard without a quorum is skipped.
+async fn rebind_names(
+    context: &Context,
+    names: Vec<String>,
+    force: bool,
+    create_command: impl FnOnce(MapVersion) -> Command,
+) -> Result<()> {
+    let rebind_version = context
+        .cluster
+        .submit_command(Command::BeginRebind { names })
+        .await?;
+    let fences: Vec<_> = {
+        let map = context.cluster.load_map();
+        let collection_ids = map
+            .pending_rebinds
+            .get(&rebind_version)
+            .into_iter()
+            .flat_map(|rebind| &rebind.collection_ids);
+        collection_ids
+            .filter_map(|id| map.collections.get(id))
+            .map(|collection| {
+                fence_collection(
+                    context,
+                    Target::from_collection(collection.clone()),
+                    rebind_version,
+                )
+            })
+            .collect()
+    };
+    let result = match join_all(fences).await.into_iter().find_map(Result::err) {
+        Some(error) if !force => Err(Error::Unavailable(format!(
+            "No name was changed, because a shard could not record the change. Add `force=true` to change it regardless. {error}"
+        ))),
+        _ => {
+            context
+                .cluster
+                .submit_command(create_command(rebind_version))
+                .await
+        }
+    };
+    if result.is_err() {
+        // If this fails too, the controller aborts the rebind later.
+        let _ = context
+            .cluster
+            .submit_command(Command::AbortRebind { rebind_version })
+            .await;
+    }
+    result.map(drop)
+}
+
+/// Makes every shard reject the requests of coordinators whose map is older than `version`.
+async fn fence_collection(context: &Context, target: Target, version: MapVersion) -> Result<()> {
+    let command = ShardCommand::RaiseMinimumMapVersion(version).to_bytes();
+    let proposals = target
+        .collection
+        .shards
+        .iter()
+        .map(|shard| propose_to_shard(context, &target, shard.key.shard_id, command.clone()));
+    join_all(proposals)
+        .await
+        .into_iter()
+        .try_for_each(|result| match result {
+            // `StaleMap` means here that the collection has been deleted.
+            Ok(_) | Err(TargetError::StaleMap { .. }) => Ok(()),
+            Err(TargetError::Failed(error)) => Err(error),
+        })
+}

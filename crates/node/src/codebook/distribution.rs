@@ -1,0 +1,48 @@
+//! Brings the current codebooks to every node, since every node coordinates writes and searches.
+
+use std::{sync::Arc, time::Duration};
+
+use liveshard_model::NodeId;
+use liveshard_shard_map::{CodebookInfo, Collection};
+use tokio::time::timeout;
+
+use crate::context::Context;
+
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+pub(super) async fn fetch_missing_codebooks(context: Arc<Context>) {
+    let mut maps = context.cluster.subscribe_map();
+    loop {
+        let map = maps.borrow_and_update().clone();
+        for collection in map.collections.values() {
+            for (vector_name, codebook) in &collection.codebooks {
+                if context.get_codebook(collection, vector_name).is_none() {
+                    fetch_codebook(&context, collection, codebook).await;
+                }
+            }
+        }
+        let _ = timeout(RETRY_DELAY, maps.changed()).await;
+    }
+}
+
+/// A random replica is asked first, so that the trainer does not serve the whole cluster.
+async fn fetch_codebook(context: &Context, collection: &Collection, codebook: &CodebookInfo) {
+    let node_ids: Vec<NodeId> = collection
+        .shards
+        .iter()
+        .flat_map(|shard| shard.list_node_ids())
+        .collect();
+    let random_id = node_ids[context.runtime.generate_random_u64() as usize % node_ids.len()];
+    for source_id in [random_id, codebook.source_node_id] {
+        match context
+            .reconciler
+            .fetch_codebook(source_id, codebook.hash)
+            .await
+        {
+            Ok(_) => return,
+            Err(error) => {
+                tracing::debug!(hash = %codebook.hash, %source_id, %error, "cannot fetch a codebook")
+            }
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Decides when a collection needs a new codebook, and trains it.
+//!
+//! The leader of a collection's first shard is its trainer. If two nodes train at once, the
+//! condition of `Command::SetCodebook` admits only one result.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::TryStreamExt;
+use liveshard_index::{
+    DRIFT_SAMPLE_SIZE, JobRunner, TrainingSample, is_training_due, train_codebook,
+};
+use liveshard_model::{CollectionId, Error, VectorName};
+use liveshard_runtime::{Pool, Runtime};
+use liveshard_shard_map::{CodebookInfo, Collection, Command};
+use liveshard_storage::StoredCodebook;
+use tokio::time::{Instant, sleep};
+
+use super::sampling::sample_vectors;
+use crate::{context::Context, status::read_statistics, target::TargetResult};
+
+/// The interval doubles from the minimum while the collection's size is unchanged.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(4);
+const DRIFT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// A codebook that the trainer cannot fetch for this long is considered lost.
+const LOST_CODEBOOK_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Whether `vector_count` vectors need a first codebook, or one of another size.
+pub(crate) fn is_codebook_outgrown(
+    collection: &Collection,
+    vector_name: &str,
+    vector_count: u64,
+) -> bool {
+    let codebook = collection.codebooks.get(vector_name);
+    is_training_due(
+        vector_count,
+        codebook.map(|codebook| codebook.trained_vector_count),
+    )
+}
+
+pub(super) async fn run_trainer(context: Arc<Context>, collection_id: CollectionId) {
+    let mut trainer = Trainer {
+        context: &context,
+        check_interval: MIN_CHECK_INTERVAL,
+        vector_counts: BTreeMap::new(),
+        missing_since: BTreeMap::new(),
+        last_drift_check_time: Instant::now(),
+    };
+    loop {
+        sleep(trainer.check_interval).await;
+        trainer.check_interval = MAX_CHECK_INTERVAL.min(2 * trainer.check_interval);
+        let Some(collection) = context
+            .cluster
+            .load_map()
+            .collections
+            .get(&collection_id)
+            .cloned()
+        else {
+            return;
+        };
+        let first_replica = context.get_local_replica(collection.shards[0].key);
+        if !first_replica.is_some_and(|replica| replica.get_group().get_status().is_leader) {
+            trainer.missing_since.clear();
+        } else if let Err(error) = trainer.check_codebooks(&collection).await {
+            tracing::warn!(%collection_id, %error, "cannot update the codebooks");
+        }
+    }
+}
+
+struct Trainer<'a> {
+    context: &'a Context,
+    check_interval: Duration,
+    vector_counts: BTreeMap<VectorName, u64>,
+    missing_since: BTreeMap<VectorName, Instant>,
+    last_drift_check_time: Instant,
+}
+
+impl Trainer<'_> {
+    async fn check_codebooks(&mut self, collection: &Arc<Collection>) -> TargetResult<()> {
+        let statistics = read_statistics(self.context, collection).await?;
+        if self.vector_counts != statistics.vector_counts {
+            self.vector_counts.clone_from(&statistics.vector_counts);
+            self.check_interval = MIN_CHECK_INTERVAL;
+        }
+        let is_drift_check_due = self.last_drift_check_time.elapsed() >= DRIFT_CHECK_INTERVAL;
+        if is_drift_check_due {
+            self.last_drift_check_time = Instant::now();
+        }
+        for (vector_name, &vector_count) in statistics
+            .vector_counts
+            .iter()
+            .filter(|(_, count)| **count > 0)
+        {
+            let codebook = self.context.get_codebook(collection, vector_name);
+            let is_due = if codebook.is_none() && collection.codebooks.contains_key(vector_name) {
+                self.missing_since
+                    .entry(vector_name.clone())
+                    .or_insert_with(Instant::now)
+                    .elapsed()
+                    >= LOST_CODEBOOK_TIMEOUT
+            } else {
+                self.missing_since.remove(vector_name);
+                // Waiting for the previous reindexing keeps the live versions at two.
+                !statistics.is_indexing
+                    && (is_codebook_outgrown(collection, vector_name, vector_count)
+                        || match codebook.filter(|_| is_drift_check_due) {
+                            Some(codebook) => {
+                                has_drifted(self.context, collection, vector_name, codebook).await?
+                            }
+                            None => false,
+                        })
+            };
+            if is_due {
+                replace_codebook(self.context, collection, vector_name, vector_count).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn has_drifted(
+    context: &Context,
+    collection: &Arc<Collection>,
+    vector_name: &str,
+    codebook: Arc<StoredCodebook>,
+) -> TargetResult<bool> {
+    let batches: Vec<_> = sample_vectors(context, collection, vector_name, DRIFT_SAMPLE_SIZE)
+        .try_collect()
+        .await?;
+    let job = move || {
+        let vectors: Vec<f32> = batches
+            .iter()
+            .flat_map(|batch| batch.iter().copied())
+            .collect();
+        codebook.get_codebook().has_drifted(&vectors)
+    };
+    Ok(context.runtime.run_blocking(Pool::Background, job).await)
+}
+
+struct BackgroundRunner<'a>(&'a Runtime);
+
+impl JobRunner for BackgroundRunner<'_> {
+    async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.0.run_blocking(Pool::Background, job).await
+    }
+}
+
+async fn replace_codebook(
+    context: &Context,
+    collection: &Arc<Collection>,
+    vector_name: &str,
+    vector_count: u64,
+) -> TargetResult<()> {
+    let (runner, start_time) = (BackgroundRunner(&context.runtime), Instant::now());
+    let mut sample = TrainingSample::new(
+        collection.config.vectors[vector_name],
+        vector_count,
+        context.runtime.generate_random_u64(),
+    );
+    let mut batches = sample_vectors(context, collection, vector_name, sample.get_target_count());
+    let mut is_empty = true;
+    while let Some(batch) = batches.try_next().await? {
+        is_empty &= batch.is_empty();
+        let push_batch = move || {
+            sample.push_vectors(&batch);
+            sample
+        };
+        sample = runner.run_job(push_batch).await;
+    }
+    if is_empty {
+        return Err(Error::NotFound("all vectors were deleted during the sampling".into()).into());
+    }
+    let codebook = train_codebook(sample, &runner).await;
+    let (list_count, estimated_recall) =
+        (codebook.get_list_count(), codebook.get_estimated_recall());
+    let content = runner.run_job(move || codebook.to_bytes()).await;
+    let byte_count = content.len() as u64;
+    // This reference protects the file from garbage collection until the map names it.
+    let stored_codebook = context
+        .storage
+        .get_codebook_store()
+        .save_codebook(content)
+        .await?;
+    let command = Command::SetCodebook {
+        collection_id: collection.id,
+        vector_name: vector_name.to_owned(),
+        expected_hash: collection
+            .codebooks
+            .get(vector_name)
+            .map(|codebook| codebook.hash),
+        codebook: CodebookInfo {
+            hash: stored_codebook.get_hash(),
+            byte_count,
+            trained_vector_count: vector_count,
+            source_node_id: context.cluster.get_node_id(),
+        },
+    };
+    context.cluster.submit_command(command).await?;
+    tracing::info!(collection_id = %collection.id, ?vector_name, vector_count, list_count, estimated_recall, duration = ?start_time.elapsed(), "published a codebook");
+    Ok(())
+}

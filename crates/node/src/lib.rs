@@ -1,0 +1,17 @@
+//! A cluster node. Any node coordinates any client request: it resolves the collection name,
+//! routes the request to replicas, hides their failures, and merges their results.
+
+mod catalog;
+mod codebook;
+mod context;
+mod node;
+mod read;
+mod readiness;
+mod retry;
+mod service;
+mod status;
+mod target;
+mod write;
+
+pub use liveshard_cluster::{ClusterOptions, Exit};
+pub use node::{Node, NodeOptions};

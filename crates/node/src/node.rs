@@ -1,0 +1,192 @@
+//! Startup and shutdown.
+
+use std::sync::{Arc, OnceLock};
+
+use liveshard_cluster::{Cluster, ClusterOptions, Exit, join_cluster};
+use liveshard_model::{Error, Result};
+use liveshard_replication::{Replication, ReplicationOptions};
+use liveshard_runtime::Runtime;
+use liveshard_storage::{StorageContext, StorageOptions};
+use liveshard_transfer::Reconciler;
+use liveshard_transport::Transport;
+use liveshard_wal::{Wal, WalOptions};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use crate::{codebook, context::Context, read, readiness, status, write};
+
+/// The limit on client requests that one node coordinates at a time.
+const MAX_CONCURRENT_REQUESTS: usize = 16_384;
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    pub peer_listen_address: String,
+    pub cluster: ClusterOptions,
+    pub replication: ReplicationOptions,
+    pub storage: StorageOptions,
+    pub wal: WalOptions,
+}
+
+impl NodeOptions {
+    pub fn new(peer_listen_address: String, cluster: ClusterOptions) -> Self {
+        Self {
+            peer_listen_address,
+            replication: ReplicationOptions {
+                rebuild_delay: cluster.policy.rebuild_delay,
+                ..ReplicationOptions::default()
+            },
+            cluster,
+            storage: StorageOptions::default(),
+            wal: WalOptions::default(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Phase {
+    Starting,
+    Ready,
+    Stopping,
+}
+
+/// Implements `liveshard_model::Service`. It exists before it is started, so that the protocol
+/// servers can answer health checks during a long join or recovery.
+pub struct Node {
+    context: OnceLock<Arc<Context>>,
+    pub(crate) phase: Mutex<Phase>,
+    request_permits: Arc<Semaphore>,
+}
+
+impl Node {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self {
+            context: OnceLock::new(),
+            phase: Mutex::new(Phase::Starting),
+            request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS)),
+        })
+    }
+
+    /// Joins the cluster and serves. Returns if startup fails or the node cannot continue under
+    /// its id. The node's tasks end only with the process.
+    pub async fn run_until_exit(&self, runtime: Runtime, options: NodeOptions) -> Result<Exit> {
+        let context = start_components(runtime, options).await?;
+        assert!(
+            self.context.set(context.clone()).is_ok(),
+            "a node runs only once"
+        );
+        let announce_readiness = async {
+            readiness::wait_until_ready(&context).await;
+            self.advance_phase(Phase::Ready);
+            tracing::info!(node_id = %context.cluster.get_node_id(), "ready");
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            exit = context.cluster.wait_for_exit() => Ok(exit),
+            never = announce_readiness => never,
+        }
+    }
+
+    /// Reports the node as not ready and hands over its leaderships. Requests still succeed.
+    pub async fn prepare_shutdown(&self) {
+        self.advance_phase(Phase::Stopping);
+        if let Some(context) = self.context.get() {
+            context.replication.hand_over_leaderships().await;
+        }
+    }
+
+    /// `None` until the node has joined its cluster and recovered its WAL.
+    pub fn get_cluster(&self) -> Option<&Cluster> {
+        Some(&self.context.get()?.cluster)
+    }
+
+    /// `None` until the node has joined its cluster and recovered its WAL.
+    pub fn get_reconciler(&self) -> Option<&Reconciler> {
+        Some(&self.context.get()?.reconciler)
+    }
+
+    /// The request holds the permit until it ends.
+    pub(crate) fn admit_request(&self) -> Result<(&Arc<Context>, OwnedSemaphorePermit)> {
+        let context = self.context.get().ok_or_else(|| {
+            Error::Unavailable(
+                "The peer is starting: it is joining its cluster or reading its log".into(),
+            )
+        })?;
+        let permit = self
+            .request_permits
+            .clone()
+            .try_acquire_owned()
+            .map_err(|_| {
+                Error::Overloaded(format!(
+                    "The peer is at its limit of {MAX_CONCURRENT_REQUESTS} concurrent requests"
+                ))
+            })?;
+        Ok((context, permit))
+    }
+
+    /// Admits a request of several steps, which must not stop midway if its client disconnects.
+    pub(crate) async fn run_to_completion<T: Send + 'static, F>(
+        &self,
+        run_request: impl FnOnce(Arc<Context>) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let (context, permit) = self.admit_request()?;
+        let (request, (sender, receiver)) = (run_request(context.clone()), oneshot::channel());
+        let task = context.runtime.spawn_task(async move {
+            let _ = sender.send(request.await);
+            drop(permit);
+        });
+        task.detach();
+        receiver
+            .await
+            .map_err(|_| Error::UnknownOutcome("The peer stopped during the request".into()))?
+    }
+
+    fn advance_phase(&self, next_phase: Phase) {
+        let mut phase = self.phase.lock();
+        *phase = next_phase.max(*phase);
+    }
+}
+
+async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Arc<Context>> {
+    let address = &options.peer_listen_address;
+    let transport = Transport::start(runtime.clone(), address)
+        .await
+        .map_err(|error| {
+            Error::Internal(format!(
+                "cannot listen on the peer address {address}: {error}"
+            ))
+        })?;
+    let membership = join_cluster(&options.cluster, &runtime, &transport).await?;
+    let wal = Wal::open(&runtime, options.wal)
+        .await
+        .map_err(|error| Error::Internal(error.to_string()))?;
+    let storage = StorageContext::open(runtime.clone(), options.storage).await?;
+    let replication =
+        Replication::start(runtime.clone(), transport.clone(), wal, options.replication).await?;
+    let cluster = Cluster::start(membership, replication.clone());
+    let reconciler = Reconciler::start(
+        runtime.clone(),
+        transport.clone(),
+        replication.clone(),
+        cluster.clone(),
+        storage.clone(),
+    );
+    let context = Arc::new(Context {
+        read_router: read::ReadRouter::new(transport.clone()),
+        leader_hints: write::LeaderHints::default(),
+        runtime,
+        transport,
+        replication,
+        cluster,
+        storage,
+        reconciler,
+    });
+    read::register_handlers(&context);
+    write::register_handlers(&context);
+    status::register_handlers(&context);
+    codebook::start_tasks(&context);
+    Ok(context)
+}

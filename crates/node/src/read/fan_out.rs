@@ -1,0 +1,255 @@
+//! The coordinator's side of a read.
+//!
+//! Every step returns outputs that together cover its shards exactly once, or fails. A retry or a
+//! hedge replaces a whole step, so no combination of them can omit or repeat a shard (G9).
+
+use std::{pin::pin, sync::Arc};
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Either, select, try_join_all},
+};
+use liveshard_model::{Error, NodeId, ShardId};
+use liveshard_transport::RpcError;
+use tokio::time::{Instant, timeout};
+
+use super::{
+    ReadOperation,
+    router::Assignment,
+    serving::{ReadRefusal, ReadShards, ReplicaFailure, read_local_shards},
+};
+use crate::{
+    context::Context,
+    retry::Backoff,
+    target::{Target, TargetError, TargetResult},
+};
+
+pub(crate) async fn read_all_shards<O: ReadOperation>(
+    context: &Context,
+    target: &Target,
+    operation: O,
+) -> TargetResult<Vec<O::Output>> {
+    let shard_ids: Vec<_> = (0..target.collection.config.shard_count)
+        .map(ShardId)
+        .collect();
+    read_shards(context, target, &shard_ids, operation).await
+}
+
+/// Runs `operation` on one replica of each of `shard_ids`, and returns one output per call.
+pub(crate) async fn read_shards<O: ReadOperation>(
+    context: &Context,
+    target: &Target,
+    shard_ids: &[ShardId],
+    operation: O,
+) -> TargetResult<Vec<O::Output>> {
+    let fan_out = FanOut {
+        context,
+        target,
+        operation: Arc::new(operation),
+    };
+    let mut backoff = Backoff::default();
+    loop {
+        let (shard_id, cause) = match fan_out.cover_shards(shard_ids, &[]).await {
+            Ok(outputs) => return Ok(outputs),
+            Err(StepError::Target(error)) => return Err(error),
+            Err(StepError::NoReplica { shard_id, cause }) => (shard_id, cause),
+        };
+        let shard = context.get_placement(target)?.shards[shard_id.0 as usize].clone();
+        let create_error = match cause {
+            ReplicaFailure::Read(_) | ReplicaFailure::Rpc(RpcError::Protocol(_)) => Error::Internal,
+            ReplicaFailure::Rpc(RpcError::Overloaded) => Error::Overloaded,
+            _ if backoff.wait_for_retry(&context.transport, &shard).await => continue,
+            _ => Error::Unavailable,
+        };
+        let name = &target.collection.name;
+        return Err(create_error(format!(
+            "No replica of shard {shard_id} of collection `{name}` can be read: {cause}"
+        ))
+        .into());
+    }
+}
+
+enum StepError {
+    Target(TargetError),
+    /// Every replica of the shard is down or has failed.
+    NoReplica {
+        shard_id: ShardId,
+        cause: ReplicaFailure,
+    },
+}
+
+type StepResult<T> = Result<Vec<T>, StepError>;
+
+/// A replica that this attempt must not use again.
+#[derive(Clone)]
+struct Exclusion {
+    node_id: NodeId,
+    /// `None` stands for all shards.
+    shard_id: Option<ShardId>,
+    /// `None` if the node is only slow.
+    cause: Option<ReplicaFailure>,
+}
+
+impl Exclusion {
+    fn covers_shard(&self, shard_id: ShardId) -> bool {
+        self.shard_id
+            .is_none_or(|excluded_id| excluded_id == shard_id)
+    }
+}
+
+struct FanOut<'a, O> {
+    context: &'a Context,
+    target: &'a Target,
+    operation: Arc<O>,
+}
+
+impl<O: ReadOperation> FanOut<'_, O> {
+    /// The recursion ends because each level adds an exclusion.
+    fn cover_shards<'a>(
+        &'a self,
+        shard_ids: &'a [ShardId],
+        exclusions: &'a [Exclusion],
+    ) -> BoxFuture<'a, StepResult<O::Output>> {
+        async move {
+            let assignments = self.assign_shards(shard_ids, exclusions)?;
+            let steps = assignments
+                .iter()
+                .map(|assignment| self.read_with_hedge(assignment, exclusions));
+            Ok(try_join_all(steps).await?.into_iter().flatten().collect())
+        }
+        .boxed()
+    }
+
+    fn assign_shards(
+        &self,
+        shard_ids: &[ShardId],
+        exclusions: &[Exclusion],
+    ) -> StepResult<Assignment> {
+        let collection = self
+            .context
+            .get_placement(self.target)
+            .map_err(StepError::Target)?;
+        let find_exclusions = |shard_id| {
+            exclusions
+                .iter()
+                .filter(move |exclusion| exclusion.covers_shard(shard_id))
+        };
+        let is_excluded = |node_id, shard_id| {
+            find_exclusions(shard_id).any(|exclusion| exclusion.node_id == node_id)
+        };
+        self.context
+            .read_router
+            .assign_shards(&collection, shard_ids, is_excluded)
+            .map_err(|shard_id| {
+                let cause = find_exclusions(shard_id).find_map(|exclusion| exclusion.cause.clone());
+                StepError::NoReplica {
+                    shard_id,
+                    cause: cause.unwrap_or(ReplicaFailure::Rpc(RpcError::Unreachable)),
+                }
+            })
+    }
+
+    async fn read_with_hedge(
+        &self,
+        assignment: &Assignment,
+        exclusions: &[Exclusion],
+    ) -> StepResult<O::Output> {
+        let router = &self.context.read_router;
+        let mut primary = pin!(self.read_with_failover(assignment, exclusions));
+        if !self.operation.is_hedged() {
+            return primary.await;
+        }
+        if let Ok(result) = timeout(router.get_hedge_delay(), &mut primary).await {
+            return result;
+        }
+        if !router.try_spend_hedge_tokens() {
+            return primary.await;
+        }
+        let exclusions = [
+            exclusions,
+            &[Exclusion {
+                node_id: assignment.node_id,
+                shard_id: None,
+                cause: None,
+            }],
+        ]
+        .concat();
+        match select(
+            primary,
+            self.cover_shards(&assignment.shard_ids, &exclusions),
+        )
+        .await
+        {
+            Either::Left((result, _)) => result,
+            Either::Right((Err(_), primary)) => primary.await,
+            Either::Right((Ok(outputs), _)) => {
+                router.penalize_node(assignment.node_id);
+                Ok(outputs)
+            }
+        }
+    }
+
+    async fn read_with_failover(
+        &self,
+        assignment: &Assignment,
+        exclusions: &[Exclusion],
+    ) -> StepResult<O::Output> {
+        let node_id = assignment.node_id;
+        let exclude = |shard_id, cause| Exclusion {
+            node_id,
+            shard_id,
+            cause: Some(cause),
+        };
+        let new_exclusions = match self.call_node(assignment).await {
+            Ok(output) => return Ok(vec![output]),
+            Err(ReadRefusal::StaleMap { minimum_version }) => {
+                return Err(StepError::Target(TargetError::StaleMap { minimum_version }));
+            }
+            Err(ReadRefusal::Node(ReplicaFailure::Rpc(error @ RpcError::TooLarge { .. }))) => {
+                let message = format!("The result is too large, so request fewer points: {error}");
+                return Err(StepError::Target(Error::OutOfRange(message).into()));
+            }
+            Err(ReadRefusal::Node(cause)) => vec![exclude(None, cause)],
+            Err(ReadRefusal::Shards(failures)) => failures
+                .into_iter()
+                .map(|(shard_id, cause)| exclude(Some(shard_id), cause))
+                .collect(),
+        };
+        self.context.read_router.penalize_node(node_id);
+        self.cover_shards(
+            &assignment.shard_ids,
+            &[exclusions, &new_exclusions].concat(),
+        )
+        .await
+    }
+
+    async fn call_node(&self, assignment: &Assignment) -> Result<O::Output, ReadRefusal> {
+        let Context {
+            read_router,
+            transport,
+            ..
+        } = self.context;
+        let request = ReadShards {
+            collection_id: self.target.collection.id,
+            map_version: self.target.map_version,
+            shard_ids: assignment.shard_ids.clone(),
+            operation: self.operation.clone(),
+        };
+        let (start_time, _pending_read) =
+            (Instant::now(), read_router.track_read(assignment.node_id));
+        let output = if assignment.node_id == transport.get_node_id() {
+            // A local search occupies this thread, so the remote requests must be sent first.
+            if assignment.shard_ids.len() < self.target.collection.shards.len() {
+                tokio::task::yield_now().await;
+            }
+            read_local_shards(self.context, &request).await?
+        } else {
+            let response = transport.call(assignment.node_id, &request).await;
+            response.map_err(|error| ReadRefusal::Node(ReplicaFailure::Rpc(error)))??
+        };
+        if self.operation.is_hedged() {
+            read_router.record_latency(start_time.elapsed());
+        }
+        Ok(output)
+    }
+}

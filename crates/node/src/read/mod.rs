@@ -1,0 +1,26 @@
+//! Linearizable reads that cover each shard exactly once (G2, G9).
+
+mod fan_out;
+mod operations;
+mod requests;
+mod router;
+mod serving;
+
+use std::sync::Arc;
+
+pub(crate) use fan_out::{read_all_shards, read_shards};
+pub(crate) use operations::{CollectStatistics, FindIds, ReadOperation};
+pub(crate) use requests::{count_points, query_points, retrieve_points, scroll_points};
+pub(crate) use router::ReadRouter;
+pub(crate) use serving::serve_read;
+
+use crate::context::Context;
+
+pub(crate) fn register_handlers(context: &Arc<Context>) {
+    context.register_handler(serve_read::<operations::Search>);
+    context.register_handler(serve_read::<operations::Retrieve>);
+    context.register_handler(serve_read::<operations::Scroll>);
+    context.register_handler(serve_read::<operations::Count>);
+    context.register_handler(serve_read::<FindIds>);
+    context.register_handler(serve_read::<CollectStatistics>);
+}

@@ -1,0 +1,146 @@
+//! The reads that a node executes on the views of its replicas.
+
+use std::ops::Bound;
+
+use futures::future::try_join_all;
+use liveshard_model::{
+    Filter, PointId, Projection, Record, Result, ScoredRecord, ScrollRequest, Statistics,
+};
+use liveshard_query::{self as query, PartialPage, SearchRequest, Views};
+use liveshard_runtime::Runtime;
+use liveshard_transport::TrafficClass;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// The number of tasks over which a node spreads one batch of searches.
+const MAX_BATCH_TASKS: usize = 8;
+
+pub(crate) trait ReadOperation:
+    Serialize + DeserializeOwned + Send + Sync + 'static
+{
+    const NAME: &'static str;
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Output: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Whether the operation is normally so short that a slow attempt indicates a slow node.
+    fn is_hedged(&self) -> bool {
+        false
+    }
+
+    fn read_views(
+        &self,
+        runtime: &Runtime,
+        views: &Views,
+    ) -> impl Future<Output = Result<Self::Output>> + Send;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Search(pub Vec<SearchRequest>);
+
+impl ReadOperation for Search {
+    const NAME: &'static str = "node.search";
+    type Output = Vec<Vec<ScoredRecord>>;
+
+    fn is_hedged(&self) -> bool {
+        matches!(&self.0[..], [request] if request.effort != liveshard_model::SearchEffort::Exact)
+    }
+
+    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+        if let [request] = &self.0[..] {
+            return Ok(vec![
+                query::search_points(runtime, views, request.clone()).await?,
+            ]);
+        }
+        let tasks = self
+            .0
+            .chunks(self.0.len().div_ceil(MAX_BATCH_TASKS))
+            .map(|requests| {
+                runtime.spawn_task(search_sequentially(
+                    runtime.clone(),
+                    views.clone(),
+                    requests.to_vec(),
+                ))
+            });
+        Ok(try_join_all(tasks).await?.into_iter().flatten().collect())
+    }
+}
+
+async fn search_sequentially(
+    runtime: Runtime,
+    views: Views,
+    requests: Vec<SearchRequest>,
+) -> Result<Vec<Vec<ScoredRecord>>> {
+    let mut results = Vec::with_capacity(requests.len());
+    for request in requests {
+        results.push(query::search_points(&runtime, &views, request).await?);
+        tokio::task::yield_now().await;
+    }
+    Ok(results)
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Retrieve {
+    pub ids: Vec<PointId>,
+    pub projection: Projection,
+}
+
+impl ReadOperation for Retrieve {
+    const NAME: &'static str = "node.retrieve";
+    type Output = Vec<Record>;
+
+    async fn read_views(&self, _: &Runtime, views: &Views) -> Result<Self::Output> {
+        query::retrieve_points(views, &self.ids, &self.projection).await
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Scroll(pub ScrollRequest);
+
+impl ReadOperation for Scroll {
+    const NAME: &'static str = "node.scroll";
+    type Output = PartialPage;
+
+    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+        query::scroll_points(runtime, views, &self.0).await
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Count(pub Filter);
+
+impl ReadOperation for Count {
+    const NAME: &'static str = "node.count";
+    type Output = u64;
+
+    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+        query::count_points(runtime, views, &self.0).await
+    }
+}
+
+/// Finds the lowest `limit` matching ids from `start`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindIds {
+    pub filter: Filter,
+    pub start: Bound<PointId>,
+    pub limit: usize,
+}
+
+impl ReadOperation for FindIds {
+    const NAME: &'static str = "node.find_ids";
+    type Output = Vec<PointId>;
+
+    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+        query::find_matching_ids(runtime, views, &self.filter, self.start, self.limit).await
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CollectStatistics;
+
+impl ReadOperation for CollectStatistics {
+    const NAME: &'static str = "node.collect_statistics";
+    type Output = Statistics;
+
+    async fn read_views(&self, _: &Runtime, views: &Views) -> Result<Self::Output> {
+        Ok(query::collect_statistics(views))
+    }
+}

@@ -1,0 +1,132 @@
+//! The replica's side of a read.
+
+use std::{sync::Arc, time::Duration};
+
+use liveshard_model::{CollectionId, Error, MapVersion, ShardId, ShardKey};
+use liveshard_query::Views;
+use liveshard_replica::ShardReplica;
+use liveshard_replication::BarrierError;
+use liveshard_transport::{Rpc, RpcError, TrafficClass};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::ReadOperation;
+use crate::context::Context;
+
+/// Longer than a failover. After it, the coordinator tries another replica.
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// One request covers all the shards that a node serves for a client's read.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadShards<O> {
+    pub collection_id: CollectionId,
+    /// The version of the map that resolved the collection name.
+    pub map_version: MapVersion,
+    pub shard_ids: Vec<ShardId>,
+    pub operation: Arc<O>,
+}
+
+impl<O: ReadOperation> Rpc for ReadShards<O> {
+    const NAME: &'static str = O::NAME;
+    const CLASS: TrafficClass = O::CLASS;
+    type Response = Result<O::Output, ReadRefusal>;
+}
+
+/// A node serves all the requested shards or none.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ReadRefusal {
+    StaleMap {
+        minimum_version: MapVersion,
+    },
+    /// The node could serve the shards that are not listed.
+    Shards(Vec<(ShardId, ReplicaFailure)>),
+    Node(ReplicaFailure),
+}
+
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+pub(crate) enum ReplicaFailure {
+    #[error("the replica is not open or has not caught up")]
+    NotCaughtUp,
+    #[error(transparent)]
+    Barrier(BarrierError),
+    #[error(transparent)]
+    Rpc(RpcError),
+    #[error(transparent)]
+    Read(Error),
+}
+
+pub(crate) async fn serve_read<O: ReadOperation>(
+    context: Arc<Context>,
+    request: ReadShards<O>,
+) -> Result<O::Output, ReadRefusal> {
+    read_local_shards(&context, &request).await
+}
+
+pub(super) async fn read_local_shards<O: ReadOperation>(
+    context: &Context,
+    request: &ReadShards<O>,
+) -> Result<O::Output, ReadRefusal> {
+    let replicas = find_replicas(context, request)?;
+    let groups: Vec<_> = replicas.iter().map(|replica| replica.get_group()).collect();
+    let outcomes = context
+        .replication
+        .wait_for_read_barrier(&groups, Instant::now() + BARRIER_TIMEOUT)
+        .await;
+    collect_outcomes(
+        &request.shard_ids,
+        outcomes
+            .into_iter()
+            .map(|outcome| outcome.map_err(ReplicaFailure::Barrier)),
+    )?;
+    let minimum_version = replicas
+        .iter()
+        .map(|replica| replica.get_minimum_map_version())
+        .max()
+        .unwrap_or_default();
+    if request.map_version < minimum_version {
+        return Err(ReadRefusal::StaleMap { minimum_version });
+    }
+    let views: Views = replicas
+        .into_iter()
+        .map(|replica| replica.get_store().load_view())
+        .collect();
+    let output = request.operation.read_views(&context.runtime, &views).await;
+    output.map_err(|error| ReadRefusal::Node(ReplicaFailure::Read(error)))
+}
+
+fn find_replicas<O>(
+    context: &Context,
+    request: &ReadShards<O>,
+) -> Result<Vec<Arc<ShardReplica>>, ReadRefusal> {
+    let table = context.reconciler.load_table();
+    let outcomes = request.shard_ids.iter().map(|&shard_id| {
+        let replica = table.get(&ShardKey {
+            collection_id: request.collection_id,
+            shard_id,
+        });
+        replica
+            .filter(|replica| replica.has_caught_up())
+            .cloned()
+            .ok_or(ReplicaFailure::NotCaughtUp)
+    });
+    collect_outcomes(&request.shard_ids, outcomes)
+}
+
+/// Returns one value per shard, or every failure.
+fn collect_outcomes<T>(
+    shard_ids: &[ShardId],
+    outcomes: impl Iterator<Item = Result<T, ReplicaFailure>>,
+) -> Result<Vec<T>, ReadRefusal> {
+    let (mut values, mut failures) = (Vec::with_capacity(shard_ids.len()), Vec::new());
+    for (&shard_id, outcome) in shard_ids.iter().zip(outcomes) {
+        match outcome {
+            Ok(value) => values.push(value),
+            Err(failure) => failures.push((shard_id, failure)),
+        }
+    }
+    if failures.is_empty() {
+        Ok(values)
+    } else {
+        Err(ReadRefusal::Shards(failures))
+    }
+}

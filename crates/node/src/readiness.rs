@@ -1,0 +1,33 @@
+//! Decides when a started node reports itself as ready.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::context::Context;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A replica that needs a transfer, or whose shard has no quorum, delays readiness only this long.
+/// The node coordinates requests through other replicas in the meantime.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A rolling restart waits for readiness, so readiness waits for the local replicas to catch up.
+pub(crate) async fn wait_until_ready(context: &Context) {
+    let catch_up_deadline = Instant::now() + CATCH_UP_TIMEOUT;
+    while !(context.cluster.has_node_majority()
+        && (have_replicas_caught_up(context) || Instant::now() >= catch_up_deadline))
+    {
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn have_replicas_caught_up(context: &Context) -> bool {
+    let (map, node_id) = (context.cluster.load_map(), context.cluster.get_node_id());
+    map.iter_shards()
+        .filter(|shard| shard.find_replica(node_id).is_some())
+        .all(|shard| {
+            context
+                .get_local_replica(shard.key)
+                .is_some_and(|replica| replica.has_caught_up())
+        })
+}

@@ -1,0 +1,177 @@
+//! Admits client requests and dispatches them.
+
+use async_trait::async_trait;
+use liveshard_model::*;
+
+use crate::{Node, catalog, node::Phase, read, status, target::require_collection, write};
+
+#[async_trait]
+impl Service for Node {
+    fn is_ready(&self) -> bool {
+        *self.phase.lock() == Phase::Ready
+    }
+
+    async fn list_collections(&self) -> Result<Vec<String>> {
+        let (context, _permit) = self.admit_request()?;
+        Ok(context
+            .read_recent_map()
+            .await
+            .collection_names
+            .keys()
+            .cloned()
+            .collect())
+    }
+
+    async fn create_collection(&self, name: &str, request: CreateCollection) -> Result<()> {
+        let (context, _permit) = self.admit_request()?;
+        validate_name(name)?;
+        request.validate()?;
+        context.cluster.create_collection(name, request).await
+    }
+
+    async fn update_collection(&self, name: &str, request: UpdateCollection) -> Result<()> {
+        let (context, _permit) = self.admit_request()?;
+        catalog::update_collection(context, name, request).await
+    }
+
+    async fn delete_collection(&self, name: &str, force: bool) -> Result<bool> {
+        let name = name.to_owned();
+        self.run_to_completion(|context| async move {
+            catalog::delete_collection(&context, &name, force).await
+        })
+        .await
+    }
+
+    async fn get_collection_config(&self, name: &str) -> Result<CollectionConfig> {
+        let (context, _permit) = self.admit_request()?;
+        Ok(require_collection(&*context.read_recent_map().await, name)?
+            .config
+            .clone())
+    }
+
+    async fn get_collection_info(&self, name: &str) -> Result<CollectionInfo> {
+        let (context, _permit) = self.admit_request()?;
+        status::get_collection_info(context, name).await
+    }
+
+    async fn set_payload_index(
+        &self,
+        name: &str,
+        key: JsonPath,
+        schema: Option<FieldSchema>,
+    ) -> Result<()> {
+        let name = name.to_owned();
+        self.run_to_completion(|context| async move {
+            catalog::set_payload_index(&context, &name, key, schema).await
+        })
+        .await
+    }
+
+    async fn list_aliases(&self) -> Result<Vec<Alias>> {
+        let (context, _permit) = self.admit_request()?;
+        Ok(context.read_recent_map().await.list_aliases())
+    }
+
+    async fn update_aliases(&self, operations: Vec<AliasOperation>, force: bool) -> Result<()> {
+        self.run_to_completion(|context| async move {
+            catalog::update_aliases(&context, operations, force).await
+        })
+        .await
+    }
+
+    async fn write_points(&self, name: &str, request: WriteRequest) -> Result<u64> {
+        let name = name.to_owned();
+        self.run_to_completion(|context| async move {
+            write::write_points(&context, &name, request).await
+        })
+        .await
+    }
+
+    async fn retrieve_points(
+        &self,
+        name: &str,
+        ids: Vec<PointId>,
+        projection: Projection,
+    ) -> Result<Vec<Record>> {
+        let (context, _permit) = self.admit_request()?;
+        context
+            .run_on_target(name, |target| {
+                read::retrieve_points(context, target, &ids, &projection)
+            })
+            .await
+    }
+
+    async fn scroll_points(&self, name: &str, request: ScrollRequest) -> Result<ScrollPage> {
+        let (context, _permit) = self.admit_request()?;
+        context
+            .run_on_target(name, |target| {
+                read::scroll_points(context, target, request.clone())
+            })
+            .await
+    }
+
+    async fn count_points(&self, name: &str, filter: Filter) -> Result<u64> {
+        let (context, _permit) = self.admit_request()?;
+        context
+            .run_on_target(name, |target| {
+                read::count_points(context, target, filter.clone())
+            })
+            .await
+    }
+
+    async fn query_points(
+        &self,
+        name: &str,
+        requests: Vec<QueryRequest>,
+    ) -> Result<Vec<Vec<ScoredRecord>>> {
+        let (context, _permit) = self.admit_request()?;
+        context
+            .run_on_target(name, |target| {
+                read::query_points(context, target, requests.clone())
+            })
+            .await
+    }
+
+    async fn get_cluster_info(&self) -> Result<ClusterInfo> {
+        let (context, _permit) = self.admit_request()?;
+        Ok(context.cluster.get_cluster_info().await)
+    }
+
+    async fn get_collection_cluster_info(&self, name: &str) -> Result<CollectionClusterInfo> {
+        let (context, _permit) = self.admit_request()?;
+        status::get_collection_cluster_info(context, name).await
+    }
+
+    async fn change_shard(
+        &self,
+        name: &str,
+        shard_id: ShardId,
+        operation: ShardOperation,
+    ) -> Result<()> {
+        let (context, _permit) = self.admit_request()?;
+        let collection_id = context.resolve_current_target(name).await?.collection.id;
+        context
+            .cluster
+            .change_shard(
+                ShardKey {
+                    collection_id,
+                    shard_id,
+                },
+                operation,
+            )
+            .await
+    }
+
+    async fn set_node_draining(&self, node_id: NodeId, is_draining: bool) -> Result<()> {
+        let (context, _permit) = self.admit_request()?;
+        context
+            .cluster
+            .set_node_draining(node_id, is_draining)
+            .await
+    }
+
+    async fn remove_node(&self, node_id: NodeId, force: bool) -> Result<()> {
+        let (context, _permit) = self.admit_request()?;
+        context.cluster.remove_node(node_id, force).await
+    }
+}

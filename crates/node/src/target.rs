@@ -1,0 +1,135 @@
+//! Resolves collection names so that a stale map cannot break G2.
+
+use std::{sync::Arc, time::Duration};
+
+use liveshard_model::{Error, MapVersion, Result};
+use liveshard_shard_map::{Collection, ShardMap};
+use tokio::time::timeout;
+
+use crate::context::Context;
+
+const MAP_DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The collection that a name was bound to in `map_version`.
+#[derive(Clone)]
+pub(crate) struct Target {
+    pub collection: Arc<Collection>,
+    pub map_version: MapVersion,
+}
+
+/// Why a request on a [`Target`] did not complete.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum TargetError {
+    #[error("the collection name must be resolved again by map version {minimum_version} or later")]
+    StaleMap { minimum_version: MapVersion },
+    #[error(transparent)]
+    Failed(#[from] Error),
+}
+
+pub(crate) type TargetResult<T> = Result<T, TargetError>;
+
+impl Target {
+    /// For work that identifies its collection by id, and is therefore unaffected by rebinds.
+    pub(crate) fn from_collection(collection: Arc<Collection>) -> Self {
+        Self {
+            collection,
+            map_version: MapVersion(u64::MAX),
+        }
+    }
+
+    fn from_name(map: &ShardMap, name: &str) -> Result<Self> {
+        Ok(Self {
+            collection: require_collection(map, name)?.clone(),
+            map_version: map.version,
+        })
+    }
+}
+
+pub(crate) fn require_collection<'a>(map: &'a ShardMap, name: &str) -> Result<&'a Arc<Collection>> {
+    map.resolve_name(name)
+        .ok_or_else(|| Error::NotFound(format!("Collection `{name}` doesn't exist!")))
+}
+
+impl Context {
+    /// Uses the local map where shards can detect that it is stale, and the metadata group
+    /// otherwise: for an unknown name, and during a rebind.
+    pub(crate) async fn resolve_target(&self, name: &str) -> Result<Target> {
+        let local_target = {
+            let map = self.cluster.load_map();
+            Target::from_name(&map, name)
+                .ok()
+                .filter(|target| !map.is_rebind_pending(target.collection.id))
+        };
+        match local_target {
+            Some(target) => Ok(target),
+            None => self.resolve_current_target(name).await,
+        }
+    }
+
+    pub(crate) async fn resolve_current_target(&self, name: &str) -> Result<Target> {
+        Target::from_name(&*self.cluster.read_linearizable_map().await?, name)
+    }
+
+    /// Returns the target on which to repeat a request that failed on `target`, or its final error.
+    pub(crate) async fn refresh_target(
+        &self,
+        name: &str,
+        target: &Target,
+        error: TargetError,
+    ) -> Result<Target> {
+        match error {
+            TargetError::StaleMap { minimum_version } => {
+                timeout(MAP_DELIVERY_TIMEOUT, self.cluster.wait_for_version(minimum_version)).await.map_err(|_| {
+                    Error::Unavailable(format!("The peer did not receive map version {minimum_version} within {MAP_DELIVERY_TIMEOUT:?}"))
+                })?;
+                self.resolve_target(name).await
+            }
+            // Validation reaches no shard, so it may have used the schema of a former binding.
+            TargetError::Failed(error @ Error::InvalidInput(_)) => {
+                let current = Target::from_name(&*self.read_recent_map().await, name)?;
+                if current.collection.id == target.collection.id {
+                    return Err(error);
+                }
+                self.resolve_target(name).await
+            }
+            TargetError::Failed(error) => Err(error),
+        }
+    }
+
+    /// Runs `operation` on the collection that `name` is bound to, again after each rebind.
+    pub(crate) async fn run_on_target<T, F>(
+        &self,
+        name: &str,
+        operation: impl Fn(Target) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = TargetResult<T>>,
+    {
+        let mut target = self.resolve_target(name).await?;
+        loop {
+            match operation(target.clone()).await {
+                Ok(output) => return Ok(output),
+                Err(error) => target = self.refresh_target(name, &target, error).await?,
+            }
+        }
+    }
+
+    /// Returns the collection of `target` with its latest known replica sets.
+    pub(crate) fn get_placement(&self, target: &Target) -> TargetResult<Arc<Collection>> {
+        let map = self.cluster.load_map();
+        let collection = map.collections.get(&target.collection.id).cloned();
+        collection.ok_or(TargetError::StaleMap {
+            minimum_version: map.version,
+        })
+    }
+
+    /// Returns the current map, or the local one if the metadata group has no quorum. Clients read
+    /// a collection's description before they search it, and the data path must outlive that group.
+    pub(crate) async fn read_recent_map(&self) -> Arc<ShardMap> {
+        const READ_TIMEOUT: Duration = Duration::from_secs(2);
+        match timeout(READ_TIMEOUT, self.cluster.read_linearizable_map()).await {
+            Ok(Ok(map)) => map,
+            _ => self.cluster.load_map(),
+        }
+    }
+}

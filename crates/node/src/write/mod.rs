@@ -1,0 +1,16 @@
+//! Writes that take effect exactly once, across retries and failovers (G1).
+
+mod proposal;
+mod requests;
+mod serving;
+
+use std::sync::Arc;
+
+pub(crate) use proposal::{LeaderHints, propose_to_shard};
+pub(crate) use requests::write_points;
+
+use crate::context::Context;
+
+pub(crate) fn register_handlers(context: &Arc<Context>) {
+    context.register_handler(serving::serve_proposal);
+}

@@ -1,0 +1,131 @@
+//! Delivers one command to the leader of one shard.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use liveshard_model::{Error, NodeId, ShardId, ShardKey};
+use liveshard_replica::ShardResponse;
+use liveshard_replication::ProposeError;
+use liveshard_shard_map::Shard;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::serving::{Proposal, ProposalFailure, ProposalResult, propose_locally};
+use crate::{
+    context::Context,
+    retry::Backoff,
+    target::{Target, TargetError, TargetResult},
+};
+
+/// A failed leader ends an attempt much sooner. This allows for a large write on a slow disk.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The node that last accepted a proposal for each shard.
+pub(crate) type LeaderHints = Mutex<BTreeMap<ShardKey, NodeId>>;
+
+/// Commits the serialized `ShardCommand` at most once, and returns its log index.
+pub(crate) async fn propose_to_shard(
+    context: &Context,
+    target: &Target,
+    shard_id: ShardId,
+    command: Bytes,
+) -> TargetResult<u64> {
+    let request_lease = context.replication.allocate_request_id();
+    let shard_key = ShardKey {
+        collection_id: target.collection.id,
+        shard_id,
+    };
+    let proposal = Proposal {
+        shard_key,
+        request_id: request_lease.get_id(),
+        command,
+    };
+    let cached_hint = context.leader_hints.lock().get(&shard_key).copied();
+    let (mut hint, mut backoff, mut may_take_effect) = (cached_hint, Backoff::default(), false);
+    let mut attempt_count = 0;
+    let failure = loop {
+        let shard = context.get_placement(target)?.shards[shard_id.0 as usize].clone();
+        let node_id = choose_node(context, &shard, hint, attempt_count);
+        let failure = match send_proposal(context, node_id, &proposal).await {
+            Ok((index, response)) => {
+                if cached_hint != Some(node_id) {
+                    store_leader_hint(context, shard_key, node_id);
+                }
+                return match response {
+                    ShardResponse::Applied => Ok(index),
+                    ShardResponse::PointNotFound(id) => Err(Error::from_unknown_point(id).into()),
+                    ShardResponse::Rejected(error) => Err(error.into()),
+                    ShardResponse::StaleMap { minimum_version } => {
+                        Err(TargetError::StaleMap { minimum_version })
+                    }
+                };
+            }
+            Err(failure) => failure,
+        };
+        attempt_count += 1;
+        may_take_effect |= failure.may_take_effect();
+        hint = match failure {
+            ProposalFailure::Propose(ProposeError::NotLeader { leader }) => leader,
+            _ => failure.is_overload().then_some(node_id),
+        };
+        // The first failure is usually a redirect, which needs no delay.
+        if attempt_count > 1 && !backoff.wait_for_retry(&context.transport, &shard).await {
+            break failure;
+        }
+    };
+    let subject = format!(
+        "Shard {shard_id} of collection `{}`",
+        target.collection.name
+    );
+    Err(TargetError::Failed(if may_take_effect {
+        Error::UnknownOutcome(format!(
+            "{subject} did not confirm the write, which may still take effect: {failure}"
+        ))
+    } else if failure.is_overload() {
+        Error::Overloaded(format!("{subject} refused the write: {failure}"))
+    } else {
+        Error::Unavailable(format!(
+            "{subject} has no leader with a quorum, and refused the write: {failure}"
+        ))
+    }))
+}
+
+/// Without a usable hint, tries the live replicas in turn, starting with the preferred leader.
+fn choose_node(
+    context: &Context,
+    shard: &Shard,
+    hint: Option<NodeId>,
+    attempt_count: usize,
+) -> NodeId {
+    let node_ids = shard.replicas.iter().map(|replica| replica.node_id);
+    let rotated_ids = node_ids
+        .cycle()
+        .skip(attempt_count % shard.replicas.len())
+        .take(shard.replicas.len());
+    let live_id = hint
+        .into_iter()
+        .chain(rotated_ids)
+        .find(|&node_id| !context.transport.get_peer_status(node_id).is_down);
+    live_id.unwrap_or(shard.replicas[0].node_id)
+}
+
+async fn send_proposal(context: &Context, node_id: NodeId, proposal: &Proposal) -> ProposalResult {
+    let attempt = async {
+        if node_id == context.cluster.get_node_id() {
+            propose_locally(context, proposal).await
+        } else {
+            context.transport.call(node_id, proposal).await?
+        }
+    };
+    timeout(ATTEMPT_TIMEOUT, attempt)
+        .await
+        .map_err(|_| ProposalFailure::Timeout)?
+}
+
+fn store_leader_hint(context: &Context, shard_key: ShardKey, node_id: NodeId) {
+    let mut hints = context.leader_hints.lock();
+    if hints.insert(shard_key, node_id).is_none() {
+        let map = context.cluster.load_map();
+        hints.retain(|key, _| map.collections.contains_key(&key.collection_id));
+    }
+}
