@@ -91,7 +91,7 @@ impl Log {
     /// Returns a prefix of `indexes` in which only the last entry may cross `max_bytes`. It is empty
     /// if the first entry is not cached; the caller then reads the stored log.
     pub fn get_cached_entries(&self, indexes: Range<u64>, max_bytes: usize) -> Vec<Entry> {
-        let first_cached_index = self.last_index + 1 - self.cache.len() as u64;
+        let first_cached_index = self.get_first_cached_index();
         let Some(start) = indexes.start.checked_sub(first_cached_index) else {
             return Vec::new();
         };
@@ -113,6 +113,10 @@ impl Log {
 
     pub(crate) fn has_uncommitted_configuration(&self) -> bool {
         self.configurations.len() > 1
+    }
+
+    pub(crate) fn get_first_cached_index(&self) -> u64 {
+        self.last_index + 1 - self.cache.len() as u64
     }
 
     pub(crate) fn get_cached_bytes(&self) -> usize {

@@ -86,7 +86,7 @@ pub struct Append {
 pub struct Condition {
     /// The replica is stalled or shutting down, and leads only if no other voter can.
     pub avoids_leadership: bool,
-    /// The replica accepts neither proposals nor entries.
+    /// The replica appends no commands.
     pub is_log_full: bool,
 }
 

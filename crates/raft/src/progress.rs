@@ -5,10 +5,13 @@ use std::collections::VecDeque;
 use crate::{Append, Condition, Entry, Log, Member};
 
 /// The target size of one append message.
-pub const MAX_APPEND_BYTES: usize = 512 << 10;
+pub const MAX_APPEND_BYTES: usize = 128 << 10;
 /// The bytes that a member may have received and not yet made durable. A member with a slow disk
 /// keeps applying and serving reads until it is this far behind.
 const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
+/// The least window of a member that is served from the stored log. A full window would turn its
+/// catch-up into large WAL writes, which delay every other group and query on its disk.
+const MIN_CATCH_UP_BYTES: usize = 256 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Progress {
@@ -23,6 +26,8 @@ pub(crate) struct Progress {
     /// Whether the driver is reading entries for this member from the stored log.
     pub is_loading: bool,
     pub condition: Condition,
+    /// The audits since the member last responded.
+    pub silent_audit_count: u32,
     /// The commit index that the member has after all sent messages.
     sent_commit_index: u64,
     /// The last index and the size of each unacknowledged message.
@@ -41,6 +46,7 @@ impl Progress {
             needs_probe: false,
             is_loading: false,
             condition: Condition::default(),
+            silent_audit_count: 0,
             sent_commit_index: 0,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
@@ -53,6 +59,7 @@ impl Progress {
         *self = Self {
             is_streaming: false,
             is_loading: self.is_loading,
+            silent_audit_count: self.silent_audit_count,
             ..Self::new(self.member, self.next_index)
         };
     }
@@ -71,6 +78,7 @@ impl Progress {
         // A member with a full log has discarded entries; a probe finds out which.
         self.needs_probe |= self.condition.is_log_full && !condition.is_log_full;
         self.condition = condition;
+        self.silent_audit_count = 0;
         if !self.is_streaming || received_index >= self.next_index {
             self.is_streaming = true;
             self.next_index = received_index + 1;
@@ -87,7 +95,7 @@ impl Progress {
     pub fn can_send_entries(&self, log: &Log) -> bool {
         self.is_streaming
             && self.next_index <= log.get_last_index()
-            && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
+            && self.in_flight_bytes < self.get_window_bytes(log)
             && !self.is_loading
             && !self.condition.is_log_full
     }
@@ -126,6 +134,15 @@ impl Progress {
             replicated_index,
             is_log_start: previous_id.index == log.get_purged_index(),
             is_probe: std::mem::take(&mut self.needs_probe),
+        }
+    }
+
+    /// The cache grows with the write rate, so a catch-up stays faster than the writes.
+    fn get_window_bytes(&self, log: &Log) -> usize {
+        if self.next_index >= log.get_first_cached_index() {
+            MAX_IN_FLIGHT_BYTES
+        } else {
+            MAX_IN_FLIGHT_BYTES.min(MIN_CATCH_UP_BYTES + 4 * log.get_cached_bytes())
         }
     }
 

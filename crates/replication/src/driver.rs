@@ -104,12 +104,13 @@ impl Driver {
         }
     }
 
+    pub fn has_full_disk(&self) -> bool {
+        self.full_log_tick_count >= STALL_TICKS
+    }
+
     fn is_stalled(&self) -> bool {
-        self.sync_timer
-            .tick_count
-            .max(self.apply_timer.tick_count)
-            .max(self.full_log_tick_count)
-            >= STALL_TICKS
+        self.sync_timer.tick_count.max(self.apply_timer.tick_count) >= STALL_TICKS
+            || self.has_full_disk()
     }
 
     /// A former leader still answers its committed proposals, unless its apply loop is the problem.

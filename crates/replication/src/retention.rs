@@ -58,12 +58,13 @@ impl Group {
         let (wal, options) = (&self.0.context.wal, &self.0.context.options);
         let replica_id = self.0.member.replica_id;
         self.step_driver(|driver| {
+            let has_full_disk = driver.has_full_disk();
             let raft = &mut driver.raft;
             let purged_index = raft.get_log().get_purged_index();
             let checkpoint_index = driver.retention.checkpoint_index.unwrap_or(0);
             let (limit_bytes, pinning_index) = if !raft.has_member_catching_up() {
                 (options.voter_retention_bytes, pinning_index)
-            } else if wal.get_total_bytes() > options.transfer_retention_bytes {
+            } else if has_full_disk || wal.get_total_bytes() > options.transfer_retention_bytes {
                 (options.transfer_retention_bytes, pinning_index)
             } else {
                 (options.transfer_retention_bytes, 0)

@@ -1,10 +1,7 @@
 //! Receiving the leader's log.
 
-use super::{Election, Raft, leader::CACHE_TARGET_BYTES};
+use super::{Election, MAX_SILENT_AUDIT_COUNT, Raft, leader::CACHE_TARGET_BYTES};
 use crate::{Append, Body, Condition, Member};
-
-/// A leader probes once per audit, so this many audits in a row span two missed probes.
-const MAX_SILENT_AUDIT_COUNT: u32 = 3;
 
 /// A follower's state within one term.
 #[derive(Debug, Default)]
@@ -65,7 +62,14 @@ impl Raft {
         self.following.required_checkpoint_index = None;
         let had_entries = !append.entries.is_empty();
         if self.condition.is_log_full {
-            append.entries.clear();
+            // Other entries are small, and a new leader serves no read before its first one commits.
+            let command_position = append
+                .entries
+                .iter()
+                .position(|entry| entry.to_command().is_some());
+            append
+                .entries
+                .truncate(command_position.unwrap_or(usize::MAX));
         }
         let end_index = append.previous_id.index + append.entries.len() as u64;
         append

@@ -1,6 +1,6 @@
 //! Appending, replicating and committing entries.
 
-use super::{Effect, Raft, Rejection, handover::Handover};
+use super::{Effect, MAX_SILENT_AUDIT_COUNT, Raft, Rejection, handover::Handover};
 use crate::{Body, Entry, LogId, MAX_APPEND_BYTES, Member, Message, Payload, progress::Progress};
 
 /// Above this cache size, a slow member or a follower's apply loop reads the stored log instead.
@@ -54,11 +54,30 @@ impl Raft {
 
     /// Ends the leadership within the term, and lets the followers start a failover.
     pub fn resign_leadership(&mut self) {
+        self.step_down();
+        self.wait_for_new_leader();
+    }
+
+    pub(super) fn audit_followers(&mut self) {
+        for progress in self.list_progress_mut() {
+            progress.needs_probe = true;
+            progress.silent_audit_count = progress.silent_audit_count.saturating_add(1);
+        }
+        let is_silent = |voter| {
+            self.list_progress().any(|progress| {
+                progress.member == voter && progress.silent_audit_count >= MAX_SILENT_AUDIT_COUNT
+            })
+        };
+        if !self.configuration.is_quorum(|voter| !is_silent(voter)) {
+            self.step_down();
+        }
+    }
+
+    fn step_down(&mut self) {
         if let Some(leadership) = self.leadership.take() {
             for progress in leadership.progress {
                 self.send_message(progress.member, Body::Resign);
             }
-            self.wait_for_new_leader();
         }
     }
 
@@ -136,6 +155,7 @@ impl Raft {
             && (progress.is_streaming || previous_index + 1 == progress.next_index)
         {
             progress.stop_streaming();
+            progress.silent_audit_count = 0;
             progress.next_index = probe_index + 1;
             // A member that rejects the purged index needs a checkpoint; only audits probe it.
             progress.needs_probe = probe_index != previous_index;
@@ -144,7 +164,7 @@ impl Raft {
 
     pub(super) fn advance_leadership(&mut self) {
         if !self.has_live_quorum() {
-            return self.resign_leadership();
+            return self.step_down();
         }
         self.append_decided_configuration();
         let committed_configuration_id = self.log.get_committed_configuration().id;
@@ -212,7 +232,7 @@ impl Raft {
             if progress.needs_empty_append(log) {
                 self.effects.push(build_effect(progress, Vec::new()));
             }
-            if progress.is_streaming {
+            if progress.is_streaming && progress.next_index >= log.get_first_cached_index() {
                 evictable_index = evictable_index.min(progress.next_index - 1);
             }
         }

@@ -25,6 +25,8 @@ use crate::{Body, Condition, Configuration, Entry, Log, Member, Message};
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// The period of [`Raft::audit_peers`].
 pub const AUDIT_INTERVAL: Duration = Duration::from_secs(1);
+/// A leader probes once per audit, so this many audits in a row span two missed probes.
+const MAX_SILENT_AUDIT_COUNT: u32 = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {
@@ -290,8 +292,7 @@ impl Raft {
     /// The safety net for faults that no event reports, such as a leader whose node answers
     /// heartbeats while its replication thread hangs.
     pub fn audit_peers(&mut self) {
-        self.list_progress_mut()
-            .for_each(|progress| progress.needs_probe = true);
+        self.audit_followers();
         self.audit_leader();
     }
 

@@ -164,3 +164,20 @@ fn f21_leadership_moves_only_to_a_caught_up_voter() {
         assert_eq!(cluster.append_value(2, 1).await, Ok(32));
     });
 }
+
+#[test]
+fn a_leader_steps_down_when_its_followers_vanish_from_live_nodes() {
+    run_cluster_test(3, 3, async |cluster| {
+        for node_index in [1, 2] {
+            cluster
+                .get_replication(node_index)
+                .destroy_group(get_member(0, node_index).replica_id)
+                .await;
+            assert_eq!(cluster.get_replication(node_index).list_stored_groups(), []);
+        }
+        assert_eq!(
+            cluster.append_value(0, 1).await,
+            Err(ProposeError::UnknownOutcome)
+        );
+    });
+}

@@ -215,16 +215,16 @@ async fn run_workload(simulation: Simulation) -> (u64, usize) {
     (simulation.get_trace_hash(), workload.read_count.get())
 }
 
-/// Set `LIVESHARD_SEED_COUNT` for a longer run.
+/// Set `LIVESHARD_FIRST_SEED` and `LIVESHARD_SEED_COUNT` for other seeds.
 #[test]
 fn writes_apply_exactly_once_and_reads_are_linearizable() {
-    let seed_count =
-        std::env::var("LIVESHARD_SEED_COUNT").map_or(30, |count| count.parse().unwrap());
-    let read_count: usize = (0..seed_count)
-        .map(|seed| run_simulation(seed, run_workload).1)
-        .sum();
+    let get_setting =
+        |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let seed_count = get_setting("LIVESHARD_SEED_COUNT", 30);
+    let seeds = (get_setting("LIVESHARD_FIRST_SEED", 0) as u64..).take(seed_count);
+    let read_count: usize = seeds.map(|seed| run_simulation(seed, run_workload).1).sum();
     assert!(
-        read_count as u64 > 1000 * seed_count,
+        read_count > 1000 * seed_count,
         "only {read_count} reads succeeded"
     );
 }

@@ -1,6 +1,6 @@
 //! Checkpoints, log purging and catch-up.
 
-use liveshard_replication::{BarrierError, ChangeStep};
+use liveshard_replication::{BarrierError, ChangeStep, ProposeError};
 use liveshard_simulator::{run_simulation, wait_until};
 use tokio::time::sleep;
 
@@ -102,5 +102,37 @@ fn wal_pressure_checkpoints_an_idle_group() {
         cluster.restart_node(0).await;
         assert_eq!(*cluster.get_group_replica(1, 0).values.lock(), [7]);
         assert_catches_up(&cluster, 0, 2000).await;
+    });
+}
+
+#[test]
+fn full_disks_refuse_writes_serve_reads_and_recover() {
+    run_cluster_test(3, 3, async |cluster| {
+        let list_disks = || cluster.nodes.iter().map(|node| node.get_disk());
+        list_disks().for_each(|disk| disk.set_capacity(Some(disk.get_used_bytes())));
+        let mut value_count = 0;
+        let error = loop {
+            match cluster.append_value(0, 1).await {
+                Ok(length) => value_count = length as u64,
+                Err(error) => break error,
+            }
+        };
+        assert_eq!(error, ProposeError::Overloaded);
+        sleep(TIMEOUT).await;
+        assert_catches_up(
+            cluster,
+            cluster.wait_for_leader(&[0, 1, 2]).await,
+            value_count,
+        )
+        .await;
+
+        list_disks().for_each(|disk| disk.set_capacity(None));
+        sleep(TIMEOUT).await;
+        cluster
+            .append_values(cluster.wait_for_leader(&[0, 1, 2]).await, 10)
+            .await;
+        for node_index in 0..3 {
+            assert_catches_up(cluster, node_index, value_count + 10).await;
+        }
     });
 }

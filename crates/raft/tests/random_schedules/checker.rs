@@ -1,0 +1,68 @@
+//! The safety invariants.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liveshard_raft::{Entry, LogId, Member};
+
+use crate::replica::{Replica, has_id};
+
+#[derive(Default)]
+pub struct Checker {
+    pub committed_entries: Vec<Entry>,
+    /// The situations that this run has reached.
+    pub events: BTreeSet<String>,
+    leaders: BTreeMap<u64, Member>,
+    /// The last id that was committed in each term.
+    commit_ids: BTreeMap<u64, LogId>,
+}
+
+impl Checker {
+    pub fn record_event(&mut self, event: impl Into<String>) {
+        self.events.insert(event.into());
+    }
+
+    pub fn check_replica(&mut self, member: Member, replica: &Replica) {
+        let (term, log) = (replica.raft.get_term(), replica.raft.get_log());
+        for position in log.get_applied_index() as usize..log.get_commit_index() as usize {
+            let entry = &replica.entries[position];
+            if position == self.committed_entries.len() {
+                self.committed_entries.push(entry.clone());
+                self.commit_ids.insert(term, entry.id);
+            }
+            assert_eq!(
+                *entry, self.committed_entries[position],
+                "{member:?} commits a different entry"
+            );
+        }
+        if replica.raft.is_leader() {
+            assert_eq!(
+                *self.leaders.entry(term).or_insert(member),
+                member,
+                "term {term} has two leaders"
+            );
+            if let Some((_, id)) = self.commit_ids.range(..term).next_back() {
+                assert!(
+                    has_id(&replica.entries, *id),
+                    "{member:?} leads term {term} without {id:?}"
+                );
+            }
+        }
+    }
+
+    /// G1: every committed entry is durable on a majority of the voters that the map names.
+    pub fn check_durability(&self, voters: &[Member], replicas: &BTreeMap<Member, Replica>) {
+        let id = self
+            .committed_entries
+            .last()
+            .map(|entry| entry.id)
+            .unwrap_or_default();
+        let durable_count = voters
+            .iter()
+            .filter(|voter| replicas[voter].disk.has_committed_id(id))
+            .count();
+        assert!(
+            durable_count > voters.len() / 2,
+            "{id:?} is durable on {durable_count} of {voters:?}"
+        );
+    }
+}

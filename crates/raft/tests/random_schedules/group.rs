@@ -1,0 +1,431 @@
+//! The replicas of one group, the network between them, and the random schedule.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use liveshard_model::NodeId;
+use liveshard_raft::{
+    Condition, Configuration, Decision, Effect, Entry, LogId, LoggedConfiguration, Member, Message,
+    Payload, Raft, Rejection, Stage,
+};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
+
+use crate::{
+    checker::Checker,
+    replica::{Checkpoint, Disk, Replica},
+    shard_map::{MAX_MEMBER_COUNT, ShardMap},
+};
+
+const MAX_CONVERGENCE_TICKS: usize = 400;
+const TICKS_PER_AUDIT: usize = 20;
+/// Proposed only after the faults have ended.
+const FINAL_VALUE: u64 = 0;
+
+enum Delivery {
+    Message(Message),
+    /// The result of [`Effect::LoadEntries`], which returns to the sender.
+    LoadedEntries(Vec<Entry>),
+}
+
+pub struct Group {
+    pub checker: Checker,
+    random: SmallRng,
+    map: ShardMap,
+    replicas: BTreeMap<Member, Replica>,
+    /// The sender, the receiver and the content.
+    network: VecDeque<(Member, Member, Delivery)>,
+    all_nodes: Arc<BTreeSet<NodeId>>,
+    /// Messages between these and the other replicas are lost.
+    isolated_members: BTreeSet<Member>,
+    /// `None` in a run without old disks.
+    disk_images: Option<BTreeMap<Member, Disk>>,
+    /// The replica that has returned with an old disk and has not caught up.
+    outdated_member: Option<Member>,
+    fault_probability: f64,
+}
+
+impl Group {
+    pub fn new(seed: u64, has_old_disks: bool) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut group = Self {
+            checker: Checker::default(),
+            map: ShardMap::new(&mut random),
+            replicas: BTreeMap::new(),
+            network: VecDeque::new(),
+            all_nodes: Arc::new((0..MAX_MEMBER_COUNT).map(NodeId).collect()),
+            isolated_members: BTreeSet::new(),
+            disk_images: has_old_disks.then(BTreeMap::new),
+            outdated_member: None,
+            fault_probability: random.random_range(0.005..0.06),
+            random,
+        };
+        let (id, configuration) = (
+            LogId::default(),
+            Arc::new(Configuration::from_voters(group.map.voters.clone())),
+        );
+        let disk = Disk::new(Checkpoint {
+            id,
+            term: 0,
+            configuration: LoggedConfiguration { id, configuration },
+        });
+        for voter in group.map.voters.clone() {
+            group.start_replica(voter, disk.clone());
+        }
+        group
+    }
+
+    pub fn run_random_step(&mut self) {
+        let member = self.choose_member();
+        if self.random.random_bool(self.fault_probability) {
+            self.inject_fault(member);
+        }
+        let value: u64 = self.random.random();
+        match self.random.random_range(0..100) {
+            0..15 => self.step_replica(member, |replica| {
+                replica.sync_writes(1 + value as usize % 4)
+            }),
+            15..25 => self.step_raft(member, Raft::handle_tick),
+            25..30 => self.propose_value(member, value),
+            30..34 => self.propose_change(member),
+            34..36 => self.advance_transfer(member),
+            36 => {
+                if let Some(decision) = choose_recent(&self.map.decisions, &mut self.random) {
+                    self.deliver_decision(member, decision);
+                }
+            }
+            37 => self.step_raft(member, Raft::audit_peers),
+            38..45 => self.deliver_message(value as usize % self.network.len().max(1)),
+            // A message can wait for many steps.
+            45 => self.network.rotate_left(self.network.len().min(1)),
+            _ => self.deliver_message(0),
+        }
+        if self.disk_images.is_none() {
+            self.checker
+                .check_durability(&self.map.voters, &self.replicas);
+        }
+    }
+
+    /// Ends all faults, and expects a new entry to commit on every voter.
+    pub fn check_convergence(&mut self) {
+        self.isolated_members.clear();
+        self.report_liveness();
+        let members: Vec<Member> = self.replicas.keys().copied().collect();
+        let is_finishing = self
+            .map
+            .transfer
+            .as_ref()
+            .is_some_and(|transfer| transfer.is_decided);
+        for member in members.iter().filter(|_| is_finishing) {
+            self.deliver_decision(*member, self.map.decisions.last().unwrap().clone());
+        }
+        for tick_count in 0..MAX_CONVERGENCE_TICKS {
+            for &member in &members {
+                self.step_raft(member, Raft::handle_tick);
+                if tick_count % TICKS_PER_AUDIT == 0 {
+                    self.step_raft(member, Raft::audit_peers);
+                    self.propose_value(member, FINAL_VALUE);
+                }
+                self.step_replica(member, |replica| replica.sync_writes(usize::MAX));
+                let is_drained = (0..100_000).any(|_| {
+                    self.deliver_message(0);
+                    self.network.is_empty()
+                });
+                assert!(is_drained, "the replicas exchange messages without end");
+            }
+            let has_committed = |voter| {
+                let commit_index = self.replicas[voter].raft.get_log().get_commit_index();
+                let entries = &self.checker.committed_entries[..commit_index as usize];
+                entries
+                    .iter()
+                    .any(|entry| entry.payload == encode_value(FINAL_VALUE))
+            };
+            if self.map.voters.iter().all(has_committed) {
+                return;
+            }
+        }
+
+        panic!(
+            "no new commit on {:?} during {:?}",
+            self.map.voters, self.map.transfer
+        );
+    }
+
+    pub fn print_state(&self) {
+        println!("old disk: {:?}", self.outdated_member);
+        self.replicas
+            .values()
+            .for_each(|replica| println!("{:?}", replica.raft));
+    }
+
+    fn inject_fault(&mut self, member: Member) {
+        let other_member = self.choose_member();
+        match self.random.random_range(0..20) {
+            0..2 => self.start_replica(member, self.replicas[&member].disk.clone()),
+            2..4 => drop(
+                self.network
+                    .pop_front_if(|(.., delivery)| matches!(delivery, Delivery::Message(_))),
+            ),
+            4..6 => {
+                if let Some((from, to, Delivery::Message(message))) = self.network.front() {
+                    self.network
+                        .push_back((*from, *to, Delivery::Message(message.clone())));
+                }
+            }
+            6..8 => self.isolated_members = BTreeSet::from([member, other_member]),
+            8..10 => {
+                let mut live_nodes = BTreeSet::clone(&self.all_nodes);
+                live_nodes.remove(&other_member.node_id);
+                self.step_raft(member, |raft| raft.set_live_nodes(Arc::new(live_nodes)));
+            }
+            10 => self.step_raft(member, |raft| raft.start_handover(None)),
+            11 => {
+                let condition = Condition {
+                    avoids_leadership: self.random.random(),
+                    is_log_full: self.random.random(),
+                };
+                self.step_raft(member, |raft| raft.set_condition(condition));
+            }
+            12 => self.step_replica(member, |replica| {
+                replica.disk.checkpoint = replica.build_checkpoint();
+                replica.raft.purge_log(replica.disk.checkpoint.id.index);
+            }),
+            13..16 => self.swap_disk_image(member),
+            _ => {
+                self.isolated_members.clear();
+                self.report_liveness();
+            }
+        }
+    }
+
+    /// Saves an image of the disk, or restarts from the saved image. As with TCP, the peers see the
+    /// connections close, and receive nothing more from the old process.
+    fn swap_disk_image(&mut self, member: Member) {
+        let commit_id = self
+            .checker
+            .committed_entries
+            .last()
+            .map(|entry| entry.id)
+            .unwrap_or_default();
+        self.outdated_member.take_if(|member| {
+            self.replicas.get(member).is_none_or(|replica| {
+                !replica.raft.may_be_outdated() && replica.disk.has_committed_id(commit_id)
+            })
+        });
+        let Some(images) = &mut self.disk_images else {
+            return;
+        };
+        let Some(image) = images.remove(&member) else {
+            images.insert(member, self.replicas[&member].disk.clone());
+            return;
+        };
+        // A voter set of one has no other witness. Only the WAL stamps detect its old disk.
+        let later_entries = &self.replicas[&member].entries[image.checkpoint.id.index as usize..];
+        let mut configurations = later_entries
+            .iter()
+            .filter_map(Entry::to_configuration)
+            .chain([image.checkpoint.configuration.clone()]);
+        let was_sole_voter = configurations.any(|LoggedConfiguration { configuration, .. }| {
+            configuration.voters == [member] || configuration.incoming_voters == [member]
+        });
+        if self.outdated_member.is_none() && !was_sole_voter {
+            self.checker.record_event("old disk");
+            self.outdated_member = Some(member);
+            self.network.retain(|(from, ..)| *from != member);
+            for peer in self
+                .replicas
+                .keys()
+                .copied()
+                .filter(|peer| *peer != member)
+                .collect::<Vec<_>>()
+            {
+                self.step_raft(peer, |raft| raft.handle_reconnection(member.node_id));
+            }
+            self.start_replica(member, image);
+        }
+    }
+
+    fn report_liveness(&mut self) {
+        let members: Vec<Member> = self.replicas.keys().copied().collect();
+        for &member in &members {
+            let live_nodes = self.all_nodes.clone();
+            self.step_raft(member, |raft| {
+                raft.set_condition(Condition::default());
+                raft.set_live_nodes(live_nodes);
+                members
+                    .iter()
+                    .for_each(|peer| raft.handle_reconnection(peer.node_id));
+            });
+        }
+    }
+
+    /// Takes the step of the transfer that the committed state of `member` allows.
+    fn advance_transfer(&mut self, member: Member) {
+        let Some(transfer) = self.map.transfer.clone() else {
+            // Removed replicas keep running for a while.
+            self.replicas.retain(|member, _| {
+                self.map.voters.contains(member) || self.random.random_bool(0.6)
+            });
+            return self.map.start_transfer(&mut self.random);
+        };
+        let checkpoint = self.replicas[&member].build_checkpoint();
+        let stage = checkpoint
+            .configuration
+            .configuration
+            .get_stage(transfer.id);
+        let is_joint = self.replicas[&member].raft.get_configuration().is_joint();
+        let is_aborted = self.random.random_bool(if is_joint { 0.3 } else { 0.03 });
+        if stage == Some(Stage::Finished) {
+            self.map.transfer = None;
+        } else if !transfer.is_decided && (is_aborted || stage == Some(Stage::Joint)) {
+            self.checker
+                .record_event(self.map.decide_transfer(!is_aborted));
+        } else if let Some(target) = transfer
+            .target
+            .filter(|target| !self.replicas.contains_key(target))
+        {
+            self.start_replica(target, Disk::new(checkpoint));
+        }
+    }
+
+    fn propose_value(&mut self, member: Member, value: u64) {
+        let payload = encode_value(value);
+        self.step_raft(member, |raft| _ = raft.propose_command(payload));
+    }
+
+    fn propose_change(&mut self, member: Member) {
+        let mut result = Ok(());
+        if let Some(change) = choose_recent(&self.map.changes, &mut self.random) {
+            self.step_raft(member, |raft| result = raft.propose_change(&change));
+        }
+        if result == Err(Rejection::Superseded) {
+            self.checker.record_event("superseded step");
+        }
+    }
+
+    fn deliver_decision(&mut self, member: Member, decision: Decision) {
+        let logged = self.replicas[&member]
+            .raft
+            .get_log()
+            .get_last_configuration();
+        match logged.configuration.get_stage(decision.transfer_id) {
+            Some(Stage::Learner) if decision.voters != logged.configuration.voters => {
+                self.checker
+                    .record_event("decision without the joint entry");
+            }
+            Some(Stage::Joint) if logged.id.index > self.checker.committed_entries.len() as u64 => {
+                self.checker
+                    .record_event("decision with an uncommitted joint entry");
+            }
+            _ => {}
+        }
+        self.step_raft(member, |raft| raft.set_decision(&decision));
+    }
+
+    fn deliver_message(&mut self, position: usize) {
+        match self.network.remove(position) {
+            None => {}
+            Some((from, to, Delivery::LoadedEntries(entries))) => {
+                self.step_raft(from, |raft| raft.send_loaded_entries(to, entries));
+            }
+            Some((from, to, _))
+                if self.isolated_members.contains(&from) != self.isolated_members.contains(&to) => {
+            }
+            Some((from, to, Delivery::Message(message))) if self.replicas.contains_key(&to) => {
+                self.step_raft(to, |raft| raft.handle_message(from, message));
+                self.install_required_checkpoint(from, to);
+            }
+            Some((from, to, _)) => {
+                self.step_raft(from, |raft| raft.handle_message(to, Message::ABSENT))
+            }
+        }
+    }
+
+    fn install_required_checkpoint(&mut self, source: Member, target: Member) {
+        if let Some(index) = self.replicas[&target].raft.get_required_checkpoint_index()
+            && let Some(checkpoint) = self.replicas.get(&source).map(Replica::build_checkpoint)
+            && checkpoint.id.index >= index
+        {
+            self.checker.record_event("checkpoint installed");
+            let mut disk = self.replicas[&target].disk.clone();
+            disk.checkpoint = checkpoint;
+            self.start_replica(target, disk);
+        }
+    }
+
+    fn start_replica(&mut self, member: Member, disk: Disk) {
+        let is_restart = self.replicas.contains_key(&member);
+        let (entries, live_nodes) = (&self.checker.committed_entries, self.all_nodes.clone());
+        let replica = Replica::start(
+            member,
+            disk,
+            entries,
+            live_nodes,
+            is_restart,
+            self.random.random(),
+        );
+        self.replicas.insert(member, replica);
+        // A sole voter waits for its own node, which the driver waives once the stamps are checked.
+        self.step_raft(member, |raft| raft.waive_node(member.node_id));
+    }
+
+    fn choose_member(&mut self) -> Member {
+        *self.replicas.keys().choose(&mut self.random).unwrap()
+    }
+
+    fn step_raft(&mut self, member: Member, input: impl FnOnce(&mut Raft)) {
+        self.step_replica(member, |replica| input(&mut replica.raft));
+    }
+
+    fn step_replica(&mut self, member: Member, input: impl FnOnce(&mut Replica)) {
+        let Some(replica) = self.replicas.get_mut(&member) else {
+            return;
+        };
+        input(replica);
+        let raft = &mut replica.raft;
+        let logged = &raft.get_log().get_last_configuration().configuration;
+        let relies_on_decision =
+            !raft.is_leader() && logged.is_joint() && logged != raft.get_configuration();
+        for effect in raft.take_effects().collect::<Vec<_>>() {
+            match effect {
+                Effect::Send { to, message } => {
+                    self.network
+                        .push_back((member, to, Delivery::Message(message)))
+                }
+                Effect::LoadEntries { to, indexes } => {
+                    let entries = replica.entries[indexes.start as usize - 1..]
+                        .iter()
+                        .take(3)
+                        .cloned();
+                    self.network.push_back((
+                        member,
+                        to,
+                        Delivery::LoadedEntries(entries.collect()),
+                    ));
+                }
+                write => replica.submit_write(write),
+            }
+        }
+        self.checker.check_replica(member, replica);
+        replica
+            .raft
+            .set_applied_index(replica.raft.get_log().get_commit_index());
+        if relies_on_decision && replica.raft.is_leader() {
+            self.checker.record_event("elected by the decided voters");
+        }
+    }
+}
+
+fn encode_value(value: u64) -> Payload {
+    Payload::from_command(&[], &value.to_le_bytes())
+}
+
+/// Usually returns one of the last items, and sometimes an older one.
+fn choose_recent<T: Clone>(items: &[T], random: &mut SmallRng) -> Option<T> {
+    items
+        .iter()
+        .rev()
+        .find(|_| random.random_bool(0.6))
+        .cloned()
+}

@@ -1,0 +1,70 @@
+//! Runs the core under seeded random schedules: messages are lost, duplicated and reordered, failure
+//! detectors are wrong, replicas crash or return with an old disk, and transfers run with delayed
+//! steps and decisions. Safety is checked after every step, and liveness once the faults end.
+
+mod checker;
+mod group;
+mod replica;
+mod shard_map;
+
+use std::{
+    collections::BTreeMap,
+    panic::{AssertUnwindSafe, catch_unwind},
+};
+
+use group::Group;
+
+const STEP_COUNT: usize = 8000;
+
+/// Set `LIVESHARD_SEED_COUNT` for a longer run.
+fn run_seeds(has_old_disks: bool, expected_events: &[&str]) {
+    let seed_count =
+        std::env::var("LIVESHARD_SEED_COUNT").map_or(1000, |count| count.parse().unwrap());
+    let mut event_counts = BTreeMap::new();
+    for seed in 0..seed_count {
+        let mut group = Group::new(seed, has_old_disks);
+        let run_schedule = AssertUnwindSafe(|| {
+            (0..STEP_COUNT).for_each(|_| group.run_random_step());
+            group.check_convergence();
+        });
+        if catch_unwind(run_schedule).is_err() {
+            group.print_state();
+            panic!("seed {seed} failed");
+        }
+        for event in group.checker.events {
+            *event_counts.entry(event).or_insert(0) += 1;
+        }
+    }
+    println!("seeds per event: {event_counts:#?}");
+    for event in expected_events {
+        assert!(
+            event_counts.contains_key(*event),
+            "no seed reached: {event}"
+        );
+    }
+}
+
+#[test]
+fn committed_entries_survive_crashes_and_voter_changes() {
+    run_seeds(
+        false,
+        &[
+            "completed 1 -> 1",
+            "completed 1 -> 2",
+            "completed 2 -> 1",
+            "completed 3 -> 3",
+            "completed 3 -> 4",
+            "aborted 1 -> 2",
+            "elected by the decided voters",
+            "decision without the joint entry",
+            "decision with an uncommitted joint entry",
+            "superseded step",
+            "checkpoint installed",
+        ],
+    );
+}
+
+#[test]
+fn committed_entries_survive_one_old_disk_at_a_time() {
+    run_seeds(true, &["old disk"]);
+}

@@ -1,0 +1,106 @@
+//! A model of the shard map's entry for one group.
+
+use liveshard_model::{MapVersion, NodeId, ReplicaId, TransferId};
+use liveshard_raft::{Change, ChangeStep, Decision, Member};
+use rand::Rng;
+
+/// Each replica has a node of its own.
+pub const MAX_MEMBER_COUNT: u64 = 64;
+const MAX_VOTER_COUNT: usize = 5;
+
+fn get_member(number: u64) -> Member {
+    Member {
+        replica_id: ReplicaId(number),
+        node_id: NodeId(number),
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Transfer {
+    pub id: TransferId,
+    pub target: Option<Member>,
+    new_voters: Vec<Member>,
+    pub is_decided: bool,
+}
+
+#[derive(Debug)]
+pub struct ShardMap {
+    pub voters: Vec<Member>,
+    pub transfer: Option<Transfer>,
+    /// The steps and the decisions of all transfers. A node with an old map may act on any of them.
+    pub changes: Vec<Change>,
+    pub decisions: Vec<Decision>,
+    version: u64,
+    member_count: u64,
+}
+
+impl ShardMap {
+    pub fn new(random: &mut impl Rng) -> Self {
+        let member_count = random.random_range(1..=MAX_VOTER_COUNT as u64);
+        Self {
+            voters: (0..member_count).map(get_member).collect(),
+            transfer: None,
+            changes: Vec::new(),
+            decisions: Vec::new(),
+            version: 0,
+            member_count,
+        }
+    }
+
+    /// Starts a move, a replication or a drop, unless the voter count would leave its range.
+    pub fn start_transfer(&mut self, random: &mut impl Rng) {
+        let (is_adding, is_removing) =
+            [(true, true), (true, false), (false, true)][random.random_range(0..3)];
+        let mut new_voters = self.voters.clone();
+        if is_removing {
+            new_voters.remove(random.random_range(0..new_voters.len()));
+        }
+        let target = is_adding.then(|| get_member(self.member_count));
+        new_voters.extend(target);
+        if !(1..=MAX_VOTER_COUNT).contains(&new_voters.len())
+            || self.member_count == MAX_MEMBER_COUNT
+        {
+            return;
+        }
+        self.member_count += u64::from(is_adding);
+        self.version += 1;
+        let (transfer_id, map_version) = (TransferId(self.version), MapVersion(self.version));
+        let steps = target
+            .map(ChangeStep::AddLearner)
+            .into_iter()
+            .chain([ChangeStep::EnterJoint(new_voters.clone())]);
+        self.changes.extend(steps.map(|step| Change {
+            transfer_id,
+            map_version,
+            step,
+        }));
+        self.transfer = Some(Transfer {
+            id: transfer_id,
+            target,
+            new_voters,
+            is_decided: false,
+        });
+    }
+
+    /// Returns a description of the decision.
+    pub fn decide_transfer(&mut self, is_completed: bool) -> String {
+        let transfer = self.transfer.as_mut().unwrap();
+        let outcome = if is_completed { "completed" } else { "aborted" };
+        let description = format!(
+            "{outcome} {} -> {}",
+            self.voters.len(),
+            transfer.new_voters.len()
+        );
+        transfer.is_decided = true;
+        if is_completed {
+            self.voters = transfer.new_voters.clone();
+        }
+        self.version += 1;
+        self.decisions.push(Decision {
+            transfer_id: transfer.id,
+            map_version: MapVersion(self.version),
+            voters: self.voters.clone(),
+        });
+        description
+    }
+}
