@@ -1,6 +1,6 @@
 //! The apply loop of one group.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use futures::FutureExt;
 use liveshard_raft::{Entry, LogId, MAX_APPEND_BYTES};
@@ -74,7 +74,14 @@ impl Applier {
                     read_entries(&shared.context.wal, shared.member.replica_id, indexes).await;
                 entries = result.unwrap_or_else(|error| self.group.stop_node(error));
             }
-            self.apply_batch(entries).await;
+            // The owner of a stopped group may close its store to interrupt a command.
+            if let Err(error) = self.apply_batch(entries).await
+                && !self.group.get_status().is_stopped
+            {
+                let index = self.state.applied_id.index + 1;
+                self.group
+                    .stop_node(format!("cannot apply entry {index}: {error}"));
+            }
         }
         if let Some(task) = self.checkpoint_task {
             task.await;
@@ -92,11 +99,14 @@ impl Applier {
         }
     }
 
-    async fn apply_batch(&mut self, entries: Vec<Entry>) {
+    async fn apply_batch(&mut self, entries: Vec<Entry>) -> io::Result<()> {
         let mut outcomes: Vec<(LogId, Outcome)> = Vec::with_capacity(entries.len());
         for entry in entries {
             if let Some(command) = entry.to_command() {
-                outcomes.push((entry.id, self.apply_command(entry.id.index, &command).await));
+                outcomes.push((
+                    entry.id,
+                    self.apply_command(entry.id.index, &command).await?,
+                ));
             } else if let Some(configuration) = entry.to_configuration() {
                 self.state.configuration = configuration;
             }
@@ -104,23 +114,20 @@ impl Applier {
         }
         self.state_machine.publish_state();
         self.group.complete_batch(&self.state, outcomes);
+        Ok(())
     }
 
-    async fn apply_command(&mut self, index: u64, encoded: &bytes::Bytes) -> Outcome {
+    async fn apply_command(&mut self, index: u64, encoded: &bytes::Bytes) -> io::Result<Outcome> {
         let (request_id, command) = decode_command(encoded);
         if let Some(outcome) = request_id.and_then(|id| self.state.deduplication.find_outcome(id)) {
-            return outcome;
+            return Ok(outcome);
         }
-        let result = self.state_machine.apply_command(index, command).await;
-        let response = result.unwrap_or_else(|error| {
-            self.group
-                .stop_node(format!("cannot apply entry {index}: {error}"))
-        });
+        let response = self.state_machine.apply_command(index, command).await?;
         let applied = Applied { index, response };
         if let Some(id) = request_id {
             self.state.deduplication.record_outcome(id, applied.clone());
         }
-        Ok(applied)
+        Ok(Ok(applied))
     }
 
     fn start_checkpoint(&mut self) {
@@ -133,6 +140,7 @@ impl Applier {
         let finish_checkpoint = async move {
             match checkpoint.await {
                 Ok(()) => group.record_checkpoint(index),
+                Err(_) if group.get_status().is_stopped => {}
                 Err(error) => {
                     let replica_id = group.get_member().replica_id;
                     tracing::warn!(%replica_id, index, %error, "checkpoint failed");

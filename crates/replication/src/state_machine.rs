@@ -15,7 +15,8 @@ pub trait StateMachine: Send + 'static {
     /// Applies `command` deterministically and returns the proposer's response, which should be
     /// small because the deduplication table retains it. Indexes increase, with gaps.
     ///
-    /// A rejected command is a response. An error is a local fault, and stops the node.
+    /// A rejected command is a response. An error is a local fault, and stops the node unless the
+    /// group is already stopping.
     async fn apply_command(&mut self, index: u64, command: Bytes) -> io::Result<Bytes>;
 
     /// Makes all applied commands visible to readers. Called after each batch, before its
