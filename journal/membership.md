@@ -53,3 +53,15 @@ needs the joint quorum, so the permanent loss of either voter in that interval l
 Downtime is measured from the last heartbeat, so the death of the metadata leader does not restart
 the rebuild delay. After the leader's own partition, however, every peer looks long dead until it
 reconnects. The controller therefore ignores downtime for 1.5 s after it regains the node majority.
+
+## Defects found in simulation
+
+- In 2 of 101 random fault histories, the leader changed while a voter change was in its joint
+  configuration. The new leader began again with `AddLearner`, which that configuration supersedes,
+  and retried forever. It now skips the step if the replica is a member.
+- A voter behind the purged log stopped its replica and then fetched a checkpoint, which the leader
+  served after a read barrier. If the third voter failed in between, the election and the barrier
+  both needed the lagging voter. The replica now votes until its checkpoint has arrived, and only a
+  first install needs the barrier.
+
+With both changes, seeds 0 to 599 of the random fault test pass.
