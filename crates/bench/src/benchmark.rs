@@ -201,7 +201,7 @@ impl Benchmark {
         Ok(load)
     }
 
-    /// Stops `load`, checks all its answers, and reports the requests scheduled in each of `windows`.
+    /// Stops `load`, checks all its answers, and reports each of the consecutive `windows`.
     pub async fn evaluate_load<const N: usize>(
         &mut self,
         load: Load,
@@ -213,11 +213,9 @@ impl Benchmark {
             .iter()
             .filter(|record| record.sample.error.is_some())
             .count();
-        let mut records_by_window = records.iter().into_group_map_by(|record| {
-            windows
-                .iter()
-                .position(|window| window.contains(&record.sample.scheduled_at))
-        });
+        let mut records_by_window = records
+            .iter()
+            .into_group_map_by(|record| record.sample.find_window(&windows));
         self.check_records(&records_by_window.remove(&None).unwrap_or_default());
         Ok(std::array::from_fn(|index| {
             let records = records_by_window.remove(&Some(index)).unwrap_or_default();

@@ -84,7 +84,8 @@ pub async fn advance_repair(
 ) -> Result<()> {
     let peer_ids = admin.list_peer_ids().await?;
     if peer_ids.contains(&failed_peer_id) {
-        let path = format!("/cluster/peer/{failed_peer_id}?force=true");
+        // A proposal sent to a dead leader is lost; the default timeout would delay the retry by 10 s.
+        let path = format!("/cluster/peer/{failed_peer_id}?force=true&timeout=2");
         admin.send_request(Method::DELETE, &path, None).await?;
     } else if let Some(request) = plan_replication(placement, &peer_ids, replication_factor) {
         admin

@@ -18,7 +18,7 @@ pub enum Operation {
 
 pub struct Sample {
     operation: Operation,
-    pub scheduled_at: Instant,
+    scheduled_at: Instant,
     sent_at: Instant,
     pub finished_at: Instant,
     is_retried: bool,
@@ -40,6 +40,18 @@ impl Sample {
             is_retried: reply.is_retried,
             error: reply.result.as_ref().err().cloned(),
         }
+    }
+
+    /// Returns the index of the last of the consecutive `windows` during which the request was in
+    /// flight, so that a request interrupted by a fault counts against the fault's window.
+    /// Returns `None` if it was scheduled outside all windows.
+    pub fn find_window(&self, windows: &[Range<Instant>]) -> Option<usize> {
+        windows
+            .iter()
+            .find(|window| window.contains(&self.scheduled_at))?;
+        windows
+            .iter()
+            .rposition(|window| window.start <= self.finished_at)
     }
 
     fn get_latency_ms(&self) -> f64 {
@@ -136,7 +148,7 @@ impl fmt::Display for TrafficSummary {
     }
 }
 
-/// The requests that were scheduled in one interval, whenever they finished.
+/// The requests of one window, including those that finished after its end.
 #[derive(Serialize)]
 pub struct WindowSummary {
     pub duration_seconds: f64,
