@@ -14,6 +14,12 @@ const WINDOW: Duration = Duration::from_millis(100);
 const CONGESTION_RATIO: f64 = 2.0;
 const DECREASE_FACTOR: f64 = 0.85;
 
+/// A smaller excess latency is often CPU scheduling delay, which a lower rate does not reduce. It
+/// counts as congestion only if a bulk request stalls too, or if bulk requests occupy the disk
+/// above [`SATURATED_UTILIZATION`].
+const SEVERE_EXCESS_SECONDS: f64 = 0.015;
+const SATURATED_UTILIZATION: f64 = 0.9;
+
 /// A constant, because the first latencies may be measured during a stall that bulk I/O caused.
 const INITIAL_BASELINE_SECONDS: f64 = 0.0005;
 
@@ -58,11 +64,12 @@ struct LatencyTracker {
 }
 
 impl LatencyTracker {
-    /// Returns whether the window was congested. The baseline rises only if `is_baseline_sample`.
-    fn close_window(&mut self, request_seconds: f64, is_baseline_sample: bool) -> bool {
+    /// Returns the seconds by which the tail latency exceeded the congestion threshold. The baseline
+    /// rises only if `is_baseline_sample`.
+    fn close_window(&mut self, request_seconds: f64, is_baseline_sample: bool) -> f64 {
         let latencies = &mut self.window_latencies;
         if latencies.is_empty() {
-            return false;
+            return 0.0;
         }
         let baseline_seconds = self
             .baseline_seconds
@@ -70,13 +77,14 @@ impl LatencyTracker {
         let tail_index = latencies.len() * 99 / 100;
         let tail_seconds = latencies.select_nth_unstable(tail_index).1.as_secs_f64();
         latencies.clear();
-        let is_congested = tail_seconds > CONGESTION_RATIO * (*baseline_seconds + request_seconds);
+        let excess_seconds =
+            tail_seconds - CONGESTION_RATIO * (*baseline_seconds + request_seconds);
         if is_baseline_sample {
             update_geometric_mean(baseline_seconds, tail_seconds, 0.2);
         } else if tail_seconds < *baseline_seconds {
             update_geometric_mean(baseline_seconds, tail_seconds, 0.02);
         }
-        is_congested
+        excess_seconds
     }
 }
 
@@ -138,13 +146,14 @@ impl RateController {
         let demand_time = bulk.busy_time + bulk.delay_time;
         let throughput = bulk.byte_count as f64 / demand_time.as_secs_f64();
         let is_disk_limited = throughput < 0.9 * self.bytes_per_second;
-        // Latency that persists at the floor has another cause, and becomes the new baseline.
-        let is_at_floor = self.bytes_per_second <= self.get_floor() && !is_disk_limited;
-        let is_baseline_sample = demand_time < WINDOW / 10 || is_at_floor;
-        let mut is_congested = false;
-        for tracker in &mut self.foreground {
-            is_congested |= tracker.close_window(bulk.request_seconds, is_baseline_sample);
-        }
+        // Latency that persists near the floor has another cause, and becomes the new baseline.
+        let is_near_floor = self.bytes_per_second <= 1.25 * self.get_floor() && !is_disk_limited;
+        let is_baseline_sample = demand_time < WINDOW / 10 || is_near_floor;
+        let excess_seconds = self
+            .foreground
+            .iter_mut()
+            .map(|tracker| tracker.close_window(bulk.request_seconds, is_baseline_sample))
+            .fold(0.0, f64::max);
         if demand_time < WINDOW / 2 {
             return;
         }
@@ -154,6 +163,10 @@ impl RateController {
         } else if is_disk_limited {
             update_geometric_mean(&mut self.capacity_bytes_per_second, throughput, 0.1);
         }
+        let is_severe = excess_seconds > SEVERE_EXCESS_SECONDS;
+        let is_disk_saturated = bulk.busy_time > demand_time.mul_f64(SATURATED_UTILIZATION);
+        let is_congested =
+            is_severe || (excess_seconds > 0.0 && (is_disk_saturated || bulk.has_stall));
         self.budget
             .record_window(bulk.byte_count, demand_time, is_congested && bulk.has_stall);
         let mut rate = self.bytes_per_second;
