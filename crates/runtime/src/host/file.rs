@@ -88,11 +88,11 @@ impl HostFile {
             .custom_flags(flags.bits() as i32)
             .open(path)?;
         // Every handle holds a shared lock, which `is_last_reference` tests for. A file that was
-        // unlinked before the lock was taken may already be truncated.
+        // unlinked or replaced before the lock was taken may be truncated, so `path` is reopened.
         match file.try_lock_shared() {
             Ok(()) if file.metadata()?.nlink() > 0 => {}
             Err(fs::TryLockError::Error(error)) => return Err(error),
-            _ => return Err(ErrorKind::NotFound.into()),
+            _ => return Self::open(context, path, options),
         }
         // Readahead would waste bandwidth on random reads, and bypass the pacing of bulk reads.
         rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
