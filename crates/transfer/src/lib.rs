@@ -16,5 +16,7 @@ mod peer;
 mod reconciler;
 mod staging;
 mod supervisor;
+#[cfg(test)]
+mod test_files;
 
 pub use reconciler::Reconciler;

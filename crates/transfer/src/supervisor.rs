@@ -178,7 +178,7 @@ impl Supervisor {
             biased;
             _ = self.context.cluster.wait_for_map(is_obsolete) => {}
             manifest = self.installer.stage_checkpoint(0) => {
-                return Ok(self.staging.commit_manifest(&manifest?).await?);
+                return Ok(self.staging.commit_manifest(manifest?.to_bytes()).await?);
             }
         }
         // The map has decided against the replica, and retires it next.
@@ -198,7 +198,7 @@ impl Supervisor {
         self.stop_replica().await;
         // Another leader may have supplied the missing entries just before the stop.
         if manifest.get_log_index() > replica.get_group().get_progress().applied_index {
-            self.staging.commit_manifest(&manifest).await?;
+            self.staging.commit_manifest(manifest.to_bytes()).await?;
         }
         Ok(())
     }

@@ -119,3 +119,6 @@ async fn call_peer<R: Rpc>(
         R::NAME
     )))
 }
+
+#[cfg(test)]
+mod tests;

@@ -14,10 +14,11 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use liveshard_model::{Error, ReplicaId, Result, TransferProgress};
 use liveshard_runtime::{BulkClass, CachePolicy, Executor, Runtime};
-use liveshard_storage::{FileDescriptor, MANIFEST_FILE_NAME, Manifest};
+use liveshard_storage::{FileDescriptor, MANIFEST_FILE_NAME};
 use parking_lot::Mutex;
 
 use crate::chunk_source::{ChunkSource, stream_chunks};
@@ -114,11 +115,11 @@ impl Staging {
     }
 
     /// Commits the install of `manifest`, whose files are staged. The replica must be stopped.
-    pub async fn commit_manifest(&self, manifest: &Manifest) -> io::Result<()> {
+    pub async fn commit_manifest(&self, manifest: Bytes) -> io::Result<()> {
         self.runtime.pass_failpoint("transfer.commit").await;
         let path = self.directory.join(MANIFEST_FILE_NAME);
         let disk = self.runtime.get_disk();
-        disk.write_atomically(&path, manifest.to_bytes()).await
+        disk.write_atomically(&path, manifest).await
     }
 
     /// Replaces the replica directory if an install is committed. The replica must be stopped.
@@ -250,3 +251,6 @@ impl Staging {
 fn sum_sizes<'a>(files: impl IntoIterator<Item = &'a FileDescriptor>) -> u64 {
     files.into_iter().map(|file| file.size_bytes).sum()
 }
+
+#[cfg(test)]
+mod tests;

@@ -178,3 +178,6 @@ async fn execute_step(
 fn to_members(replicas: &[Replica]) -> Vec<Member> {
     replicas.iter().copied().map(to_member).collect()
 }
+
+#[cfg(test)]
+mod tests;
