@@ -245,13 +245,12 @@ impl Supervisor {
             table.retain(|_, entry| !Arc::ptr_eq(entry, replica));
             table
         });
-        // The group stops first, because a write to a closed store is fatal. Closing the store
-        // then cancels the checkpoint that the group may be waiting for.
-        self.context
-            .replication
-            .stop_group(self.member.replica_id)
-            .await;
-        replica.get_store().close_store().await;
+        // The first poll stops the group, after which a write to a closed store is no longer fatal.
+        // Closing the store cancels the flush for which the group may be waiting (F03, F13).
+        futures::join!(
+            self.context.replication.stop_group(self.member.replica_id),
+            replica.get_store().close_store()
+        );
         self.running_replica = None;
     }
 }
