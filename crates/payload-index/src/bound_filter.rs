@@ -35,9 +35,9 @@ pub struct Estimate {
 
 #[derive(Clone, Debug)]
 pub struct Matches {
-    /// The live rows that are not `Truth::False`.
+    /// The live rows that the indexes do not rule out.
     pub possible_rows: RowSet,
-    /// The live rows that are `Truth::Unknown`.
+    /// The possible rows that only their payloads decide.
     pub unverified_rows: RowSet,
 }
 
@@ -50,20 +50,14 @@ impl<'a> BoundFilter<'a> {
         }
     }
 
-    /// Whether `evaluate_row` is not `Truth::False`.
+    /// Whether the indexes do not rule out `row`, which must be live.
     pub fn is_possible_match(&self, row: Row) -> bool {
         self.expression.matches_row(Threshold::Possible, row)
     }
 
-    /// `row` must be live.
-    pub fn evaluate_row(&self, row: Row) -> Truth {
-        if !self.is_possible_match(row) {
-            Truth::False
-        } else if self.is_unverified(row) {
-            Truth::Unknown
-        } else {
-            Truth::True
-        }
+    /// Whether only the payload decides `row`, which must be a possible match.
+    pub fn is_unverified(&self, row: Row) -> bool {
+        !self.is_exact && !self.expression.matches_row(Threshold::Certain, row)
     }
 
     /// Takes time logarithmic in the size of the shard.
@@ -111,11 +105,6 @@ impl<'a> BoundFilter<'a> {
 
     fn is_sparse(&self, superset_len: usize) -> bool {
         superset_len <= self.live_rows.len() / SPARSE_ROW_RATIO
-    }
-
-    /// `row` must be a possible match.
-    fn is_unverified(&self, row: Row) -> bool {
-        !self.is_exact && !self.expression.matches_row(Threshold::Certain, row)
     }
 
     fn find_sparse_matches(&self, superset_len: usize) -> (RowSet, RowSet) {

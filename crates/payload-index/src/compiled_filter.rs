@@ -45,7 +45,7 @@ type GetFieldType<'a> = &'a dyn Fn(&JsonPath) -> Option<FieldType>;
 
 impl CompiledFilter {
     /// `get_field_type` returns the type of a field's index. A shard whose index is missing or has
-    /// another type evaluates that field's conditions to `Truth::Unknown`.
+    /// another type leaves that field's conditions undecided.
     pub fn new(filter: &Filter, get_field_type: GetFieldType) -> Self {
         Self(compile_filter(filter, get_field_type))
     }

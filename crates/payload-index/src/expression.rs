@@ -3,8 +3,8 @@
 use std::ops::Not;
 
 /// The result of a filter for one row, as far as the indexes decide it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Truth {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Truth {
     False,
     /// Only the payload decides.
     Unknown,

@@ -1,7 +1,7 @@
 //! Copy-on-write indexes of payload fields, and filter evaluation on them. There is no I/O.
 //!
 //! An index never changes the result of a filter. Evaluation is three-valued: where the indexes
-//! cannot decide a row, the result is `Truth::Unknown`, and the caller applies
+//! cannot decide a row, it is an unverified match, and the caller applies
 //! `Filter::matches_point` to that row's payload.
 //!
 //! A filter is compiled once per request (`CompiledFilter`) and bound to each shard
@@ -18,7 +18,6 @@ mod row_test;
 
 pub use bound_filter::{BoundFilter, Estimate, Matches};
 pub use compiled_filter::CompiledFilter;
-pub use expression::Truth;
 pub use field_index::FieldIndex;
 pub use field_values::{FieldValues, extract_values};
 pub use row_test::{ROW_TEST_COST_NS, RowSource};

@@ -68,14 +68,13 @@ impl Shard {
             let expected = filter.matches_point(self.get_id(row), payload, &|name| {
                 name.is_empty() && row % 2 == 0
             });
-            let truth = bound.evaluate_row(row);
-            assert_ne!(
-                truth,
-                if expected { Truth::False } else { Truth::True },
-                "row {row}: {payload:?}, {filter:?}"
-            );
-            possible_rows.extend((truth != Truth::False).then_some(row));
-            unverified_rows.extend((truth == Truth::Unknown).then_some(row));
+            let is_possible = bound.is_possible_match(row);
+            possible_rows.extend(is_possible.then_some(row));
+            if is_possible && bound.is_unverified(row) {
+                unverified_rows.push(row);
+            } else {
+                assert_eq!(is_possible, expected, "row {row}: {payload:?}, {filter:?}");
+            }
         }
         let matches = bound.find_matches();
         assert_eq!(matches.possible_rows.len(), possible_rows.len());

@@ -16,11 +16,11 @@ use crate::{SearchRequest, batch_reader::iterate_shard_rows, selection::Selectio
 /// Approximate costs: of reading and scoring one vector, of scoring one code, and of an unfiltered
 /// index search per requested result at the default effort.
 const RESCORING_COST_NS: f64 = 1_000.0;
-const CODE_COST_NS: f64 = 10.0;
-const PROBING_COST_NS: f64 = 10_000.0;
+const CODE_COST_NS: f64 = 60.0;
+const PROBING_COST_NS: f64 = 20_000.0;
 
 /// A lazy filter costs about this much per requested result, divided by its selectivity.
-const LAZY_FILTER_COST_NS: f64 = 1_500.0;
+const LAZY_FILTER_COST_NS: f64 = 6_000.0;
 
 /// The index returns a few candidates per result, so it cannot narrow fewer matches than this.
 const CANDIDATES_PER_RESULT: usize = 4;

@@ -5,7 +5,7 @@ use std::{cell::OnceCell, collections::BTreeSet, sync::Arc};
 use liveshard_index::Candidate;
 use liveshard_model::{Filter, Result};
 use liveshard_payload_index::{
-    BoundFilter, CompiledFilter, Estimate, FieldIndex, Matches, RowSource, Truth,
+    BoundFilter, CompiledFilter, Estimate, FieldIndex, Matches, RowSource,
 };
 use liveshard_rows::RowSet;
 use liveshard_runtime::{Pool, Runtime};
@@ -186,8 +186,7 @@ impl Selection {
             .filter(|candidate| {
                 filters
                     .get_filter(candidate.shard_index)
-                    .evaluate_row(candidate.row)
-                    == Truth::Unknown
+                    .is_unverified(candidate.row)
             })
             .collect()
     }
