@@ -62,7 +62,9 @@ fn choose_inputs(
 ) -> Option<MergeInputs> {
     let sizes = group.segments.iter().map(|segment| segment.get_row_count());
     let buffer_rows = group.buffer.get_row_count() as u64;
-    let total_rows = sizes.clone().sum::<u64>() + buffer_rows;
+    // The scheduler also plans while a merge holds the frozen buffer.
+    let frozen_rows = group.frozen_buffer.get_row_count() as u64;
+    let total_rows = sizes.clone().sum::<u64>() + buffer_rows + frozen_rows;
     let max_rows = options.max_segment_rows as u64;
     let (ratio, min_buffer_rows) = if idle_time >= options.idle_delay * FULL_MERGE_DELAY_FACTOR {
         (u64::MAX, 1)
