@@ -48,6 +48,12 @@ fn list_log_files(node: &SimulatedNode) -> Vec<PathBuf> {
     paths
 }
 
+async fn count_entries_after_power_loss(node: &SimulatedNode) -> usize {
+    node.cut_power();
+    let wal = open_wal(node).await.unwrap();
+    wal.get_group_state(GROUP).unwrap().entry_terms.len()
+}
+
 #[test]
 fn concurrent_mutations_share_one_sync() {
     run_scenario(async |node, wal| {
@@ -220,17 +226,7 @@ fn commits_do_not_wait_for_file_preparation() {
         let failpoint = node.get_failpoints().hold_failpoint("wal.prepare_file");
         commit_entries(&wal, 1..=100).await;
         assert_eq!(failpoint.get_hit_count(), 1);
-        node.cut_power();
-        assert_eq!(
-            open_wal(&node)
-                .await
-                .unwrap()
-                .get_group_state(GROUP)
-                .unwrap()
-                .entry_terms
-                .len(),
-            100
-        );
+        assert_eq!(count_entries_after_power_loss(&node).await, 100);
     });
 }
 
@@ -269,17 +265,7 @@ fn full_disk_suspends_commits_until_space_is_freed() {
         node.get_disk().set_capacity(None);
         wal.wait_until_durable(sequence).await;
         wait_until(TIMEOUT, || !wal.is_overloaded()).await;
-        node.cut_power();
-        assert_eq!(
-            open_wal(&node)
-                .await
-                .unwrap()
-                .get_group_state(GROUP)
-                .unwrap()
-                .entry_terms
-                .len(),
-            5
-        );
+        assert_eq!(count_entries_after_power_loss(&node).await, 5);
     });
 }
 
@@ -295,5 +281,34 @@ fn sync_error_stops_the_node() {
             node.get_stop_reason().unwrap(),
             "WAL commit failed: injected Sync failure"
         );
+    });
+}
+
+#[test]
+fn entry_that_imitates_a_batch_header_is_ignored_in_a_recycled_file() {
+    run_scenario(async |node, wal| {
+        commit_entries(&wal, 1..=200).await;
+        let last_full_file = list_log_files(&node).into_iter().nth_back(2).unwrap();
+        let content = node.get_disk().get_file_content(last_full_file).unwrap();
+        // A period of 33 bytes aligns a copy of the 32-byte header with every 33rd block.
+        let data = content[4096..][..33].repeat(20_000).into();
+        node.kill_process();
+        node.get_disk().wipe_content();
+
+        let mut wal = open_wal(&node).await.unwrap();
+        wal.append_entries(
+            GROUP,
+            vec![Entry {
+                index: 1,
+                term: 1,
+                data,
+            }],
+        );
+        for index in 2..40 {
+            wal.purge_prefix(GROUP, index - 1);
+            commit_entries(&wal, index..=index).await;
+            wal = open_wal(&node).await.unwrap();
+            assert_eq!(wal.get_group_state(GROUP).unwrap().entry_terms, [1]);
+        }
     });
 }

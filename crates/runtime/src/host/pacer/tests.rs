@@ -97,7 +97,7 @@ fn run_model(
         .unwrap_or_default();
     Outcome {
         bulk_bytes_per_second: bulk_bytes as f64 / RUN_SECONDS,
-        foreground_p99_seconds
+        foreground_p99_seconds,
     }
 }
 
