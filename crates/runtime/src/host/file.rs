@@ -35,6 +35,9 @@ const MAX_INLINE_READ_BYTES: usize = 1 << 20;
 /// Freeing this many bytes is charged to the bulk rate as one written byte.
 const TRUNCATION_RATIO: usize = 16;
 
+/// An open is repeated only if the file is unlinked or replaced during it.
+const MAX_OPEN_ATTEMPT_COUNT: usize = 16;
+
 /// The I/O threads of one disk.
 pub(super) struct IoContext {
     /// Metadata operations, foreground writes and syncs.
@@ -73,27 +76,9 @@ pub(super) struct HostFile {
 impl HostFile {
     /// Blocks the calling thread.
     pub fn open(context: Arc<IoContext>, path: &Path, options: OpenOptions) -> io::Result<Self> {
-        if options.mode == OpenMode::Create {
-            ignore_not_found(fs::remove_file(path))?;
-        }
-        let flags = if options.is_direct {
-            OFlags::DIRECT
-        } else {
-            OFlags::empty()
-        };
-        let file = fs::File::options()
-            .read(true)
-            .write(options.mode != OpenMode::Read)
-            .create_new(options.mode == OpenMode::Create)
-            .custom_flags(flags.bits() as i32)
-            .open(path)?;
-        // Every handle holds a shared lock, which `is_last_reference` tests for. A file that was
-        // unlinked or replaced before the lock was taken may be truncated, so `path` is reopened.
-        match file.try_lock_shared() {
-            Ok(()) if file.metadata()?.nlink() > 0 => {}
-            Err(fs::TryLockError::Error(error)) => return Err(error),
-            _ => return Self::open(context, path, options),
-        }
+        let file = (0..MAX_OPEN_ATTEMPT_COUNT)
+            .find_map(|_| open_and_lock_file(path, options).transpose())
+            .ok_or(ErrorKind::ResourceBusy)??;
         // Readahead would waste bandwidth on random reads, and bypass the pacing of bulk reads.
         rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
         Ok(Self {
@@ -333,6 +318,30 @@ impl Drop for HostFile {
         self.context
             .general_pool
             .submit_job(Box::new(|| drop(file)));
+    }
+}
+
+/// Every handle holds a shared lock, which `is_last_reference` tests for. Returns `None` if the file
+/// was unlinked before the lock was taken, because the reclaimer may then be truncating it.
+fn open_and_lock_file(path: &Path, options: OpenOptions) -> io::Result<Option<fs::File>> {
+    if options.mode == OpenMode::Create {
+        ignore_not_found(fs::remove_file(path))?;
+    }
+    let flags = if options.is_direct {
+        OFlags::DIRECT
+    } else {
+        OFlags::empty()
+    };
+    let file = fs::File::options()
+        .read(true)
+        .write(options.mode != OpenMode::Read)
+        .create_new(options.mode == OpenMode::Create)
+        .custom_flags(flags.bits() as i32)
+        .open(path)?;
+    match file.try_lock_shared() {
+        Ok(()) => Ok((file.metadata()?.nlink() > 0).then_some(file)),
+        Err(fs::TryLockError::WouldBlock) => Ok(None),
+        Err(fs::TryLockError::Error(error)) => Err(error),
     }
 }
 
