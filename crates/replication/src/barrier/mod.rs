@@ -8,6 +8,7 @@
 //! `journal/read-barrier.md`.
 
 mod peer_queue;
+mod slot;
 mod table;
 
 use std::{sync::Arc, time::Duration};
@@ -22,8 +23,12 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-pub(crate) use self::table::ReadState;
-use self::table::{Answer, Read, Table};
+pub(crate) use self::slot::ReadState;
+use self::{
+    peer_queue::OutgoingRequest,
+    slot::Answer,
+    table::{Read, Table},
+};
 use crate::{
     BarrierError,
     stamps::{Stamp, Stamps},
@@ -121,14 +126,12 @@ impl ReadBarrier {
             let is_retry = read.has_ticket();
             let now = Instant::now();
             let (latch, all_answered) = oneshot::channel();
-            let requests = self
-                .0
-                .table
-                .lock()
-                .queue_queries(&mut read, Arc::new(latch), now);
+            let latch = Arc::new(latch);
+            let requests = self.0.table.lock().queue_queries(&mut read, &latch, now);
+            drop(latch);
             requests
                 .into_iter()
-                .for_each(|(node_id, request)| self.send_request(node_id, request));
+                .for_each(|request| self.send_request(request));
             if read.is_complete() || now >= deadline {
                 break;
             }
@@ -145,7 +148,12 @@ impl ReadBarrier {
         read.outcomes
     }
 
-    fn send_request(&self, node_id: NodeId, (ticket, queries): (Ticket, Vec<Query>)) {
+    fn send_request(&self, request: OutgoingRequest) {
+        let OutgoingRequest {
+            node_id,
+            ticket,
+            queries,
+        } = request;
         let request = BarrierRequest {
             process_id: self.0.process_id,
             ticket,
@@ -180,11 +188,11 @@ impl ReadBarrier {
             return;
         }
         let mut table = self.0.table.lock();
-        table.record_answers(from, response.ticket, &response.answers);
+        table.record_answers(response.ticket, &response.answers);
         let (latches, next_request) = table.complete_request(from, response.ticket);
         drop(table);
         if let Some(request) = next_request {
-            self.send_request(from, request);
+            self.send_request(request);
         }
         // The woken readers lock the table, so it is released first.
         drop(latches);

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
 
+use liveshard_model::NodeId;
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{MIN_RETRY_DELAY, Query, Ticket};
@@ -16,42 +17,53 @@ pub(super) type Latch = Arc<oneshot::Sender<Infallible>>;
 
 #[derive(Default)]
 pub(super) struct PeerQueue {
+    node_id: NodeId,
     pub queries: Vec<Query>,
     /// The ticket of the last request. It identifies the batch that is being queued.
     pub last_ticket: Ticket,
-    latches: Vec<Latch>,
+    pub latches: Vec<Latch>,
     in_flight: VecDeque<InFlightRequest>,
+}
+
+pub(super) struct OutgoingRequest {
+    pub node_id: NodeId,
+    pub ticket: Ticket,
+    pub queries: Vec<Query>,
 }
 
 struct InFlightRequest {
     ticket: Ticket,
-    send_time: Instant,
+    pipeline_time: Instant,
+    overdue_time: Instant,
     latches: Vec<Latch>,
 }
 
 impl PeerQueue {
+    pub fn new(node_id: NodeId) -> Self {
+        Self {
+            node_id,
+            ..Self::default()
+        }
+    }
+
     pub fn has_latch(&self, latch: &Latch) -> bool {
         self.latches
             .last()
             .is_some_and(|last| Arc::ptr_eq(last, latch))
     }
 
-    pub fn add_latch(&mut self, latch: &Latch) {
-        self.latches.push(latch.clone());
-    }
-
     pub fn is_overdue(&self, now: Instant) -> bool {
         self.in_flight
             .front()
-            .is_some_and(|request| now - request.send_time >= MIN_RETRY_DELAY)
+            .is_some_and(|request| now >= request.overdue_time)
     }
 
     /// Returns the queued queries under the new `ticket`, if they should be sent now.
-    pub fn take_request(&mut self, ticket: Ticket, now: Instant) -> Option<(Ticket, Vec<Query>)> {
+    pub fn take_request(&mut self, ticket: Ticket, now: Instant) -> Option<OutgoingRequest> {
         let is_busy = self
             .in_flight
             .back()
-            .is_some_and(|request| now - request.send_time < PIPELINE_INTERVAL);
+            .is_some_and(|request| now < request.pipeline_time);
         if is_busy || self.queries.is_empty() {
             return None;
         }
@@ -60,12 +72,17 @@ impl PeerQueue {
         }
         self.in_flight.push_back(InFlightRequest {
             ticket,
-            send_time: now,
+            pipeline_time: now + PIPELINE_INTERVAL,
+            overdue_time: now + MIN_RETRY_DELAY,
             latches: std::mem::take(&mut self.latches),
         });
         self.last_ticket = ticket;
         let next_queries = Vec::with_capacity(self.queries.len());
-        Some((ticket, std::mem::replace(&mut self.queries, next_queries)))
+        Some(OutgoingRequest {
+            node_id: self.node_id,
+            ticket,
+            queries: std::mem::replace(&mut self.queries, next_queries),
+        })
     }
 
     /// Returns the latches of the request with `ticket` and of earlier, lost requests.

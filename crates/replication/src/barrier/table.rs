@@ -1,47 +1,19 @@
 //! The barrier's view of all local groups. One lock covers it, so a read over many groups costs one
 //! acquisition and touches no group's own state.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use liveshard_model::{NodeId, ReplicaId};
-use liveshard_raft::{Configuration, LogId, Member};
-use serde::{Deserialize, Serialize};
+use liveshard_raft::Member;
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::{
     Query, Ticket,
-    peer_queue::{Latch, PeerQueue},
+    peer_queue::{Latch, OutgoingRequest, PeerQueue},
+    slot::{Answer, ReadState, Slot},
 };
 use crate::BarrierError;
-
-/// What a replica publishes after each step, before it sends or applies anything.
-#[derive(Clone, PartialEq, Eq)]
-pub(crate) struct ReadState {
-    pub term: u64,
-    pub leader: Option<Member>,
-    /// Set once an entry of `term` has committed.
-    pub commit_index: Option<u64>,
-    /// The id of the last configuration in the log.
-    pub configuration_id: LogId,
-    pub configuration: Arc<Configuration>,
-    /// Why local reads fail. The replica still answers other replicas.
-    pub error: Option<BarrierError>,
-}
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Answer {
-    term: u64,
-    /// From the leader of `term`: its commit index and its configuration id.
-    leader_state: Option<(u64, LogId)>,
-}
-
-impl Answer {
-    /// For a replica that is not running or is recovering. It confirms no term.
-    const ABSENT: Self = Self {
-        term: u64::MAX,
-        leader_state: None,
-    };
-}
 
 /// One call's progress over its groups.
 pub(super) struct Read {
@@ -81,113 +53,14 @@ impl Read {
     }
 }
 
-struct Slot {
-    member: Member,
-    state: ReadState,
-    /// The leader, if it and the local replica form a quorum. It can be the local replica.
-    sufficient_leader: Option<Member>,
-    observations: Vec<Observation>,
-    /// `confirmed_index` is a valid read index for every read with at most this ticket.
-    confirmed_ticket: Ticket,
-    confirmed_index: u64,
-}
-
-/// The latest answer of another member.
-struct Observation {
-    member: Member,
-    ticket: Ticket,
-    answer: Answer,
-    /// Equals the peer's `last_ticket` while a query for this member is queued.
-    queued_after: Option<Ticket>,
-}
-
-impl Slot {
-    fn get_answer(&self) -> Answer {
-        let commit_index = self
-            .state
-            .commit_index
-            .filter(|_| self.state.leader == Some(self.member));
-        Answer {
-            term: self.state.term,
-            leader_state: commit_index.map(|index| (index, self.state.configuration_id)),
-        }
-    }
-
-    fn get_outcome(&self, ticket: Ticket) -> Result<u64, BarrierError> {
-        match self.state.error {
-            Some(error) => Err(error),
-            None if self.confirmed_ticket >= ticket => Ok(self.confirmed_index),
-            None => PENDING,
-        }
-    }
-
-    fn find_observation(&self, member: Member) -> Option<&Observation> {
-        self.observations
-            .iter()
-            .find(|observation| observation.member == member)
-    }
-
-    fn get_or_add_observation(&mut self, member: Member) -> &mut Observation {
-        let position = self
-            .observations
-            .iter()
-            .position(|observation| observation.member == member);
-        let position = position.unwrap_or_else(|| {
-            self.observations.push(Observation {
-                member,
-                ticket: 0,
-                answer: Answer::default(),
-                queued_after: None,
-            });
-            self.observations.len() - 1
-        });
-        &mut self.observations[position]
-    }
-
-    /// Advances `confirmed_ticket`. The local state counts as observed at `current_ticket`.
-    fn confirm_read_index(&mut self, current_ticket: Ticket) {
-        let get_observation = |member| {
-            if member == self.member {
-                return (current_ticket, self.get_answer());
-            }
-            let observation = self.find_observation(member);
-            observation
-                .map(|observation| (observation.ticket, observation.answer))
-                .unwrap_or_default()
-        };
-        let state = &self.state;
-        let Some((
-            leader_ticket,
-            Answer {
-                term,
-                leader_state: Some((index, configuration_id)),
-            },
-        )) = state.leader.map(get_observation)
-        else {
-            return;
-        };
-        // A quorum of an older configuration need not intersect the quorums that can elect.
-        if term != state.term || configuration_id != state.configuration_id {
-            return;
-        }
-        let mut ticket = leader_ticket;
-        if self.sufficient_leader.is_none() {
-            ticket = ticket.min(state.configuration.get_quorum_value(|voter| {
-                let (ticket, answer) = get_observation(voter);
-                if answer.term <= term { ticket } else { 0 }
-            }));
-        }
-        if ticket > self.confirmed_ticket {
-            (self.confirmed_ticket, self.confirmed_index) = (ticket, index);
-        }
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Table {
     last_ticket: Ticket,
-    slots: BTreeMap<ReplicaId, Slot>,
-    peers: BTreeMap<NodeId, PeerQueue>,
+    slots: FxHashMap<ReplicaId, Slot>,
+    /// One queue for each node that has shared a group with this one.
+    peers: Vec<PeerQueue>,
+    peer_indexes: BTreeMap<NodeId, usize>,
+    attempt: Attempt,
 }
 
 impl Table {
@@ -204,20 +77,13 @@ impl Table {
                 return false;
             }
         }
-        let is_sufficient = |leader: &Member| {
-            state
-                .configuration
-                .is_quorum(|voter| voter == member || voter == *leader)
-        };
         // Pending reads wake up and ask again, so earlier observations need not be kept.
-        let slot = Slot {
-            member,
-            sufficient_leader: state.leader.filter(is_sufficient),
-            state,
-            observations: Vec::new(),
-            confirmed_ticket: 0,
-            confirmed_index: 0,
-        };
+        let slot = Slot::new(member, state, |node_id| {
+            *self.peer_indexes.entry(node_id).or_insert_with(|| {
+                self.peers.push(PeerQueue::new(node_id));
+                self.peers.len() - 1
+            })
+        });
         self.slots.insert(member.replica_id, slot);
         true
     }
@@ -243,88 +109,59 @@ impl Table {
     pub fn queue_queries(
         &mut self,
         read: &mut Read,
-        latch: Latch,
+        latch: &Latch,
         now: Instant,
-    ) -> Vec<(NodeId, (Ticket, Vec<Query>))> {
+    ) -> Vec<OutgoingRequest> {
         let is_retry = read.has_ticket();
         self.last_ticket += 1;
         if !is_retry {
             read.ticket = self.last_ticket;
         }
-        let read_ticket = read.ticket;
-        let mut attempt = Attempt {
-            peers: &mut self.peers,
-            latch,
-            now,
-            asked_nodes: Vec::new(),
-        };
-        // The groups that have a choice of peers come last, and prefer those already asked.
-        let mut flexible_replica_ids = Vec::with_capacity(read.replica_ids.len());
+        let (read_ticket, attempt, peers) = (read.ticket, &mut self.attempt, &mut self.peers[..]);
         for (replica_id, outcome) in read.list_pending() {
             let Some(slot) = self.slots.get_mut(replica_id) else {
                 *outcome = Err(BarrierError::NotServing);
                 continue;
             };
-            if slot.sufficient_leader == Some(slot.member) {
+            if slot.is_leader() && slot.is_leader_sufficient {
                 slot.confirm_read_index(self.last_ticket);
             }
             *outcome = slot.get_outcome(read_ticket);
-            if let Some(leader) = slot.state.leader.filter(|_| *outcome == PENDING) {
-                attempt.ask_member(slot, leader, true);
-                if slot.sufficient_leader.is_none() {
-                    flexible_replica_ids.push(*replica_id);
-                }
+            if *outcome != PENDING || slot.state.leader.is_none() {
+                continue;
+            }
+            if !slot.is_leader() {
+                attempt.ask_member(peers, slot, 0, Some(latch));
+            }
+            if !slot.is_leader_sufficient {
+                attempt.flexible_replica_ids.push(*replica_id);
             }
         }
-        let mut asked_members = Vec::new();
-        for replica_id in flexible_replica_ids {
+        while let Some(replica_id) = attempt.flexible_replica_ids.pop() {
             let slot = self
                 .slots
                 .get_mut(&replica_id)
                 .expect("the first pass found the slot");
-            asked_members.clear();
-            asked_members.extend(slot.state.leader.into_iter().chain([slot.member]));
-            loop {
-                let is_needed = !slot
-                    .state
-                    .configuration
-                    .is_quorum(|voter| asked_members.contains(&voter));
-                let voter =
-                    (is_needed || is_retry).then(|| attempt.choose_voter(slot, &asked_members));
-                let Some(voter) = voter.flatten() else {
-                    break;
-                };
-                asked_members.push(voter);
-                attempt.ask_member(slot, voter, is_needed);
+            attempt.ask_voters(peers, slot, latch, now);
+            if is_retry {
+                (0..slot.observations.len())
+                    .for_each(|position| attempt.ask_member(peers, slot, position, None));
             }
         }
-        let take_request = |node_id| {
-            Some((
-                node_id,
-                attempt
-                    .peers
-                    .get_mut(&node_id)?
-                    .take_request(self.last_ticket, now)?,
-            ))
-        };
-        attempt
-            .asked_nodes
-            .iter()
-            .copied()
-            .filter_map(take_request)
+        let peer_indexes = attempt.asked_peer_indexes.drain(..);
+        peer_indexes
+            .filter_map(|index| peers[index].take_request(self.last_ticket, now))
             .collect()
     }
 
-    pub fn record_answers(&mut self, node_id: NodeId, ticket: Ticket, answers: &[(Query, Answer)]) {
+    pub fn record_answers(&mut self, ticket: Ticket, answers: &[(Query, Answer)]) {
         for (query, answer) in answers {
-            let Some(slot) = self.slots.get_mut(&query.from) else {
-                continue;
-            };
-            let observation = slot.get_or_add_observation(Member {
-                replica_id: query.to,
-                node_id,
-            });
-            if ticket > observation.ticket {
+            if let Some(slot) = self.slots.get_mut(&query.from)
+                && let mut observations = slot.observations.iter_mut()
+                && let Some(observation) =
+                    observations.find(|observation| observation.member.replica_id == query.to)
+                && ticket > observation.ticket
+            {
                 (observation.ticket, observation.answer) = (ticket, *answer);
                 slot.confirm_read_index(self.last_ticket);
             }
@@ -336,8 +173,8 @@ impl Table {
         &mut self,
         node_id: NodeId,
         ticket: Ticket,
-    ) -> (Vec<Latch>, Option<(Ticket, Vec<Query>)>) {
-        let peer = self.peers.entry(node_id).or_default();
+    ) -> (Vec<Latch>, Option<OutgoingRequest>) {
+        let peer = &mut self.peers[self.peer_indexes[&node_id]];
         self.last_ticket += 1;
         (
             peer.take_latches(ticket),
@@ -346,49 +183,72 @@ impl Table {
     }
 }
 
-/// The peers that one attempt of a read asks.
-struct Attempt<'a> {
-    peers: &'a mut BTreeMap<NodeId, PeerQueue>,
-    latch: Latch,
-    now: Instant,
-    asked_nodes: Vec<NodeId>,
+/// The working memory of one `queue_queries` call, kept to avoid allocations under the lock.
+#[derive(Default)]
+struct Attempt {
+    asked_peer_indexes: Vec<usize>,
+    /// The groups that have a choice of peers. They come last, and prefer those already asked.
+    flexible_replica_ids: Vec<ReplicaId>,
+    asked_members: Vec<Member>,
 }
 
-impl Attempt<'_> {
-    fn ask_member(&mut self, slot: &mut Slot, member: Member, is_awaited: bool) {
-        if member == slot.member {
-            return;
+impl Attempt {
+    fn ask_member(
+        &mut self,
+        peers: &mut [PeerQueue],
+        slot: &mut Slot,
+        position: usize,
+        latch: Option<&Latch>,
+    ) {
+        let observation = &mut slot.observations[position];
+        let peer = &mut peers[observation.peer_index];
+        if !latch.is_some_and(|latch| peer.has_latch(latch)) {
+            self.asked_peer_indexes.push(observation.peer_index);
+            peer.latches.extend(latch.cloned());
         }
-        let peer = self.peers.entry(member.node_id).or_default();
-        if !peer.has_latch(&self.latch) {
-            self.asked_nodes.push(member.node_id);
-            if is_awaited {
-                peer.add_latch(&self.latch);
-            }
-        }
-        let observation = slot.get_or_add_observation(member);
-        if observation.queued_after.replace(peer.last_ticket) != Some(peer.last_ticket) {
+        if observation.queued_after != Some(peer.last_ticket) {
+            observation.queued_after = Some(peer.last_ticket);
             peer.queries.push(Query {
                 from: slot.member.replica_id,
-                to: member.replica_id,
+                to: observation.member.replica_id,
             });
         }
     }
 
-    /// A dead or slow peer has an overdue request, so it delays only the reads that discover it.
-    fn choose_voter(&self, slot: &Slot, asked_members: &[Member]) -> Option<Member> {
-        let voters = slot.state.configuration.list_voters();
-        voters
-            .filter(|voter| !asked_members.contains(voter))
-            .min_by_key(|voter| {
-                let peer = self.peers.get(&voter.node_id);
-                let observation = slot.find_observation(*voter);
-                (
-                    observation
-                        .is_some_and(|observation| observation.answer.term > slot.state.term),
-                    peer.is_some_and(|peer| peer.is_overdue(self.now)),
-                    !peer.is_some_and(|peer| peer.has_latch(&self.latch)),
-                )
-            })
+    /// Asks voters until they form a quorum with the local replica and the leader. A dead or slow
+    /// peer has an overdue request, so it delays only the reads that discover it.
+    fn ask_voters(
+        &mut self,
+        peers: &mut [PeerQueue],
+        slot: &mut Slot,
+        latch: &Latch,
+        now: Instant,
+    ) {
+        self.asked_members.clear();
+        self.asked_members
+            .extend(slot.state.leader.into_iter().chain([slot.member]));
+        loop {
+            let (position, choice) = slot
+                .observations
+                .iter()
+                .enumerate()
+                .filter(|(_, observation)| !self.asked_members.contains(&observation.member))
+                .min_by_key(|(_, observation)| {
+                    let peer = &peers[observation.peer_index];
+                    let has_refused = observation.answer.term > slot.state.term;
+                    (has_refused, peer.is_overdue(now), !peer.has_latch(latch))
+                })
+                .expect("all voters form a quorum");
+            self.asked_members.push(choice.member);
+            let is_quorum = choice.completes_quorum
+                || slot
+                    .state
+                    .configuration
+                    .is_quorum(|voter| self.asked_members.contains(&voter));
+            self.ask_member(peers, slot, position, Some(latch));
+            if is_quorum {
+                return;
+            }
+        }
     }
 }
