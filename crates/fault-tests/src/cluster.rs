@@ -63,7 +63,10 @@ impl TestCluster {
             host.update_options(&update_options);
             host.restart_process();
         }
-        wait_until(RECOVERY_TIMEOUT, || cluster.list_hosts().iter().all(Host::is_ready)).await;
+        wait_until(RECOVERY_TIMEOUT, || {
+            cluster.list_hosts().iter().all(Host::is_ready)
+        })
+        .await;
         cluster.wait_for_convergence().await;
         cluster
     }
@@ -93,35 +96,49 @@ impl TestCluster {
 
     /// Returns the host whose latest process has joined as `node_id`.
     pub fn find_host(&self, node_id: NodeId) -> Option<Host> {
-        self.hosts.lock().iter().find(|host| host.find_node_id() == Some(node_id)).cloned()
+        self.hosts
+            .lock()
+            .iter()
+            .find(|host| host.find_node_id() == Some(node_id))
+            .cloned()
     }
 
     /// Returns a random element of `items`, unless it is empty.
     pub fn choose_item<T>(&self, items: impl IntoIterator<Item = T>) -> Option<T> {
         let mut items = Vec::from_iter(items);
-        (!items.is_empty()).then(|| items.swap_remove(self.simulation.generate_in_range(0..items.len())))
+        (!items.is_empty())
+            .then(|| items.swap_remove(self.simulation.generate_in_range(0..items.len())))
     }
 
     /// Returns a random host, which runs a process if any host does.
     pub fn choose_host(&self) -> Host {
-        self.choose_item(self.list_running_hosts()).unwrap_or_else(|| self.get_host(0))
+        self.choose_item(self.list_running_hosts())
+            .unwrap_or_else(|| self.get_host(0))
     }
 
     /// Returns the newest map that a node has published. Its version never decreases.
     pub fn load_latest_map(&self) -> Arc<ShardMap> {
         let (hosts, mut latest_map) = (self.hosts.lock(), self.latest_map.lock());
-        let maps = hosts.iter().filter_map(Host::load_map).chain(latest_map.take());
+        let maps = hosts
+            .iter()
+            .filter_map(Host::load_map)
+            .chain(latest_map.take());
         *latest_map = maps.max_by_key(|map| map.version);
         latest_map.clone().expect("a node has joined the cluster")
     }
 
     pub fn get_collection(&self, name: &str) -> Arc<Collection> {
         let map = self.load_latest_map();
-        map.resolve_name(name).unwrap_or_else(|| panic!("collection {name} does not exist")).clone()
+        map.resolve_name(name)
+            .unwrap_or_else(|| panic!("collection {name} does not exist"))
+            .clone()
     }
 
     /// Spawns a task that no fault affects.
-    pub fn spawn_task<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> Task<T> {
+    pub fn spawn_task<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
         self.client_runtime.spawn_task(future)
     }
 
@@ -129,13 +146,20 @@ impl TestCluster {
     pub async fn measure_interval<T>(&self, request: impl Future<Output = T>) -> (Interval, T) {
         let call_time = self.generate_timestamp_us();
         let output = request.await;
-        (Interval { call_time, return_time: self.generate_timestamp_us() }, output)
+        (
+            Interval {
+                call_time,
+                return_time: self.generate_timestamp_us(),
+            },
+            output,
+        )
     }
 
     /// Increases strictly, so that a history orders the events of one virtual instant.
     fn generate_timestamp_us(&self) -> u64 {
         let mut timestamp_us = self.last_timestamp_us.lock();
-        *timestamp_us = (*timestamp_us + 1).max(self.simulation.get_elapsed_time().as_micros() as u64);
+        *timestamp_us =
+            (*timestamp_us + 1).max(self.simulation.get_elapsed_time().as_micros() as u64);
         *timestamp_us
     }
 
@@ -146,16 +170,23 @@ impl TestCluster {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let request = &request;
-        self.retry_on_hosts(|host| async move { host.run_request(request).await }).await
+        self.retry_on_hosts(|host| async move { host.run_request(request).await })
+            .await
     }
 
     /// Calls `attempt` with random hosts until it succeeds. Panics after [`RECOVERY_TIMEOUT`].
-    pub async fn retry_on_hosts<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn(Host) -> F) -> T {
+    pub async fn retry_on_hosts<T, F: Future<Output = Result<T>>>(
+        &self,
+        attempt: impl Fn(Host) -> F,
+    ) -> T {
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         loop {
             match attempt(self.choose_host()).await {
                 Ok(output) => return output,
-                Err(error) => assert!(Instant::now() < deadline, "a request still fails after {RECOVERY_TIMEOUT:?}: {error}"),
+                Err(error) => assert!(
+                    Instant::now() < deadline,
+                    "a request still fails after {RECOVERY_TIMEOUT:?}: {error}"
+                ),
             }
             sleep(RETRY_DELAY).await;
         }
@@ -166,10 +197,16 @@ impl TestCluster {
 fn create_host(simulation: &Simulation, index: usize, join_host_count: usize) -> Host {
     let format_address = |index| format!("host{index}:7000");
     let cluster_options = ClusterOptions {
-        location: NodeLocation { peer_address: format_address(index), rack: format!("rack{}", index % RACK_COUNT) },
+        location: NodeLocation {
+            peer_address: format_address(index),
+            rack: format!("rack{}", index % RACK_COUNT),
+        },
         bootstrap: index == 0,
         join_addresses: (0..join_host_count).map(format_address).collect(),
-        policy: ControllerPolicy { rebuild_delay: REBUILD_DELAY, ..ControllerPolicy::default() },
+        policy: ControllerPolicy {
+            rebuild_delay: REBUILD_DELAY,
+            ..ControllerPolicy::default()
+        },
     };
     let mut options = NodeOptions::new(format_address(index), cluster_options);
     options.storage = StorageOptions::with_tiny_thresholds();

@@ -1,6 +1,11 @@
 //! The check that a cluster without faults reaches a stable, fully replicated state.
 
-use std::{collections::BTreeSet, path::{Path, PathBuf}, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use liveshard_model::{Payload, PointId};
 use liveshard_replica::ShardReplica;
@@ -44,41 +49,89 @@ impl TestCluster {
 
     fn check_convergence(&self) -> Result<(), String> {
         let (map, hosts) = (self.load_latest_map(), self.list_running_hosts());
-        require!(map.metadata_group.change.is_none(), "unfinished change of {:?}", map.metadata_group);
+        require!(
+            map.metadata_group.change.is_none(),
+            "unfinished change of {:?}",
+            map.metadata_group
+        );
         for shard in map.iter_shards() {
             self.check_shard(shard)?;
         }
-        require!(map.queued_transfers.is_empty(), "G6: queued {:?}", map.queued_transfers);
-        require!(map.pending_rebinds.is_empty(), "pending {:?}", map.pending_rebinds);
+        require!(
+            map.queued_transfers.is_empty(),
+            "G6: queued {:?}",
+            map.queued_transfers
+        );
+        require!(
+            map.pending_rebinds.is_empty(),
+            "pending {:?}",
+            map.pending_rebinds
+        );
         for host in &hosts {
-            let (name, version) = (host.machine.get_name(), host.load_map().map(|map| map.version));
+            let (name, version) = (
+                host.machine.get_name(),
+                host.load_map().map(|map| map.version),
+            );
             require!(host.is_ready(), "{name} is not ready");
-            require!(version == Some(map.version), "{name} has {version:?}, expected {:?}", map.version);
-            require!(map.nodes.contains_key(&host.get_node_id()), "{name} is not a member");
-            assert_eq!(host.load_map().as_ref(), Some(&map), "{name} has a divergent map");
+            require!(
+                version == Some(map.version),
+                "{name} has {version:?}, expected {:?}",
+                map.version
+            );
+            require!(
+                map.nodes.contains_key(&host.get_node_id()),
+                "{name} is not a member"
+            );
+            assert_eq!(
+                host.load_map().as_ref(),
+                Some(&map),
+                "{name} has a divergent map"
+            );
             check_files(host, &map)?;
         }
         let is_stopped = |id: &&_| hosts.iter().all(|host| host.get_node_id() != **id);
         let observations = Observations {
-            unreachable_durations: map.nodes.keys().filter(is_stopped).map(|&id| (id, Duration::MAX)).collect(),
+            unreachable_durations: map
+                .nodes
+                .keys()
+                .filter(is_stopped)
+                .map(|&id| (id, Duration::MAX))
+                .collect(),
             ..Observations::default()
         };
-        let planner = Planner { map: &map, observations: &observations, policy: ControllerPolicy::default() };
+        let planner = Planner {
+            map: &map,
+            observations: &observations,
+            policy: ControllerPolicy::default(),
+        };
         let commands = planner.plan_commands();
-        require!(commands.is_empty(), "the controller has not submitted {commands:?}");
+        require!(
+            commands.is_empty(),
+            "the controller has not submitted {commands:?}"
+        );
         Ok(())
     }
 
     fn check_shard(&self, shard: &Shard) -> Result<(), String> {
-        require!(shard.transfer.is_none(), "G6: unfinished {:?}", shard.transfer);
-        let expected_ids: BTreeSet<_> = shard.replicas.iter().map(|replica| replica.replica_id).collect();
+        require!(
+            shard.transfer.is_none(),
+            "G6: unfinished {:?}",
+            shard.transfer
+        );
+        let expected_ids: BTreeSet<_> = shard
+            .replicas
+            .iter()
+            .map(|replica| replica.replica_id)
+            .collect();
         for (host, replica) in self.list_replicas(shard)? {
             let status = replica.get_group().get_status();
             let members = status.effective_configuration.list_members();
             let member_ids: BTreeSet<_> = members.map(|member| member.replica_id).collect();
             require!(
                 status.has_caught_up && status.leader.is_some() && member_ids == expected_ids,
-                "shard {} with the replicas {expected_ids:?} has {status:?} on {}", shard.key, host.machine.get_name()
+                "shard {} with the replicas {expected_ids:?} has {status:?} on {}",
+                shard.key,
+                host.machine.get_name()
             );
         }
         Ok(())
@@ -90,20 +143,33 @@ impl TestCluster {
             host.find_replica(shard.key).map(|replica| (host, replica))
         };
         (shard.replicas.iter())
-            .map(|replica| find_replica(replica.node_id).ok_or_else(|| format!("{replica:?} of shard {} is not running", shard.key)))
+            .map(|replica| {
+                find_replica(replica.node_id)
+                    .ok_or_else(|| format!("{replica:?} of shard {} is not running", shard.key))
+            })
             .collect()
     }
 
     async fn compare_replicas(&self, shard: &Shard) -> Result<(), String> {
         let mut first_content = None;
         for (host, replica) in self.list_replicas(shard)? {
-            let content = host.run_request(|_| read_content(replica)).await.map_err(|error| error.to_string())?;
+            let content = host
+                .run_request(|_| read_content(replica))
+                .await
+                .map_err(|error| error.to_string())?;
             let expected = first_content.get_or_insert_with(|| content.clone());
-            let index = content.iter().zip(&*expected).take_while(|(left, right)| left == right).count();
+            let index = content
+                .iter()
+                .zip(&*expected)
+                .take_while(|(left, right)| left == right)
+                .count();
             require!(
                 content == *expected,
                 "shard {} has {:?} on {}, but {:?} on its first replica",
-                shard.key, content.get(index), host.machine.get_name(), expected.get(index)
+                shard.key,
+                content.get(index),
+                host.machine.get_name(),
+                expected.get(index)
             );
         }
         Ok(())
@@ -113,7 +179,10 @@ impl TestCluster {
 async fn poll_condition(check_condition: impl AsyncFn() -> Result<(), String>) {
     let deadline = Instant::now() + RECOVERY_TIMEOUT;
     while let Err(reason) = check_condition().await {
-        assert!(Instant::now() < deadline, "no convergence within {RECOVERY_TIMEOUT:?}: {reason}");
+        assert!(
+            Instant::now() < deadline,
+            "no convergence within {RECOVERY_TIMEOUT:?}: {reason}"
+        );
         sleep(POLL_INTERVAL).await;
     }
 }
@@ -126,8 +195,12 @@ fn check_files(host: &Host, map: &ShardMap) -> Result<(), String> {
     for directory in ["outdated", "replicas", "staging", "trash"] {
         for path in host.machine.get_disk().list_files(directory) {
             require!(
-                replica_directories.iter().any(|directory| path.starts_with(directory)),
-                "{} has leaked {}", host.machine.get_name(), path.display()
+                replica_directories
+                    .iter()
+                    .any(|directory| path.starts_with(directory)),
+                "{} has leaked {}",
+                host.machine.get_name(),
+                path.display()
             );
         }
     }
@@ -141,8 +214,16 @@ async fn read_content(replica: Arc<ShardReplica>) -> liveshard_model::Result<Rep
     let payloads = view.read_payloads(&rows).await?;
     let mut vectors = vec![Vec::new(); rows.len()];
     for column in view.iterate_vector_columns() {
-        let (indexes, rows): (Vec<_>, Vec<_>) = rows.iter().copied().enumerate().filter(|&(_, row)| column.has_vector(row)).unzip();
-        for (index, vector) in indexes.into_iter().zip(column.read_vectors(&rows).await?.iter()) {
+        let (indexes, rows): (Vec<_>, Vec<_>) = rows
+            .iter()
+            .copied()
+            .enumerate()
+            .filter(|&(_, row)| column.get_rows().contains(row))
+            .unzip();
+        for (index, vector) in indexes
+            .into_iter()
+            .zip(column.read_vectors(&rows).await?.iter())
+        {
             vectors[index].extend_from_slice(vector);
         }
     }

@@ -27,8 +27,16 @@ struct State {
 impl Host {
     pub(crate) fn new(index: usize, machine: SimulatedNode, options: NodeOptions) -> Self {
         machine.kill_process();
-        let state = State { options, node: Node::new(), exit: None };
-        Self { index, machine, state: Arc::new(Mutex::new(state)) }
+        let state = State {
+            options,
+            node: Node::new(),
+            exit: None,
+        };
+        Self {
+            index,
+            machine,
+            state: Arc::new(Mutex::new(state)),
+        }
     }
 
     /// Takes effect at the next restart.
@@ -46,7 +54,10 @@ impl Host {
             state.options.clone()
         };
         let run_process = async move {
-            match node.run_until_exit(host.machine.get_runtime(), options).await {
+            match node
+                .run_until_exit(host.machine.get_runtime(), options)
+                .await
+            {
                 Ok(Exit::Rejoin) => host.restart_process(),
                 exit => {
                     tracing::error!(?exit, "the process exited");
@@ -84,7 +95,8 @@ impl Host {
     }
 
     pub fn get_node_id(&self) -> NodeId {
-        self.find_node_id().expect("the node has joined the cluster")
+        self.find_node_id()
+            .expect("the node has joined the cluster")
     }
 
     /// `None` until the latest process has joined the cluster.
@@ -95,7 +107,10 @@ impl Host {
     /// Returns the replica or learner of `shard_key` that runs on this host.
     pub fn find_replica(&self, shard_key: ShardKey) -> Option<Arc<ShardReplica>> {
         let table = self.get_node().get_reconciler()?.load_table();
-        table.get(&shard_key).filter(|_| self.machine.is_running()).cloned()
+        table
+            .get(&shard_key)
+            .filter(|_| self.machine.is_running())
+            .cloned()
     }
 
     /// Runs `request` as a task of the node. Dropping the future cancels the request, like a client
@@ -110,7 +125,12 @@ impl Host {
         if !self.machine.is_running() {
             return Err(Error::Unavailable(format!("{name} refused the connection")));
         }
-        let task = self.machine.get_runtime().spawn_task(request(self.get_node()));
-        task.try_join().await.ok_or_else(|| Error::UnknownOutcome(format!("{name} stopped during the request")))?
+        let task = self
+            .machine
+            .get_runtime()
+            .spawn_task(request(self.get_node()));
+        task.try_join()
+            .await
+            .ok_or_else(|| Error::UnknownOutcome(format!("{name} stopped during the request")))?
     }
 }

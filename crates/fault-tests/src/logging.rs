@@ -25,6 +25,9 @@ pub(crate) fn initialize_logging(start_time: Instant) {
 }
 
 fn write_virtual_time(writer: &mut Writer<'_>) -> fmt::Result {
-    let elapsed = START_TIME.get().map(|time| time.elapsed()).unwrap_or_default();
+    let elapsed = START_TIME
+        .get()
+        .map(|time| time.elapsed())
+        .unwrap_or_default();
     write!(writer, "{:8.3}", elapsed.as_secs_f64())
 }

@@ -9,7 +9,10 @@ const UPDATE_ID_FIELD: &str = "update_id";
 const DIMENSION: usize = 8;
 
 pub fn create_collection_request(shard_count: u32, replication_factor: u32) -> CreateCollection {
-    let params = VectorParams { dimension: DIMENSION, distance: Distance::Euclid };
+    let params = VectorParams {
+        dimension: DIMENSION,
+        distance: Distance::Euclid,
+    };
     CreateCollection {
         vectors: [(VectorName::new(), params)].into(),
         shard_count: Some(shard_count),
@@ -28,12 +31,17 @@ pub fn create_point(key: Key, upsert_id: WriteId) -> Point {
 }
 
 pub(crate) fn create_vector(key: Key, upsert_id: WriteId) -> Vector {
-    let bytes: [u8; DIMENSION] = PointId::Integer(key << 32 ^ upsert_id).compute_hash().to_le_bytes();
+    let bytes: [u8; DIMENSION] = PointId::Integer(key << 32 ^ upsert_id)
+        .compute_hash()
+        .to_le_bytes();
     bytes.into_iter().map(f32::from).collect()
 }
 
 fn create_payload(field: &str, write_id: WriteId) -> Payload {
-    Payload::from_object(&JsonObject::from_iter([(field.to_owned(), json!(write_id))]))
+    Payload::from_object(&JsonObject::from_iter([(
+        field.to_owned(),
+        json!(write_id),
+    )]))
 }
 
 pub(crate) fn to_point_ids<C: FromIterator<PointId>>(keys: &[Key]) -> C {
@@ -48,21 +56,31 @@ pub(crate) fn to_key(id: PointId) -> Key {
 }
 
 pub(crate) fn create_key_filter(keys: &[Key]) -> Filter {
-    Filter { must: vec![Condition::HasId(to_point_ids(keys))], ..Filter::default() }
+    Filter {
+        must: vec![Condition::HasId(to_point_ids(keys))],
+        ..Filter::default()
+    }
 }
 
 pub(crate) fn create_full_projection() -> Projection {
-    Projection { payload: PayloadSelector::All, vectors: VectorSelector::All }
+    Projection {
+        payload: PayloadSelector::All,
+        vectors: VectorSelector::All,
+    }
 }
 
 pub(crate) fn create_write_request(keys: &[Key], write: Write) -> WriteRequest {
     let selector = match write {
-        Write::Upsert(id) => return WriteRequest::Upsert(keys.iter().map(|&key| create_point(key, id)).collect()),
+        Write::Upsert(id) => {
+            return WriteRequest::Upsert(keys.iter().map(|&key| create_point(key, id)).collect());
+        }
         Write::Update(_) | Write::Delete => PointSelector::Ids(to_point_ids(keys)),
         Write::UpdateIf { upsert_id, .. } | Write::DeleteIf { upsert_id } => {
             let mut filter = create_key_filter(keys);
             filter.must.push(Condition::Field {
-                key: UPSERT_ID_FIELD.parse().expect("the field name is a valid path"),
+                key: UPSERT_ID_FIELD
+                    .parse()
+                    .expect("the field name is a valid path"),
                 predicate: Predicate::MatchAny([MatchValue::Integer(upsert_id as i64)].into()),
             });
             PointSelector::Filter(filter)
@@ -70,7 +88,10 @@ pub(crate) fn create_write_request(keys: &[Key], write: Write) -> WriteRequest {
     };
     let change = match write {
         Write::Update(update_id) | Write::UpdateIf { update_id, .. } => {
-            PointChange::UpdatePayload(PayloadUpdate::Merge { payload: create_payload(UPDATE_ID_FIELD, update_id), key: None })
+            PointChange::UpdatePayload(PayloadUpdate::Merge {
+                payload: create_payload(UPDATE_ID_FIELD, update_id),
+                key: None,
+            })
         }
         _ => PointChange::Delete,
     };
@@ -80,14 +101,28 @@ pub(crate) fn create_write_request(keys: &[Key], write: Write) -> WriteRequest {
 /// Panics unless the payload and the vector of `record` belong to one upsert.
 pub(crate) fn parse_record(record: &Record) -> (Key, Observation) {
     let key = to_key(record.id);
-    let payload = record.payload.as_ref().expect("the payload was selected").to_object();
+    let payload = record
+        .payload
+        .as_ref()
+        .expect("the payload was selected")
+        .to_object();
     let get_write_id = |field| payload.get(field).and_then(serde_json::Value::as_u64);
-    let upsert_id = get_write_id(UPSERT_ID_FIELD).unwrap_or_else(|| panic!("G2: no client wrote {record:?}"));
+    let upsert_id =
+        get_write_id(UPSERT_ID_FIELD).unwrap_or_else(|| panic!("G2: no client wrote {record:?}"));
     assert_eq!(
         record.vectors.as_ref().and_then(|vectors| vectors.get("")),
         Some(&create_vector(key, upsert_id)),
         "G2: the vector of key {key} does not belong to upsert {upsert_id}"
     );
-    let value = Value { upsert_id, update_id: get_write_id(UPDATE_ID_FIELD) };
-    (key, Observation { value, version: Some(record.version) })
+    let value = Value {
+        upsert_id,
+        update_id: get_write_id(UPDATE_ID_FIELD),
+    };
+    (
+        key,
+        Observation {
+            value,
+            version: Some(record.version),
+        },
+    )
 }

@@ -22,19 +22,35 @@ struct PresenceChange {
     is_conditional: bool,
 }
 
-pub(crate) fn check_counts(counts: &[Count], operations: &BTreeMap<Key, Vec<Operation>>) -> Vec<Violation> {
+pub(crate) fn check_counts(
+    counts: &[Count],
+    operations: &BTreeMap<Key, Vec<Operation>>,
+) -> Vec<Violation> {
     let changes: BTreeMap<_, Vec<_>> = operations
         .iter()
-        .map(|(key, operations)| (key, operations.iter().filter_map(to_presence_change).collect()))
+        .map(|(key, operations)| {
+            (
+                key,
+                operations.iter().filter_map(to_presence_change).collect(),
+            )
+        })
         .collect();
-    let check_count = |&Count { interval, ref keys, count }| {
+    let check_count = |&Count {
+                           interval,
+                           ref keys,
+                           count,
+                       }| {
         let (mut min_count, mut max_count) = (0, 0);
         for changes in keys.iter().filter_map(|key| changes.get(key)) {
             min_count += u64::from(!is_presence_possible(changes, interval, false));
             max_count += u64::from(is_presence_possible(changes, interval, true));
         }
         let expected = min_count..=max_count;
-        (!expected.contains(&count)).then_some(Violation::WrongCount { interval, count, expected })
+        (!expected.contains(&count)).then_some(Violation::WrongCount {
+            interval,
+            count,
+            expected,
+        })
     };
     counts.iter().filter_map(check_count).collect()
 }
@@ -45,7 +61,10 @@ fn to_presence_change(operation: &Operation) -> Option<PresenceChange> {
     };
     let interval = match outcome {
         Outcome::Acknowledged => operation.interval,
-        Outcome::Unknown => Interval { return_time: u64::MAX, ..operation.interval },
+        Outcome::Unknown => Interval {
+            return_time: u64::MAX,
+            ..operation.interval
+        },
         Outcome::Refused => return None,
     };
     let (is_present, is_conditional) = match write {
@@ -54,7 +73,11 @@ fn to_presence_change(operation: &Operation) -> Option<PresenceChange> {
         Write::DeleteIf { .. } => (false, true),
         Write::Update(_) | Write::UpdateIf { .. } => return None,
     };
-    Some(PresenceChange { interval, is_present, is_conditional })
+    Some(PresenceChange {
+        interval,
+        is_present,
+        is_conditional,
+    })
 }
 
 /// Whether the key's presence can equal `is_present` at some instant of `interval`.

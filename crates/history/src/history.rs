@@ -55,7 +55,11 @@ impl History {
                 self.record_action(interval, key, Action::ReadPresence);
             }
         } else {
-            self.counts.push(Count { interval, keys, count });
+            self.counts.push(Count {
+                interval,
+                keys,
+                count,
+            });
         }
     }
 
@@ -76,8 +80,14 @@ impl History {
     }
 
     fn record_action(&mut self, interval: Interval, key: Key, action: Action) {
-        assert!(interval.call_time <= interval.return_time, "{interval:?} is reversed");
-        self.operations.entry(key).or_default().push(Operation { interval, action });
+        assert!(
+            interval.call_time <= interval.return_time,
+            "{interval:?} is reversed"
+        );
+        self.operations
+            .entry(key)
+            .or_default()
+            .push(Operation { interval, action });
     }
 }
 
@@ -85,10 +95,18 @@ impl History {
 fn check_versions(key: Key, operations: &[Operation]) -> Result<(), Violation> {
     let mut versions = BTreeMap::new();
     for operation in operations {
-        if let Action::Read(Some(Observation { value, version: Some(version) })) = operation.action {
+        if let Action::Read(Some(Observation {
+            value,
+            version: Some(version),
+        })) = operation.action
+        {
             let first_version = *versions.entry(value).or_insert(version);
             if first_version != version {
-                return Err(Violation::AppliedTwice { key, value, versions: [first_version, version] });
+                return Err(Violation::AppliedTwice {
+                    key,
+                    value,
+                    versions: [first_version, version],
+                });
             }
         }
     }

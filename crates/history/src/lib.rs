@@ -10,5 +10,7 @@ mod register;
 mod violation;
 
 pub use history::History;
-pub use operation::{Action, Interval, Key, Observation, Operation, Outcome, Value, Write, WriteId};
+pub use operation::{
+    Action, Interval, Key, Observation, Operation, Outcome, Value, Write, WriteId,
+};
 pub use violation::Violation;

@@ -39,9 +39,14 @@ pub enum Write {
     Update(WriteId),
     Delete,
     /// A payload update whose filter matches only the point written by `upsert_id`.
-    UpdateIf { upsert_id: WriteId, update_id: WriteId },
+    UpdateIf {
+        upsert_id: WriteId,
+        update_id: WriteId,
+    },
     /// A deletion whose filter matches only the point written by `upsert_id`.
-    DeleteIf { upsert_id: WriteId },
+    DeleteIf {
+        upsert_id: WriteId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

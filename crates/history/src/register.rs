@@ -37,7 +37,9 @@ impl Register {
     /// Returns `None` if `action` is impossible in this state.
     fn apply_action(&mut self, action: Action) -> Option<()> {
         match action {
-            Action::Read(Some(point)) => (self.content == Content::Present(point.value)).then_some(())?,
+            Action::Read(Some(point)) => {
+                (self.content == Content::Present(point.value)).then_some(())?
+            }
             Action::Read(None) => self.require_absence()?,
             Action::ReadPresence => self.require_presence()?,
             Action::Write(write, Outcome::Acknowledged) => self.apply_write(write)?,
@@ -49,8 +51,14 @@ impl Register {
 
     fn apply_write(&mut self, write: Write) -> Option<()> {
         match write {
-            Write::Upsert(upsert_id) => self.content = Content::Present(Value { upsert_id, update_id: None }),
-            Write::UpdateIf { upsert_id, .. } | Write::DeleteIf { upsert_id } if !self.has_upsert_id(upsert_id) => {}
+            Write::Upsert(upsert_id) => {
+                self.content = Content::Present(Value {
+                    upsert_id,
+                    update_id: None,
+                })
+            }
+            Write::UpdateIf { upsert_id, .. } | Write::DeleteIf { upsert_id }
+                if !self.has_upsert_id(upsert_id) => {}
             Write::Update(update_id) | Write::UpdateIf { update_id, .. } => {
                 self.require_presence()?;
                 if let Content::Present(value) = &mut self.content {
@@ -88,7 +96,12 @@ impl Register {
 
     fn require_absence(&mut self) -> Option<()> {
         // An upsert id never recurs, so a pending `DeleteIf` need not be removed when it applies.
-        if self.content != Content::Absent && !self.pending_delete_ids.iter().any(|&id| self.has_upsert_id(id)) {
+        if self.content != Content::Absent
+            && !self
+                .pending_delete_ids
+                .iter()
+                .any(|&id| self.has_upsert_id(id))
+        {
             self.pending_delete_count = self.pending_delete_count.checked_sub(1)?;
         }
         self.content = Content::Absent;
@@ -115,8 +128,13 @@ pub(crate) fn check_linearizability(key: Key, operations: &[Operation]) -> Resul
     if is_linearizable(operations) {
         return Ok(());
     }
-    let return_times = operations.iter().map(|operation| operation.interval.return_time).sorted().collect_vec();
-    let index = return_times.partition_point(|&time| is_linearizable(&truncate_history(operations, time)));
+    let return_times = operations
+        .iter()
+        .map(|operation| operation.interval.return_time)
+        .sorted()
+        .collect_vec();
+    let index =
+        return_times.partition_point(|&time| is_linearizable(&truncate_history(operations, time)));
     let mut operations = truncate_history(operations, return_times[index]);
     operations.sort_by_key(|operation| operation.interval.return_time);
     operations.drain(..operations.len().saturating_sub(MAX_REPORTED_OPERATIONS));
@@ -127,9 +145,10 @@ pub(crate) fn check_linearizability(key: Key, operations: &[Operation]) -> Resul
 fn truncate_history(operations: &[Operation], end_time: u64) -> Vec<Operation> {
     let truncate_operation = |&operation: &Operation| match operation.action {
         _ if operation.interval.return_time <= end_time => Some(operation),
-        Action::Write(write, _) if operation.interval.call_time <= end_time => {
-            Some(Operation { action: Action::Write(write, Outcome::Unknown), ..operation })
-        }
+        Action::Write(write, _) if operation.interval.call_time <= end_time => Some(Operation {
+            action: Action::Write(write, Outcome::Unknown),
+            ..operation
+        }),
         _ => None,
     };
     operations.iter().filter_map(truncate_operation).collect()
@@ -137,11 +156,15 @@ fn truncate_history(operations: &[Operation], end_time: u64) -> Vec<Operation> {
 
 fn is_linearizable(operations: &[Operation]) -> bool {
     let observation_times = find_first_observation_times(operations);
-    let bound_operation = |&Operation { interval, mut action }| {
+    let bound_operation = |&Operation {
+                               interval,
+                               mut action,
+                           }| {
         let mut return_time = interval.return_time;
         if let Action::Write(write, Outcome::Unknown) = action {
             return_time = interval.call_time;
-            if let Write::Upsert(id) | Write::Update(id) | Write::UpdateIf { update_id: id, .. } = write
+            if let Write::Upsert(id) | Write::Update(id) | Write::UpdateIf { update_id: id, .. } =
+                write
                 && let Some(&observation_time) = observation_times.get(&id)
             {
                 action = Action::Write(write, Outcome::Acknowledged);
@@ -163,7 +186,10 @@ fn find_first_observation_times(operations: &[Operation]) -> BTreeMap<WriteId, u
     let mut times = BTreeMap::new();
     for operation in operations {
         if let Action::Read(Some(point)) = operation.action {
-            for id in [Some(point.value.upsert_id), point.value.update_id].into_iter().flatten() {
+            for id in [Some(point.value.upsert_id), point.value.update_id]
+                .into_iter()
+                .flatten()
+            {
                 let time = times.entry(id).or_insert(u64::MAX);
                 *time = operation.interval.return_time.min(*time);
             }

@@ -30,18 +30,33 @@ impl Workload {
 
     async fn run_client(self) {
         let hosts = stream::unfold((), |()| async {
-            let gap_ms = self.cluster.simulation.generate_in_range(1..=MAX_REQUEST_GAP_MS);
+            let gap_ms = self
+                .cluster
+                .simulation
+                .generate_in_range(1..=MAX_REQUEST_GAP_MS);
             sleep(Duration::from_millis(gap_ms)).await;
             let is_running = !self.state.lock().clients.is_empty();
             is_running.then(|| (self.cluster.choose_host(), ()))
         });
-        hosts.for_each_concurrent(MAX_REQUESTS_PER_CLIENT, |host| self.send_random_request(host)).await;
+        hosts
+            .for_each_concurrent(MAX_REQUESTS_PER_CLIENT, |host| {
+                self.send_random_request(host)
+            })
+            .await;
     }
 
     async fn send_random_request(&self, host: Host) {
         let simulation = &self.cluster.simulation;
-        let key_count = if simulation.generate_bool(0.6) { 1 } else { MAX_BATCH_KEY_COUNT };
-        let keys = (0..key_count).map(|_| self.choose_key()).sorted().dedup().collect_vec();
+        let key_count = if simulation.generate_bool(0.6) {
+            1
+        } else {
+            MAX_BATCH_KEY_COUNT
+        };
+        let keys = (0..key_count)
+            .map(|_| self.choose_key())
+            .sorted()
+            .dedup()
+            .collect_vec();
         if simulation.generate_bool(0.3) {
             return self.send_random_read(&host, keys).await;
         }
@@ -50,12 +65,16 @@ impl Workload {
             0..6 => Write::Upsert(write_id),
             6..9 => Write::Update(write_id),
             9 => Write::Delete,
-            10 => Write::UpdateIf { upsert_id, update_id: write_id },
+            10 => Write::UpdateIf {
+                upsert_id,
+                update_id: write_id,
+            },
             _ => Write::DeleteIf { upsert_id },
         };
         // A replica is most likely to be stale immediately after the acknowledgement.
         if self.write_keys(&host, &keys, write).await.is_ok() && simulation.generate_bool(0.4) {
-            self.send_random_read(&self.cluster.choose_host(), keys).await;
+            self.send_random_read(&self.cluster.choose_host(), keys)
+                .await;
         }
     }
 
@@ -80,11 +99,17 @@ impl Workload {
     /// Low keys are far more frequent than high ones, which stay unchanged for long periods.
     pub(super) fn choose_key(&self) -> Key {
         let simulation = &self.cluster.simulation;
-        simulation.generate_in_range(MUTABLE_KEYS.start..=simulation.generate_in_range(MUTABLE_KEYS))
+        simulation
+            .generate_in_range(MUTABLE_KEYS.start..=simulation.generate_in_range(MUTABLE_KEYS))
     }
 
     /// Returns 0, which no write has as its id, for a key without an upsert.
     pub(super) fn get_last_upsert_id(&self, key: Key) -> WriteId {
-        self.state.lock().last_upsert_ids.get(&key).copied().unwrap_or(0)
+        self.state
+            .lock()
+            .last_upsert_ids
+            .get(&key)
+            .copied()
+            .unwrap_or(0)
     }
 }

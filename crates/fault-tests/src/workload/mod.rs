@@ -54,10 +54,19 @@ pub struct WorkloadStatistics {
 impl Workload {
     /// `collection_name` may be an alias. The collection must be empty.
     pub fn new(cluster: &TestCluster, collection_name: &'static str) -> Self {
-        Self { cluster: cluster.clone(), collection_name, state: Arc::default() }
+        Self {
+            cluster: cluster.clone(),
+            collection_name,
+            state: Arc::default(),
+        }
     }
 
-    pub async fn create_collection(cluster: &TestCluster, name: &'static str, shard_count: u32, replication_factor: u32) -> Self {
+    pub async fn create_collection(
+        cluster: &TestCluster,
+        name: &'static str,
+        shard_count: u32,
+        replication_factor: u32,
+    ) -> Self {
         cluster
             .retry_request(|node| async move {
                 let request = create_collection_request(shard_count, replication_factor);
@@ -77,10 +86,14 @@ impl Workload {
             state.static_point_count += point_count;
             FIRST_STATIC_KEY + state.static_point_count
         };
-        for keys in (end_key - point_count..end_key).collect_vec().chunks(LOAD_BATCH_POINT_COUNT) {
+        for keys in (end_key - point_count..end_key)
+            .collect_vec()
+            .chunks(LOAD_BATCH_POINT_COUNT)
+        {
             self.cluster
                 .retry_on_hosts(|host| async move {
-                    self.write_keys(&host, keys, Write::Upsert(self.allocate_write_id())).await
+                    self.write_keys(&host, keys, Write::Upsert(self.allocate_write_id()))
+                        .await
                 })
                 .await;
         }
@@ -109,20 +122,30 @@ impl Workload {
         self.check_history();
         self.cluster.wait_for_convergence().await;
         let keys = &self.list_keys(..);
-        self.cluster.retry_on_hosts(|host| async move { self.retrieve_keys(&host, keys).await }).await;
+        self.cluster
+            .retry_on_hosts(|host| async move { self.retrieve_keys(&host, keys).await })
+            .await;
         self.check_history();
         self.cluster.wait_for_equal_replicas().await;
     }
 
     /// Returns the keys in `range` that may exist.
     fn list_keys(&self, range: impl std::ops::RangeBounds<Key>) -> Vec<Key> {
-        self.state.lock().last_upsert_ids.range(range).map(|(key, _)| *key).collect()
+        self.state
+            .lock()
+            .last_upsert_ids
+            .range(range)
+            .map(|(key, _)| *key)
+            .collect()
     }
 }
 
 pub(crate) fn check_history(name: &str, history: &History) {
     let violations = history.find_violations();
     if let Some(violation) = violations.first() {
-        panic!("{violation}\n(the first of {} violations in `{name}`)", violations.len());
+        panic!(
+            "{violation}\n(the first of {} violations in `{name}`)",
+            violations.len()
+        );
     }
 }

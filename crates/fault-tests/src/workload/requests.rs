@@ -24,15 +24,21 @@ impl Workload {
     /// The future must not be dropped, or the history lacks the write.
     pub async fn write_keys(&self, host: &Host, keys: &[Key], write: Write) -> Result<u64> {
         if let Write::Upsert(id) = write {
-            self.state.lock().last_upsert_ids.extend(keys.iter().map(|&key| (key, id)));
+            self.state
+                .lock()
+                .last_upsert_ids
+                .extend(keys.iter().map(|&key| (key, id)));
         }
         let (name, request) = (self.collection_name, create_write_request(keys, write));
         let send_write = async move |node: Arc<Node>| node.write_points(name, request).await;
-        let (interval, result) = self.send_request(host, RequestKind::Write, send_write).await;
+        let (interval, result) = self
+            .send_request(host, RequestKind::Write, send_write)
+            .await;
         tracing::debug!(host = host.index, name, ?keys, ?write, ?interval, ?result);
         let outcome = match (&result, keys) {
             (Ok(_), _) => Outcome::Acknowledged,
-            (Err(Error::Unavailable(_)), _) | (Err(Error::NotFound(_) | Error::Overloaded(_)), [_]) => Outcome::Refused,
+            (Err(Error::Unavailable(_)), _)
+            | (Err(Error::NotFound(_) | Error::Overloaded(_)), [_]) => Outcome::Refused,
             (Err(_), _) => Outcome::Unknown,
         };
         let history = &mut self.state.lock().history;
@@ -47,7 +53,10 @@ impl Workload {
 
     pub async fn retrieve_keys(&self, host: &Host, keys: &[Key]) -> Result<Points> {
         let (name, ids) = (self.collection_name, to_point_ids(keys));
-        let retrieve = async move |node: Arc<Node>| node.retrieve_points(name, ids, create_full_projection()).await;
+        let retrieve = async move |node: Arc<Node>| {
+            node.retrieve_points(name, ids, create_full_projection())
+                .await
+        };
         let (interval, records) = self.send_read(host, retrieve).await?;
         Ok(self.record_read(interval, keys, &records))
     }
@@ -62,7 +71,10 @@ impl Workload {
         };
         let scroll = async move |node: Arc<Node>| node.scroll_points(name, request).await;
         let (interval, page) = self.send_read(host, scroll).await?;
-        let end = page.next_start_id.map(to_key).map_or(Bound::Unbounded, Bound::Excluded);
+        let end = page
+            .next_start_id
+            .map(to_key)
+            .map_or(Bound::Unbounded, Bound::Excluded);
         let covered_keys = self.list_keys((Bound::Included(start_key), end));
         Ok(self.record_read(interval, &covered_keys, &page.records))
     }
@@ -84,11 +96,17 @@ impl Workload {
 
     /// Counts the distinct `keys`, or all points if `keys` is `None`.
     pub async fn count_keys(&self, host: &Host, keys: Option<&[Key]>) -> Result<u64> {
-        let (name, filter) = (self.collection_name, keys.map(create_key_filter).unwrap_or_default());
+        let (name, filter) = (
+            self.collection_name,
+            keys.map(create_key_filter).unwrap_or_default(),
+        );
         let count_points = async move |node: Arc<Node>| node.count_points(name, filter).await;
         let (interval, count) = self.send_read(host, count_points).await?;
         let keys = keys.map_or_else(|| self.list_keys(..), Vec::from);
-        self.state.lock().history.record_count(interval, keys, count);
+        self.state
+            .lock()
+            .history
+            .record_count(interval, keys, count);
         Ok(count)
     }
 
@@ -107,7 +125,12 @@ impl Workload {
         }
     }
 
-    async fn send_query(&self, host: &Host, request: QueryRequest, covered_keys: &[Key]) -> Result<Points> {
+    async fn send_query(
+        &self,
+        host: &Host,
+        request: QueryRequest,
+        covered_keys: &[Key],
+    ) -> Result<Points> {
         let name = self.collection_name;
         let query = async move |node: Arc<Node>| node.query_points(name, vec![request]).await;
         let (interval, results) = self.send_read(host, query).await?;
@@ -115,15 +138,28 @@ impl Workload {
         Ok(self.record_read(interval, covered_keys, records))
     }
 
-    fn record_read<'a>(&self, interval: Interval, covered_keys: &[Key], records: impl IntoIterator<Item = &'a Record>) -> Points {
+    fn record_read<'a>(
+        &self,
+        interval: Interval,
+        covered_keys: &[Key],
+        records: impl IntoIterator<Item = &'a Record>,
+    ) -> Points {
         let points: Points = records.into_iter().map(parse_record).collect();
         let history = &mut self.state.lock().history;
-        history.record_read(interval, covered_keys.iter().copied(), points.iter().copied());
+        history.record_read(
+            interval,
+            covered_keys.iter().copied(),
+            points.iter().copied(),
+        );
         points
     }
 
     /// Records a missing collection as the absence of all keys.
-    async fn send_read<T, F>(&self, host: &Host, request: impl FnOnce(Arc<Node>) -> F) -> Result<(Interval, T)>
+    async fn send_read<T, F>(
+        &self,
+        host: &Host,
+        request: impl FnOnce(Arc<Node>) -> F,
+    ) -> Result<(Interval, T)>
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
@@ -136,19 +172,34 @@ impl Workload {
         Ok((interval, result?))
     }
 
-    async fn send_request<T, F>(&self, host: &Host, kind: RequestKind, request: impl FnOnce(Arc<Node>) -> F) -> (Interval, Result<T>)
+    async fn send_request<T, F>(
+        &self,
+        host: &Host,
+        kind: RequestKind,
+        request: impl FnOnce(Arc<Node>) -> F,
+    ) -> (Interval, Result<T>)
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let (node, was_ready, start_time) = (host.get_node(), host.is_ready(), Instant::now());
-        let (interval, result) = self.cluster.measure_interval(timeout(REQUEST_TIMEOUT, host.run_request(request))).await;
-        let result = result.unwrap_or_else(|_| Err(Error::UnknownOutcome(format!("no response within {REQUEST_TIMEOUT:?}"))));
+        let (interval, result) = self
+            .cluster
+            .measure_interval(timeout(REQUEST_TIMEOUT, host.run_request(request)))
+            .await;
+        let result = result.unwrap_or_else(|_| {
+            Err(Error::UnknownOutcome(format!(
+                "no response within {REQUEST_TIMEOUT:?}"
+            )))
+        });
         if was_ready && host.machine.is_running() && Arc::ptr_eq(&node, &host.get_node()) {
             let statistics = &mut self.state.lock().statistics;
             let (count, max_latency) = match kind {
                 RequestKind::Read => (&mut statistics.read_count, &mut statistics.max_read_latency),
-                RequestKind::Write => (&mut statistics.write_count, &mut statistics.max_write_latency),
+                RequestKind::Write => (
+                    &mut statistics.write_count,
+                    &mut statistics.max_write_latency,
+                ),
             };
             match &result {
                 Ok(_) | Err(Error::NotFound(_)) => {
