@@ -1,0 +1,59 @@
+# The read barrier
+
+## Problem
+
+G2 requires that a read on any replica sees every acknowledged write, without relying on clocks. A node
+runs a barrier for 30 or more groups on every search, so the cost per group must be far below one
+message or one task wakeup.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Leader leases | Not built: a paused leader outlives its lease (F23). |
+| `ReadIndex` per group | 32 to 34 CPU µs per group in the openraft prototype, with in-memory messages: about 1 ms for 30 groups. A follower needs two round trips. |
+| The follower and the leader as the quorum, `ReadIndex` otherwise | The starting design. Not built, because the next option covers both cases with one mechanism. |
+| The asking node collects the quorum itself | Chosen. |
+
+After a read arrives, its node needs the commit index of a leader of term T that has committed in T, and
+a quorum whose terms are at most T. No later leader then existed when the read arrived. The leader need
+not make these observations, and their order does not matter. So the node asks the leader and any further
+voters in parallel: one round trip for any number of voters and for joint configurations, and no state
+on the answering node. The asker's last configuration entry must equal the leader's, since a quorum of
+removed voters proves nothing.
+
+Groups publish their term and commit index to one table per node, before they send or apply anything.
+Reads and answers use only that table, so they wait for no group's lock and for no fsync. Queries wait
+behind the request in flight to the same peer, for up to 1 ms, which batches them under load. A reader
+wakes once, when its last peer has answered. After 5 ms it asks every voter, and it follows a failover
+to the new leader.
+
+## Cost
+
+`examples/replication_cost.rs`: three nodes in one process, loopback TCP, 4 tokio workers. CPU time
+includes the asking and the answering nodes and the kernel. Three runs on a shared 32-core machine at a
+load average above 100.
+
+| Groups | Clients | CPU µs per barrier | p50 latency, µs |
+| --- | --- | --- | --- |
+| 1 | 1 | 27 to 29 | 23 to 27 |
+| 30 | 1 | 72 to 77 | 58 |
+| 1 | 64, on one node | 2.6 to 2.8 | 107 to 110 |
+| 30 | 64, on three nodes | 11 to 14 | 349 to 432 |
+| 30 | 64, on three nodes, 1 worker | 3.6 to 4.7 | 220 to 289 |
+
+A lone barrier costs one TCP round trip per asked peer, about 30 µs of CPU each. The target of a few
+microseconds is reached only when concurrent reads share the messages.
+
+## What did not work
+
+- Retries first waited for every asked voter, including the dead leader, and doubled their delay at each
+  step of the election. A read through a simulated failover took 132 ms. Waiting only for a minimal
+  quorum, and doubling only on a timeout, brought it under the test's 80 ms.
+- Wrong guess: that tree lookups and quorum computations under the table's lock dominated. Replacing
+  them with a hash map and precomputed peers gave 9.6 to 12.0 µs against 9.2 to 16.4 with 4 workers, and
+  3.6 to 4.7 against 4.1 to 4.3 with one, which is within the noise. The profile is flat, with 36% to
+  43% in the kernel. The change stayed because it does less work under the lock.
+
+Not tried: carrying the barrier's answers on the coordinator's own messages, and choosing replicas so
+that a node's groups have few distinct leaders. Both would cut messages at low load.
