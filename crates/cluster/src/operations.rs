@@ -22,11 +22,16 @@ impl Cluster {
     /// Applies the defaults of `request`, places the replicas and commits the collection. The
     /// caller validates `name` and `request.vectors`.
     pub async fn create_collection(&self, name: &str, request: CreateCollection) -> Result<()> {
-        let map = self.prepare_planning().await?;
-        let command = self.run_planner(&map, Observations::default(), |planner| {
-            planner.plan_collection(name, request)
-        })?;
+        let command = self.plan_collection(name, request).await?;
         self.submit_command(command).await.map(drop)
+    }
+
+    /// Returns the `Command::CreateCollection` that `create_collection` would commit.
+    pub async fn plan_collection(&self, name: &str, request: CreateCollection) -> Result<Command> {
+        let map = self.prepare_planning().await?;
+        self.run_planner(&map, Observations::default(), |planner| {
+            planner.plan_collection(name, request)
+        })
     }
 
     /// Validates `operation` against liveness and disk space, and commits it. A transfer over the

@@ -1,5 +1,6 @@
 //! The `liveshard` command line.
 
+mod backup_store;
 mod demo;
 mod dev;
 mod serve;

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use liveshard_node::{ClusterOptions, Exit, Node, NodeOptions};
+use liveshard_node::{BackupOptions, BackupStore, ClusterOptions, Exit, Node, NodeOptions};
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::{ControllerPolicy, NodeLocation};
 use tokio::{
@@ -18,6 +18,8 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
+
+use crate::backup_store::open_backup_store;
 
 /// How long requests in flight may take after SIGTERM.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -57,6 +59,13 @@ pub struct ServeOptions {
     /// Limit on this node's transfer disk traffic [default: adapts to foreground latency]
     #[arg(long, value_name = "BYTES_PER_SECOND")]
     max_transfer_rate: Option<NonZeroU64>,
+    /// Store for backups, the same on all nodes: a shared directory, or s3://BUCKET[/PREFIX] with
+    /// the AWS_* environment variables
+    #[arg(long, value_name = "LOCATION", value_parser = open_backup_store)]
+    backup_store: Option<BackupStore>,
+    /// Copy to new replicas from the latest backup, and only the newer files from other replicas
+    #[arg(long, requires = "backup_store")]
+    rebuild_from_backup: bool,
     /// Allow addresses other than loopback, although no traffic is authenticated or encrypted
     #[arg(long)]
     insecure: bool,
@@ -109,7 +118,13 @@ impl ServeOptions {
                 max_transfers_per_node: self.max_transfers_per_node.get(),
             },
         };
-        NodeOptions::new(self.peer_addr.clone(), cluster)
+        NodeOptions {
+            backup: BackupOptions {
+                store: self.backup_store.clone(),
+                rebuilds_from_backup: self.rebuild_from_backup,
+            },
+            ..NodeOptions::new(self.peer_addr.clone(), cluster)
+        }
     }
 }
 

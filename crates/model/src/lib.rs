@@ -18,6 +18,7 @@ mod payload_update;
 mod point;
 mod request;
 mod service;
+mod snapshot;
 mod tokenizer;
 mod validation;
 
@@ -33,4 +34,5 @@ pub use payload::*;
 pub use point::*;
 pub use request::*;
 pub use service::*;
+pub use snapshot::*;
 pub use validation::*;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use liveshard_backup::Repository;
 use liveshard_cluster::Cluster;
 use liveshard_model::ShardKey;
 use liveshard_replica::ShardReplica;
@@ -12,7 +13,7 @@ use liveshard_storage::{StorageContext, StoredCodebook};
 use liveshard_transfer::Reconciler;
 use liveshard_transport::{Rpc, Transport};
 
-use crate::{read::ReadRouter, write::LeaderHints};
+use crate::{read::ReadRouter, snapshot::LeasedNames, write::LeaderHints};
 
 pub(crate) struct Context {
     pub runtime: Runtime,
@@ -21,6 +22,8 @@ pub(crate) struct Context {
     pub cluster: Cluster,
     pub storage: Arc<StorageContext>,
     pub reconciler: Reconciler,
+    pub repository: Repository,
+    pub leased_snapshot_names: LeasedNames,
     pub read_router: ReadRouter,
     pub leader_hints: LeaderHints,
 }

@@ -9,9 +9,11 @@ mod read;
 mod readiness;
 mod retry;
 mod service;
+mod snapshot;
 mod status;
 mod target;
 mod write;
 
+pub use liveshard_backup::{BackupOptions, BackupStore};
 pub use liveshard_cluster::{ClusterOptions, Exit};
 pub use node::{Node, NodeOptions};

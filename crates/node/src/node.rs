@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use liveshard_backup::{BackupOptions, Repository};
 use liveshard_cluster::{Cluster, ClusterOptions, Exit, join_cluster};
 use liveshard_model::{Error, Result};
 use liveshard_replication::{Replication, ReplicationOptions};
@@ -13,7 +14,7 @@ use liveshard_wal::{Wal, WalOptions};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::{codebook, context::Context, read, readiness, status, write};
+use crate::{codebook, context::Context, read, readiness, snapshot, status, write};
 
 /// The limit on client requests that one node coordinates at a time.
 const MAX_CONCURRENT_REQUESTS: usize = 16_384;
@@ -25,6 +26,7 @@ pub struct NodeOptions {
     pub replication: ReplicationOptions,
     pub storage: StorageOptions,
     pub wal: WalOptions,
+    pub backup: BackupOptions,
 }
 
 impl NodeOptions {
@@ -38,6 +40,7 @@ impl NodeOptions {
             cluster,
             storage: StorageOptions::default(),
             wal: WalOptions::default(),
+            backup: BackupOptions::default(),
         }
     }
 }
@@ -167,12 +170,19 @@ async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Arc<
     let replication =
         Replication::start(runtime.clone(), transport.clone(), wal, options.replication).await?;
     let cluster = Cluster::start(membership, replication.clone());
+    let repository = Repository::start(
+        runtime.clone(),
+        transport.clone(),
+        cluster.clone(),
+        options.backup,
+    );
     let reconciler = Reconciler::start(
         runtime.clone(),
         transport.clone(),
         replication.clone(),
         cluster.clone(),
         storage.clone(),
+        Arc::new(repository.clone()),
     );
     let context = Arc::new(Context {
         read_router: read::ReadRouter::new(transport.clone()),
@@ -183,10 +193,13 @@ async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Arc<
         cluster,
         storage,
         reconciler,
+        repository,
+        leased_snapshot_names: Mutex::default(),
     });
     read::register_handlers(&context);
     write::register_handlers(&context);
     status::register_handlers(&context);
     codebook::start_tasks(&context);
+    snapshot::start_tasks(&context);
     Ok(context)
 }

@@ -72,7 +72,7 @@ async fn report_indexing(context: Arc<Context>, request: IsIndexing) -> bool {
 }
 
 /// Returns the responses of the nodes that answer in time.
-async fn collect_reports<R: Rpc>(
+pub(crate) async fn collect_reports<R: Rpc>(
     context: &Context,
     node_ids: BTreeSet<NodeId>,
     request: R,

@@ -1,7 +1,7 @@
 //! The entries of a shard's log.
 
 use bytes::Bytes;
-use liveshard_model::{Error, MapVersion, PointId};
+use liveshard_model::{Error, MapVersion, PointId, RestoreId};
 use liveshard_storage::ShardWrite;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,10 @@ pub enum ShardCommand {
     },
     /// Rejects all later requests whose collection name was resolved by an older map (G2).
     RaiseMinimumMapVersion(MapVersion),
+    /// Rejects all later writes. It is rejected with `Error::AlreadyExists` after any write.
+    Seal(RestoreId),
+    /// Reverts `Seal`. Propose it only after the map has aborted the restore.
+    Unseal(RestoreId),
 }
 
 impl ShardCommand {

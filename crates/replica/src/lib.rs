@@ -2,6 +2,7 @@
 //! immutable [`ShardTable`]; see `journal/publishing-shard-tables.md`.
 
 mod command;
+mod restore_state;
 mod shard_replica;
 mod shard_table;
 mod state_machine;

@@ -9,14 +9,15 @@ use std::{
 };
 
 use bytes::Bytes;
-use liveshard_model::{Error, MapVersion, Result, ShardKey, VectorSchema};
+use liveshard_model::{Error, MapVersion, RestoreId, Result, ShardKey, VectorSchema};
 use liveshard_replication::{Group, InitialState, Member, ProposeError, Replication, RequestId};
 use liveshard_shard_map::{Collection, Replica, Shard};
-use liveshard_storage::{IndexTargets, ReplicaStore, StorageContext};
+use liveshard_storage::{IndexTargets, Manifest, ReplicaStore, StorageContext};
 use parking_lot::Mutex;
 
 use crate::{
     ShardResponse,
+    restore_state::RestoreState,
     state_machine::{CHECKPOINT_STATE_FORMAT, CheckpointState, ShardState, ShardStateMachine},
 };
 
@@ -48,6 +49,15 @@ impl ShardReplica {
         ReplicaStore::create(storage, directory, schema, state).await
     }
 
+    /// Converts the manifest of a snapshot into the first checkpoint of a restored founder.
+    pub fn to_founding_manifest(manifest: Manifest) -> Manifest {
+        let state = CheckpointState {
+            restore_state: RestoreState::Written,
+            ..CheckpointState::default()
+        };
+        manifest.into_initial_state(CHECKPOINT_STATE_FORMAT.encode_value(&state))
+    }
+
     /// Starts the Raft group of `replica` from the checkpoint of `store`.
     pub async fn start(
         replication: &Replication,
@@ -72,9 +82,14 @@ impl ShardReplica {
                     .collect(),
             },
         };
+        // A restored group inherits every fence of the group that it replaced (G2).
+        let minimum_version = checkpoint_state
+            .minimum_map_version
+            .max(shard.restored_version.unwrap_or_default());
         let state = Arc::new(ShardState {
             store,
-            minimum_map_version: checkpoint_state.minimum_map_version.0.into(),
+            minimum_map_version: minimum_version.0.into(),
+            restore_state: checkpoint_state.restore_state.into(),
         });
         let group = replication
             .start_group(
@@ -116,6 +131,14 @@ impl ShardReplica {
     /// After its barrier, a read must reject a name that was resolved by an older map than this.
     pub fn get_minimum_map_version(&self) -> MapVersion {
         self.state.get_minimum_map_version()
+    }
+
+    /// Returns the restore for which the shard rejects writes.
+    pub fn get_seal(&self) -> Option<RestoreId> {
+        match *self.state.restore_state.lock() {
+            RestoreState::Sealed(id) => Some(id),
+            _ => None,
+        }
     }
 
     /// Proposes a serialized `ShardCommand`, and returns its log index and its response.

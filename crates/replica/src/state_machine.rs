@@ -11,13 +11,14 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use liveshard_model::MapVersion;
+use liveshard_model::{Error, MapVersion};
 use liveshard_replication::StateMachine;
 use liveshard_runtime::FileFormat;
 use liveshard_storage::{ReplicaStore, WriteOutcome};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{ShardCommand, ShardResponse};
+use crate::{ShardCommand, ShardResponse, restore_state::RestoreState};
 
 pub(crate) const CHECKPOINT_STATE_FORMAT: FileFormat = FileFormat {
     magic: *b"LSSHARDS",
@@ -28,6 +29,7 @@ pub(crate) const CHECKPOINT_STATE_FORMAT: FileFormat = FileFormat {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct CheckpointState {
     pub minimum_map_version: MapVersion,
+    pub restore_state: RestoreState,
     /// `None` until the first checkpoint of a founding replica.
     pub replication_state: Option<Bytes>,
 }
@@ -36,6 +38,7 @@ pub(crate) struct CheckpointState {
 pub(crate) struct ShardState {
     pub store: ReplicaStore,
     pub minimum_map_version: AtomicU64,
+    pub restore_state: Mutex<RestoreState>,
 }
 
 impl ShardState {
@@ -54,6 +57,11 @@ impl StateMachine for ShardStateMachine {
             ShardCommand::Write { map_version, .. } if map_version < minimum_version => {
                 ShardResponse::StaleMap { minimum_version }
             }
+            ShardCommand::Write { .. } if !self.0.restore_state.lock().admit_write() => {
+                ShardResponse::Rejected(Error::Unavailable(
+                    "The shard refuses writes while it is being restored".into(),
+                ))
+            }
             ShardCommand::Write { write, .. } => {
                 let outcome = self.0.store.apply_write(index, write).await;
                 match outcome.map_err(io::Error::other)? {
@@ -61,6 +69,16 @@ impl StateMachine for ShardStateMachine {
                     WriteOutcome::PointNotFound(id) => ShardResponse::PointNotFound(id),
                     WriteOutcome::Rejected(error) => ShardResponse::Rejected(error),
                 }
+            }
+            ShardCommand::Seal(id) => match self.0.restore_state.lock().seal_shard(id) {
+                true => ShardResponse::Applied,
+                false => ShardResponse::Rejected(Error::AlreadyExists(
+                    "The shard has been written".into(),
+                )),
+            },
+            ShardCommand::Unseal(id) => {
+                self.0.restore_state.lock().unseal_shard(id);
+                ShardResponse::Applied
             }
             ShardCommand::RaiseMinimumMapVersion(version) => {
                 self.0.minimum_map_version.fetch_max(version.0, SeqCst);
@@ -87,6 +105,7 @@ impl StateMachine for ShardStateMachine {
     ) -> BoxFuture<'static, io::Result<()>> {
         let state = CHECKPOINT_STATE_FORMAT.encode_value(&CheckpointState {
             minimum_map_version: self.0.get_minimum_map_version(),
+            restore_state: *self.0.restore_state.lock(),
             replication_state: Some(replication_state),
         });
         let checkpoint = self.0.store.start_checkpoint(index, state);

@@ -64,6 +64,9 @@ pub struct Shard {
     /// The initial Raft configuration. Only these replicas start empty; all others are installed
     /// by a transfer.
     pub founding_replicas: Vec<Replica>,
+    /// The version in which a restore replaced the shard's group. The founding replicas then start
+    /// from the restored files, never empty.
+    pub restored_version: Option<MapVersion>,
     /// Replaces `replication_factor` for this shard after an operator adds or drops a replica,
     /// until `replication_factor` is next set.
     pub replica_count_override: Option<u32>,

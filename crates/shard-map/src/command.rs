@@ -6,7 +6,9 @@ use liveshard_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{CodebookInfo, JoinToken, NodeLocation, TransferEvent, TransferRequest};
+use crate::{
+    CodebookInfo, JoinToken, NodeLocation, SnapshotCommand, TransferEvent, TransferRequest,
+};
 
 /// A change of the shard map. Decisions that depend on liveness or on a heuristic are made before
 /// the command is proposed and travel in it, so that every node computes the same next map.
@@ -105,6 +107,8 @@ pub enum Command {
         transfer_id: TransferId,
         event: TransferEvent,
     },
+
+    Snapshot(SnapshotCommand),
 }
 
 impl Command {

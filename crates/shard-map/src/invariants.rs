@@ -22,6 +22,11 @@ macro_rules! require {
 pub fn check_invariants(map: &ShardMap) -> Result<(), String> {
     let replica_ids = (map.iter_shards().flat_map(|shard| shard.iter_members()))
         .chain(map.metadata_group.iter_members())
+        .chain(
+            map.restores
+                .values()
+                .flat_map(|restore| restore.iter_replicas()),
+        )
         .map(|member| member.replica_id);
     require!("the map", replica_ids.into_iter().all_unique());
     check_changed_parts(map, None)
@@ -54,6 +59,12 @@ pub(crate) fn check_changed_parts(
         require!(
             request.shard_key,
             map.get_shard(request.shard_key).is_some()
+        );
+    }
+    for restore in map.restores.values() {
+        require!(
+            restore.scope,
+            map.collections.contains_key(&restore.collection_id)
         );
     }
     for (id, collection) in &map.collections {

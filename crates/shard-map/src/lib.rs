@@ -9,6 +9,7 @@ mod map;
 mod node;
 mod placement;
 mod planner;
+mod snapshot;
 mod transfer;
 
 pub use apply::apply_command;
@@ -18,4 +19,5 @@ pub use invariants::check_invariants;
 pub use map::*;
 pub use node::*;
 pub use planner::{ControllerPolicy, Observations, Planner};
+pub use snapshot::*;
 pub use transfer::*;

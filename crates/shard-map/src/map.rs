@@ -4,14 +4,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use imbl::OrdMap;
 use liveshard_model::{
-    Alias, AliasOperation, ClusterId, CollectionId, Error, MapVersion, NodeId, ReplicaId, Result,
-    ShardKey, TransferId,
+    Alias, AliasOperation, ClusterId, CollectionId, Error, MapVersion, NodeId, ReplicaId,
+    RestoreId, Result, ShardKey, SnapshotId, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Collection, JoinToken, MetadataGroup, Node, NodeLocation, NodeState, Rebind, Replica, Shard,
-    Transfer, TransferRequest, apply,
+    Collection, FinishedRestore, JoinToken, MetadataGroup, Node, NodeLocation, NodeState, Rebind,
+    Replica, Restore, Shard, Snapshot, Transfer, TransferRequest, apply,
 };
 
 /// One version of the agreed cluster state. A clone shares all structure with its original, and
@@ -31,6 +31,10 @@ pub struct ShardMap {
     pub pending_rebinds: OrdMap<MapVersion, Rebind>,
     /// Operators' requests that the controller has not started. Nodes do not act on them.
     pub queued_transfers: OrdMap<TransferId, TransferRequest>,
+    pub snapshots: OrdMap<SnapshotId, Arc<Snapshot>>,
+    /// A shard has at most one running restore.
+    pub restores: OrdMap<RestoreId, Arc<Restore>>,
+    pub finished_restores: OrdMap<RestoreId, FinishedRestore>,
     pub(crate) last_ids: LastIds,
 }
 
@@ -64,6 +68,9 @@ impl ShardMap {
             aliases: OrdMap::new(),
             pending_rebinds: OrdMap::new(),
             queued_transfers: OrdMap::new(),
+            snapshots: OrdMap::new(),
+            restores: OrdMap::new(),
+            finished_restores: OrdMap::new(),
             last_ids: LastIds::default(),
         };
         let node_id = map.insert_node(join_token, location);
@@ -149,7 +156,12 @@ impl ShardMap {
     /// it. Only then may the replica's files be deleted.
     pub fn is_replica_retired(&self, replica_id: ReplicaId) -> bool {
         let mut members = (self.iter_shards().flat_map(|shard| shard.iter_members()))
-            .chain(self.metadata_group.iter_members());
+            .chain(self.metadata_group.iter_members())
+            .chain(
+                self.restores
+                    .values()
+                    .flat_map(|restore| restore.iter_replicas()),
+            );
         replica_id.0 <= self.last_ids.replica
             && members.all(|member| member.replica_id != replica_id)
     }

@@ -1,6 +1,6 @@
 //! The origin of staged bytes.
 
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -14,20 +14,26 @@ const PIPELINE_DEPTH: usize = 4;
 
 /// Supplies the content-named files of a manifest.
 #[async_trait]
-pub(crate) trait ChunkSource: Send + Sync {
+pub trait ChunkSource: Send + Sync {
     /// Returns a chunk that has passed `FileDescriptor::verify_chunk`. Fails with
     /// `Error::Unavailable` if the source may recover.
     async fn read_chunk(&self, file: &FileDescriptor, chunk_index: usize) -> Result<Bytes>;
+
+    /// Returns where this node's data directory has `file`, so that a hard link can replace a copy.
+    fn find_local_path(&self, _file: &FileDescriptor) -> Option<PathBuf> {
+        None
+    }
 }
 
 /// Returns the chunks of `file` from `first_index` on, in order. Reads continue while the consumer
 /// is busy, up to `PIPELINE_DEPTH` chunks.
-pub(crate) fn stream_chunks(
+pub fn stream_chunks(
     runtime: &Runtime,
     source: &Arc<dyn ChunkSource>,
     file: &FileDescriptor,
     first_index: usize,
-) -> impl Stream<Item = Result<Bytes>> + Unpin {
+) -> impl Stream<Item = Result<Bytes>> + Unpin + use<> {
+    let (runtime, source, file) = (runtime.clone(), source.clone(), file.clone());
     let reads = (first_index..file.get_chunk_count()).map(move |chunk_index| {
         let (source, file) = (source.clone(), file.clone());
         let read = async move { source.read_chunk(&file, chunk_index).await };

@@ -1,6 +1,9 @@
 //! The state that the tasks of one reconciler share.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use arc_swap::ArcSwap;
 use liveshard_cluster::Cluster;
@@ -13,7 +16,7 @@ use liveshard_transport::Transport;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::staging::Staging;
+use crate::{SnapshotSources, staging::Staging};
 
 pub(crate) struct Context {
     pub runtime: Runtime,
@@ -21,9 +24,12 @@ pub(crate) struct Context {
     pub replication: Replication,
     pub cluster: Cluster,
     pub storage: Arc<StorageContext>,
+    pub snapshot_sources: Arc<dyn SnapshotSources>,
     pub table: ArcSwap<ShardTable>,
     /// The staging directory of each supervised replica, for progress reports.
     pub stagings: Mutex<BTreeMap<ReplicaId, Arc<Staging>>>,
+    /// The founders of running restores whose installs are durable.
+    pub restored_replica_ids: Mutex<BTreeSet<ReplicaId>>,
     /// Limits the installs of voters. The controller limits those of transfer targets.
     pub reinstall_permits: Semaphore,
     /// One permit: a codebook is buffered whole, and concurrent installs need the same one.

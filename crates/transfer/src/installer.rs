@@ -8,10 +8,10 @@ use liveshard_storage::{Manifest, StoredCodebook};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    chunk_source::ChunkSource,
     codebooks::copy_codebook,
     context::Context,
     peer::{PeerCheckpoint, Target},
+    snapshot_sources::prepend_seed,
     staging::Staging,
 };
 
@@ -82,8 +82,10 @@ impl Installer {
         tracing::info!(%source_id, log_index, size_bytes, "staging a checkpoint");
 
         let start_time = Instant::now();
-        let source: Arc<dyn ChunkSource> = Arc::new(checkpoint.create_source(&node_ids));
+        let peers = Arc::new(checkpoint.create_source(&node_ids));
         let download = async {
+            let source =
+                prepend_seed(&*context.snapshot_sources, self.target.shard_key, peers).await;
             let mut codebooks = Vec::new();
             for file in manifest.get_codebooks() {
                 codebooks.push(copy_codebook(context, &source, file).await?);

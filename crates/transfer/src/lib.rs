@@ -14,9 +14,13 @@ mod garbage;
 mod installer;
 mod peer;
 mod reconciler;
+mod restore;
+mod snapshot_sources;
 mod staging;
 mod supervisor;
 #[cfg(test)]
 mod test_files;
 
+pub use chunk_source::{ChunkSource, stream_chunks};
 pub use reconciler::Reconciler;
+pub use snapshot_sources::{ShardSnapshot, SnapshotSources};

@@ -19,11 +19,13 @@ use tokio::sync::{Semaphore, watch};
 use tracing::Instrument;
 
 use crate::{
+    SnapshotSources,
     chunk_source::ChunkSource,
     codebooks::{copy_codebook, delete_unused_codebooks},
     context::Context,
     garbage::{Supervision, collect_garbage},
     peer::{PeerSource, fetch_codebook_descriptor, start_server},
+    restore::RestoreInstaller,
     staging::Staging,
     supervisor::Supervisor,
 };
@@ -42,6 +44,7 @@ impl Reconciler {
         replication: Replication,
         cluster: Cluster,
         storage: Arc<StorageContext>,
+        snapshot_sources: Arc<dyn SnapshotSources>,
     ) -> Self {
         let context = Arc::new(Context {
             runtime: runtime.clone(),
@@ -49,7 +52,9 @@ impl Reconciler {
             replication,
             cluster,
             storage,
+            snapshot_sources,
             table: ArcSwap::default(),
+            restored_replica_ids: Mutex::default(),
             stagings: Mutex::default(),
             reinstall_permits: Semaphore::new(MAX_CONCURRENT_REINSTALLS),
             codebook_permit: Semaphore::new(1),
@@ -84,6 +89,22 @@ impl Reconciler {
         let entries = map.iter_transfers().filter_map(|transfer| {
             let staging = stagings.get(&transfer.added?.replica_id)?;
             Some((transfer.id, staging.get_progress()))
+        });
+        entries.collect()
+    }
+
+    /// Returns the progress of each local founder of a running restore, and whether its install is
+    /// durable.
+    pub fn get_restore_progress(&self) -> BTreeMap<ReplicaId, (TransferProgress, bool)> {
+        let (map, stagings) = (self.0.cluster.load_map(), self.0.stagings.lock());
+        let replicas = map
+            .restores
+            .values()
+            .flat_map(|restore| restore.iter_replicas());
+        let entries = replicas.filter_map(|replica| {
+            let id = replica.replica_id;
+            let is_installed = self.0.restored_replica_ids.lock().contains(&id);
+            Some((id, (stagings.get(&id)?.get_progress(), is_installed)))
         });
         entries.collect()
     }
@@ -140,6 +161,24 @@ fn start_supervisors(
             let span = tracing::error_span!("replica", shard = %shard.key, id = %replica_id);
             let supervision = supervisor.supervise_replica().instrument(span);
             tasks.push(runtime.spawn_task(supervision.map(move |()| replica_id)));
+        }
+    }
+    // A founder's entry delays its supervisor until its restore installer has ended.
+    for (restore, shard_id, replica_id) in
+        map.iter_restoring_replicas(context.cluster.get_node_id())
+    {
+        if let Entry::Vacant(entry) = stagings.entry(replica_id) {
+            let staging = entry.insert(Arc::new(Staging::new(runtime.clone(), replica_id)));
+            let installer = RestoreInstaller {
+                context: context.clone(),
+                restore: restore.clone(),
+                shard_id,
+                replica_id,
+                staging: staging.clone(),
+            };
+            let span = tracing::error_span!("restore", id = %restore.id, %shard_id);
+            let install = installer.run_until_decided().instrument(span);
+            tasks.push(runtime.spawn_task(install.map(move |()| replica_id)));
         }
     }
     let replica_ids = stagings.keys().copied().collect();

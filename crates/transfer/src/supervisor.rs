@@ -147,7 +147,7 @@ impl Supervisor {
         let is_authoritative = is_authoritative(&map, self.installer.get_target());
         let is_transfer_target = find_running_transfer(&map, self.installer.get_target()).is_some();
         drop(map);
-        if is_founder {
+        if is_founder && self.shard.restored_version.is_none() {
             let (directory, schema) = (
                 self.staging.get_replica_directory(),
                 &self.collection.config.vectors,
@@ -156,7 +156,8 @@ impl Supervisor {
                 .await
                 .map(Some);
         }
-        if is_transfer_target {
+        // A restore completed without this founder, so it copies the files of another one.
+        if is_founder || is_transfer_target {
             return Ok(None);
         }
         if is_authoritative {

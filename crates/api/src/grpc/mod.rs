@@ -5,6 +5,7 @@ mod filters;
 mod points;
 mod queries;
 mod services;
+mod snapshots;
 mod values;
 
 use std::{io, sync::Arc};

@@ -10,7 +10,7 @@ use qdrant_client::qdrant::{
 };
 use tonic::{Request, Response, Status};
 
-use super::{collections, encode_error, points, queries};
+use super::{collections, encode_error, points, queries, snapshots};
 use crate::{
     PROTOCOL_VERSION, SERVER_TITLE,
     errors::{SHARD_KEYS, build_unsupported_error},
@@ -133,13 +133,14 @@ implement_service! {
 
 implement_service! {
     Snapshots
-    supported {}
+    supported {
+        create(CreateSnapshotRequest) -> CreateSnapshotResponse = snapshots::create_snapshot;
+        list(ListSnapshotsRequest) -> ListSnapshotsResponse = snapshots::list_snapshots;
+        delete(DeleteSnapshotRequest) -> DeleteSnapshotResponse = snapshots::delete_snapshot;
+    }
     unsupported {
-        create(CreateSnapshotRequest) -> CreateSnapshotResponse = "snapshots";
-        list(ListSnapshotsRequest) -> ListSnapshotsResponse = "snapshots";
-        delete(DeleteSnapshotRequest) -> DeleteSnapshotResponse = "snapshots";
-        create_full(CreateFullSnapshotRequest) -> CreateSnapshotResponse = "snapshots";
-        list_full(ListFullSnapshotsRequest) -> ListSnapshotsResponse = "snapshots";
-        delete_full(DeleteFullSnapshotRequest) -> DeleteSnapshotResponse = "snapshots";
+        create_full(CreateFullSnapshotRequest) -> CreateSnapshotResponse = "whole-node snapshots";
+        list_full(ListFullSnapshotsRequest) -> ListSnapshotsResponse = "whole-node snapshots";
+        delete_full(DeleteFullSnapshotRequest) -> DeleteSnapshotResponse = "whole-node snapshots";
     }
 }

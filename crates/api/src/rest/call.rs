@@ -22,7 +22,7 @@ const MAX_BODY_BYTES: usize = 32 << 20;
 
 /// An oversized body is read and discarded up to this size. A client that sends its whole request
 /// before it reads would otherwise see a closed connection instead of the error.
-const MAX_DISCARDED_BODY_BYTES: usize = 256 << 20;
+pub const MAX_DISCARDED_BODY_BYTES: usize = 256 << 20;
 
 /// A larger body is parsed on a blocking thread.
 const MAX_INLINE_BODY_BYTES: usize = 128 << 10;
@@ -37,7 +37,7 @@ pub struct Call {
 }
 
 impl Call {
-    async fn from_request(service: Arc<dyn Service>, request: Request) -> Result<Self> {
+    pub async fn from_request(service: Arc<dyn Service>, request: Request) -> Result<Self> {
         let (mut parts, body) = request.into_parts();
         let path_params = RawPathParams::from_request_parts(&mut parts, &())
             .await
@@ -51,9 +51,14 @@ impl Call {
         })
     }
 
-    pub fn get_path_param(&self, name: &str) -> &str {
+    pub fn find_path_param(&self, name: &str) -> Option<&str> {
         let param = self.path_params.iter().find(|(key, _)| *key == name);
-        param.expect("the route declares the parameter").1
+        param.map(|(_, text)| text)
+    }
+
+    pub fn get_path_param(&self, name: &str) -> &str {
+        self.find_path_param(name)
+            .expect("the route declares the parameter")
     }
 
     pub fn get_collection_name(&self) -> &str {
@@ -64,12 +69,16 @@ impl Call {
         parse_param(name, self.get_path_param(name))
     }
 
-    /// Parses a boolean query parameter that defaults to false.
-    pub fn parse_flag(&self, name: &str) -> Result<bool> {
+    pub fn find_query_param(&self, name: &str) -> Result<Option<String>> {
         let Query(params) = Query::<Vec<(String, String)>>::try_from_uri(&self.uri)
             .map_err(|rejection| Error::InvalidInput(rejection.body_text()))?;
-        let param = params.iter().find(|(key, _)| key == name);
-        param.map_or(Ok(false), |(_, text)| {
+        let param = params.into_iter().find(|(key, _)| key == name);
+        Ok(param.map(|(_, text)| text))
+    }
+
+    /// Parses a boolean query parameter that defaults to false.
+    pub fn parse_flag(&self, name: &str) -> Result<bool> {
+        self.find_query_param(name)?.map_or(Ok(false), |text| {
             parse_param(name, &text.to_ascii_lowercase())
         })
     }
@@ -150,7 +159,7 @@ where
     })
 }
 
-fn encode_result<T: Serialize>(result: T, time: f64) -> Result<Response> {
+pub fn encode_result<T: Serialize>(result: T, time: f64) -> Result<Response> {
     #[derive(Serialize)]
     struct Envelope<T> {
         result: T,

@@ -8,6 +8,7 @@ mod points;
 mod queries;
 mod records;
 mod routes;
+mod snapshots;
 mod values;
 mod vectors;
 
@@ -19,7 +20,10 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use tower_http::{
     CompressionLevel,
-    compression::{CompressionLayer, predicate::SizeAbove},
+    compression::{
+        CompressionLayer,
+        predicate::{NotForContentType, Predicate, SizeAbove},
+    },
     decompression::RequestDecompressionLayer,
 };
 
@@ -35,7 +39,9 @@ pub async fn serve_rest(
 ) -> io::Result<()> {
     let compression = CompressionLayer::new()
         .quality(CompressionLevel::Fastest)
-        .compress_when(SizeAbove::new(MIN_COMPRESSED_RESPONSE_BYTES));
+        .compress_when(SizeAbove::new(MIN_COMPRESSED_RESPONSE_BYTES).and(
+            NotForContentType::const_new(snapshots::ARCHIVE_CONTENT_TYPE),
+        ));
     let router = routes::build_router()
         .layer(compression)
         .layer(RequestDecompressionLayer::new())

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use super::{
     call::{bind_handler, encode_error},
-    cluster, collections, points, queries,
+    cluster, collections, points, queries, snapshots,
 };
 use crate::{
     PROTOCOL_VERSION, SERVER_TITLE,
@@ -22,7 +22,7 @@ use crate::{
 
 /// Each path, and every path below it, reports its feature as unsupported.
 const UNSUPPORTED_PATHS: &[(&str, &str)] = &[
-    ("/snapshots", "snapshots"),
+    ("/snapshots", "whole-node snapshots"),
     ("/metrics", "metrics"),
     ("/telemetry", "telemetry"),
     ("/issues", "issue reports"),
@@ -30,7 +30,6 @@ const UNSUPPORTED_PATHS: &[(&str, &str)] = &[
     ("/cluster/settings", "cluster settings"),
     ("/cluster/telemetry", "telemetry"),
     ("/cluster/recover", "manual consensus recovery"),
-    ("/collections/{name}/snapshots", "snapshots"),
     ("/collections/{name}/facet", "facets"),
     ("/collections/{name}/optimizations", "optimization reports"),
     ("/collections/{name}/vectors", "vector schema changes"),
@@ -51,8 +50,10 @@ const UNSUPPORTED_PATHS: &[(&str, &str)] = &[
     ),
     ("/collections/{name}/points/discover", "`discover` queries"),
     ("/collections/{name}/shards/delete", SHARD_KEYS),
-    ("/collections/{name}/shards/{id}/snapshots", "snapshots"),
-    ("/collections/{name}/shards/{id}/snapshot", "snapshots"),
+    (
+        "/collections/{name}/shards/{id}/snapshot",
+        "unnamed shard snapshots",
+    ),
 ];
 
 macro_rules! define_routes {
@@ -109,6 +110,7 @@ pub fn build_router() -> Router<Arc<dyn Service>> {
             .route(&format!("{path}/{{*suffix}}"), reject_request(feature));
     }
     router
+        .merge(snapshots::build_router())
         .route("/collections/{name}/shards", reject_request(SHARD_KEYS))
         .route("/", get(get_version))
         .route("/healthz", get("healthz check passed"))

@@ -96,8 +96,8 @@ async fn rest_names_unsupported_features() {
         POST C/points/query/groups | {} | grouped queries
         POST C/points/recommend/batch | {} | `recommend`
         POST C/cluster | {"start_resharding":{}} | resharding
-        POST C/snapshots | {} | snapshots
-        PUT C/shards/0/snapshots/recover | {} | snapshots
+        POST /snapshots | {} | snapshots
+        GET C/shards/0/snapshot | {} | snapshots
     "#;
     for case in cases.trim().lines() {
         let fields: Vec<_> = case.trim().split(" | ").collect();

@@ -6,4 +6,5 @@ mod filters;
 mod harness;
 mod points;
 mod recording_service;
+mod snapshot_service;
 mod transport;

@@ -78,6 +78,14 @@ pub(super) async fn read_local_shards<O: ReadOperation>(
             .into_iter()
             .map(|outcome| outcome.map_err(ReplicaFailure::Barrier)),
     )?;
+    for (&shard_id, replica) in request.shard_ids.iter().zip(&replicas) {
+        if context.may_be_replaced(replica).await {
+            return Err(ReadRefusal::Shards(vec![(
+                shard_id,
+                ReplicaFailure::NotCaughtUp,
+            )]));
+        }
+    }
     let minimum_version = replicas
         .iter()
         .map(|replica| replica.get_minimum_map_version())

@@ -72,7 +72,11 @@ pub(super) async fn propose_locally(context: &Context, proposal: &Proposal) -> P
     if !context.cluster.has_node_majority() {
         return Err(ProposalFailure::NoNodeMajority);
     }
-    Ok(replica
+    let output = replica
         .propose_command(proposal.request_id, proposal.command.clone())
-        .await?)
+        .await?;
+    if context.may_be_replaced(&replica).await {
+        return Err(ProposalFailure::NotOpen);
+    }
+    Ok(output)
 }

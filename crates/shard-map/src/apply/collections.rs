@@ -80,6 +80,7 @@ pub fn create_collection(
             },
             first_hash: ((u128::from(index) << 64) / u128::from(config.shard_count)) as u64,
             founding_replicas: replicas.clone(),
+            restored_version: None,
             replicas,
             replica_count_override: None,
             transfer: None,

@@ -3,6 +3,7 @@
 mod collections;
 mod names;
 mod nodes;
+mod snapshots;
 mod transfers;
 
 use std::sync::Arc;
@@ -93,6 +94,7 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
             operations,
             rebind_version,
         } => names::update_aliases(map, operations, *rebind_version),
+        Command::Snapshot(command) => snapshots::apply_snapshot_command(map, command),
         Command::QueueTransfer(request) => transfers::queue_transfer(map, request),
         Command::StartTransfer {
             request,

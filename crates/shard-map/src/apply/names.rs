@@ -4,7 +4,7 @@ use imbl::OrdMap;
 use itertools::Itertools;
 use liveshard_model::{AliasOperation, CollectionId, Error, MapVersion, Result};
 
-use super::remove_entries;
+use super::{remove_entries, snapshots::abort_restores};
 use crate::{Rebind, ShardMap};
 
 const MAX_PENDING_REBIND_COUNT: usize = 1024;
@@ -61,7 +61,10 @@ pub fn delete_collection(
     remove_entries(&mut map.queued_transfers, |request| {
         request.shard_key.collection_id == collection_id
     });
-    Ok(())
+    let error = Error::NotFound(format!(
+        "Collection `{name}` was deleted during the restore"
+    ));
+    abort_restores(map, |restore| restore.collection_id == collection_id, error)
 }
 
 pub fn update_aliases(

@@ -80,6 +80,19 @@ impl Manifest {
         FORMAT.encode_value(self)
     }
 
+    /// Returns the same points as the initial state of a new log.
+    pub fn into_initial_state(self, replication_state: Bytes) -> Self {
+        Self {
+            log_index: 0,
+            replication_state,
+            ..self
+        }
+    }
+
+    pub fn get_schema(&self) -> &VectorSchema {
+        &self.schema
+    }
+
     pub fn get_log_index(&self) -> u64 {
         self.log_index
     }
@@ -100,6 +113,11 @@ impl Manifest {
     /// The codebooks under which vectors are indexed.
     pub fn get_codebooks(&self) -> &[FileDescriptor] {
         &self.codebooks
+    }
+
+    /// [`Self::get_files`], then [`Self::get_codebooks`].
+    pub fn iter_all_files(&self) -> impl Iterator<Item = &FileDescriptor> {
+        self.files.iter().chain(&self.codebooks)
     }
 
     /// The total size of [`Self::get_files`].

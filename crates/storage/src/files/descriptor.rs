@@ -18,6 +18,12 @@ pub struct FileDescriptor {
 }
 
 impl FileDescriptor {
+    pub fn from_content(content: &[u8], chunk_bytes: u32) -> Self {
+        DescriptorBuilder::new(chunk_bytes)
+            .append_bytes(content)
+            .into_descriptor()
+    }
+
     pub fn get_file_name(&self) -> String {
         self.hash.to_string()
     }

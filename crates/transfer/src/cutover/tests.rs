@@ -28,6 +28,7 @@ fn create_shard(added: Option<Replica>) -> Shard {
         first_hash: 0,
         replicas: vec![REMOVED, RETAINED],
         founding_replicas: vec![REMOVED, RETAINED],
+        restored_version: None,
         replica_count_override: None,
         transfer: Some(Transfer {
             id: TRANSFER_ID,

@@ -101,7 +101,7 @@ impl Staging {
             staged_byte_count: sum_sizes(files) - sum_sizes(&missing_files),
             total_byte_count: sum_sizes(files),
         };
-        self.check_free_space(&missing_files).await?;
+        self.check_free_space(&**source, &missing_files).await?;
 
         let tasks = missing_files.into_iter().map(|file| {
             let staging = self.clone().stage_file(source.clone(), file);
@@ -151,11 +151,15 @@ impl Staging {
             .await
     }
 
-    async fn check_free_space(&self, missing_files: &[FileDescriptor]) -> Result<()> {
+    async fn check_free_space(
+        &self,
+        source: &dyn ChunkSource,
+        missing_files: &[FileDescriptor],
+    ) -> Result<()> {
         let local_names = list_names(&self.runtime, &self.replica_directory).await?;
-        let required_bytes = sum_sizes(
-            (missing_files.iter()).filter(|file| !local_names.contains(&file.get_file_name())),
-        );
+        let required_bytes = sum_sizes((missing_files.iter()).filter(|file| {
+            !local_names.contains(&file.get_file_name()) && source.find_local_path(file).is_none()
+        }));
         let available_bytes = self.runtime.get_disk().get_space().await?.free_bytes;
         if required_bytes > available_bytes {
             return Err(Error::Internal(format!(
@@ -176,11 +180,16 @@ impl Staging {
             self.replica_directory.join(&name),
         );
         // The link fails if the running replica has deleted its file since the verification.
-        if self.count_valid_chunks(&local_path, &file).await == Some(file.get_chunk_count())
-            && disk.create_hard_link(&local_path, &path).await.is_ok()
+        for local_path in [local_path]
+            .into_iter()
+            .chain(source.find_local_path(&file))
         {
-            self.progress.lock().staged_byte_count += file.size_bytes;
-            return Ok(());
+            if self.count_valid_chunks(&local_path, &file).await == Some(file.get_chunk_count())
+                && disk.create_hard_link(&local_path, &path).await.is_ok()
+            {
+                self.progress.lock().staged_byte_count += file.size_bytes;
+                return Ok(());
+            }
         }
         let partial_path = self.directory.join(name + PARTIAL_SUFFIX);
         self.download_file(&source, &file, &partial_path).await?;

@@ -1,0 +1,32 @@
+//! The snapshot operations of [`RecordingService`], which has no snapshots. The process tests of
+//! the `liveshard` crate cover their routes.
+
+use async_trait::async_trait;
+use liveshard_model::*;
+
+use crate::recording_service::RecordingService;
+
+macro_rules! reject_calls {
+    ($($method:ident($($parameter:ty),*) -> $output:ty;)*) => {
+        #[async_trait]
+        impl SnapshotService for RecordingService {
+            $(async fn $method(&self, $(_: $parameter),*) -> Result<$output> {
+                Err(Error::NotFound(stringify!($method).into()))
+            })*
+        }
+    };
+}
+
+reject_calls! {
+    create_snapshot(SnapshotScope, bool) -> Option<SnapshotInfo>;
+    list_snapshots(SnapshotScope) -> Vec<SnapshotInfo>;
+    download_snapshot(SnapshotScope, &str) -> (SnapshotInfo, ByteStream);
+    delete_snapshot(SnapshotScope, &str) -> ();
+    restore_snapshot(SnapshotScope, RestoreInput, RestoreOptions) -> Option<RestoreId>;
+    list_restores() -> Vec<RestoreInfo>;
+    abort_restore(RestoreId) -> ();
+    create_backup(&str, bool, bool) -> BackupInfo;
+    list_backups() -> Vec<BackupInfo>;
+    verify_backup(&str) -> Vec<String>;
+    delete_backup(&str) -> ();
+}

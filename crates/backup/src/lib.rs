@@ -1,0 +1,28 @@
+//! The three forms of a copy of a collection: hard links on its nodes, a tar archive, and objects
+//! in a backup store.
+//!
+//! Each form is one [`SnapshotIndex`] and the content-named files that it leads to, and each is
+//! read through a `ChunkSource`. See `journal/snapshots-and-restores.md` and
+//! `journal/backup-store.md`.
+
+mod archive;
+mod index;
+mod protocol;
+mod repository;
+mod store;
+
+pub use archive::{ArchiveReader, compute_checksum, stream_archive};
+pub use index::{SnapshotFile, SnapshotIndex, list_files};
+pub use repository::{Repository, SnapshotReader};
+pub use store::{BackupPlan, BackupStore};
+
+#[derive(Clone, Debug, Default)]
+pub struct BackupOptions {
+    /// Every node of a cluster must have the same store.
+    pub store: Option<BackupStore>,
+    /// New replicas read the files that the latest backup has from the store, which spares the
+    /// disks of the surviving replicas. It is off by default, because a store can be slower than a
+    /// peer and may charge for downloads. Turn it on if those disks limit rebuilds. See
+    /// `journal/backup-store.md`.
+    pub rebuilds_from_backup: bool,
+}

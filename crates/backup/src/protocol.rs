@@ -1,0 +1,164 @@
+//! The requests on the files in `snapshots/<id>/`, which the node that holds them serves.
+
+use std::{
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use liveshard_model::{ContentHash, NodeId, Result, SnapshotId};
+use liveshard_runtime::{BulkClass, CachePolicy};
+use liveshard_storage::FileDescriptor;
+use liveshard_transfer::{ChunkSource, stream_chunks};
+use liveshard_transport::{Rpc, TrafficClass};
+use serde::{Deserialize, Serialize};
+
+use crate::Repository;
+
+pub(crate) const SNAPSHOTS_DIRECTORY: &str = "snapshots";
+
+pub(crate) fn get_directory(snapshot_id: SnapshotId) -> PathBuf {
+    Path::new(SNAPSHOTS_DIRECTORY).join(snapshot_id.to_string())
+}
+
+pub(crate) fn get_file_path(snapshot_id: SnapshotId, hash: ContentHash) -> PathBuf {
+    get_directory(snapshot_id).join(hash.to_string())
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReadRange {
+    snapshot_id: SnapshotId,
+    hash: ContentHash,
+    range: Range<u64>,
+}
+
+impl Rpc for ReadRange {
+    const NAME: &'static str = "snapshot.read_range";
+    const CLASS: TrafficClass = TrafficClass::Bulk;
+    type Response = Result<Bytes>;
+}
+
+/// Durably replaces the content of a file from `offset` on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WriteRange {
+    pub snapshot_id: SnapshotId,
+    pub hash: ContentHash,
+    pub offset: u64,
+    pub content: Bytes,
+}
+
+impl Rpc for WriteRange {
+    const NAME: &'static str = "snapshot.write_range";
+    const CLASS: TrafficClass = TrafficClass::Bulk;
+    type Response = Result<()>;
+}
+
+/// Copies a file to the backup store.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct UploadFile {
+    pub snapshot_id: SnapshotId,
+    pub file: FileDescriptor,
+    pub backup_name: String,
+}
+
+impl Rpc for UploadFile {
+    const NAME: &'static str = "snapshot.upload_file";
+    const CLASS: TrafficClass = TrafficClass::Bulk;
+    type Response = Result<()>;
+}
+
+pub(crate) fn register_handlers(repository: &Repository) {
+    let (transport, handler) = (&repository.transport, repository.clone());
+    transport.register_handler(move |_, request| read_range(handler.clone(), request));
+    let handler = repository.clone();
+    transport.register_handler(move |_, request| write_range(handler.clone(), request));
+    let handler = repository.clone();
+    transport.register_handler(move |_, request| upload_file(handler.clone(), request));
+}
+
+async fn read_range(Repository { runtime, .. }: Repository, request: ReadRange) -> Result<Bytes> {
+    runtime.pass_failpoint("snapshot.read_range").await;
+    let (path, range) = (
+        get_file_path(request.snapshot_id, request.hash),
+        request.range,
+    );
+    let reader = runtime
+        .get_bulk_io()
+        .open_reader(&path, BulkClass::Transfer)
+        .await?;
+    Ok(reader
+        .read_at(range.start, (range.end - range.start) as usize)
+        .await?)
+}
+
+pub(crate) async fn write_range(
+    Repository { runtime, .. }: Repository,
+    request: WriteRange,
+) -> Result<()> {
+    let (disk, bulk_io) = (runtime.get_disk(), runtime.get_bulk_io());
+    let path = get_file_path(request.snapshot_id, request.hash);
+    // A restored replica links these files, so cached pages warm it (F17).
+    let (class, cache_policy) = (BulkClass::Transfer, CachePolicy::Retain);
+    let mut writer = if request.offset == 0 {
+        disk.create_directory(&get_directory(request.snapshot_id))
+            .await?;
+        let writer = bulk_io.create_writer(&path, class, cache_policy).await?;
+        disk.sync_parent_directory(&path).await?;
+        writer
+    } else {
+        bulk_io
+            .resume_writer(&path, request.offset, class, cache_policy)
+            .await?
+    };
+    writer.write_all(&request.content).await?;
+    writer.finish_file().await?;
+    Ok(())
+}
+
+async fn upload_file(repository: Repository, request: UploadFile) -> Result<()> {
+    repository
+        .runtime
+        .pass_failpoint("backup.upload_file")
+        .await;
+    let source: Arc<dyn ChunkSource> = Arc::new(HolderSource {
+        repository: repository.clone(),
+        snapshot_id: request.snapshot_id,
+        holder_id: repository.cluster.get_node_id(),
+    });
+    let chunks = stream_chunks(&repository.runtime, &source, &request.file, 0);
+    repository
+        .require_store()?
+        .upload_file(&request.backup_name, &request.file, chunks)
+        .await
+}
+
+/// The files that one node holds of one snapshot.
+pub(crate) struct HolderSource {
+    pub repository: Repository,
+    pub snapshot_id: SnapshotId,
+    pub holder_id: NodeId,
+}
+
+#[async_trait]
+impl ChunkSource for HolderSource {
+    async fn read_chunk(&self, file: &FileDescriptor, chunk_index: usize) -> Result<Bytes> {
+        let request = ReadRange {
+            snapshot_id: self.snapshot_id,
+            hash: file.hash,
+            range: file.get_chunk_range(chunk_index),
+        };
+        let chunk = self
+            .repository
+            .call_with_retries(self.holder_id, &request)
+            .await?;
+        file.verify_chunk(chunk_index, &chunk)?;
+        Ok(chunk)
+    }
+
+    fn find_local_path(&self, file: &FileDescriptor) -> Option<PathBuf> {
+        let is_local = self.holder_id == self.repository.cluster.get_node_id();
+        is_local.then(|| get_file_path(self.snapshot_id, file.hash))
+    }
+}

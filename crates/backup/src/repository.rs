@@ -1,0 +1,384 @@
+//! One node's access to the files of snapshots and backups.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    path::Path,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use liveshard_cluster::Cluster;
+use liveshard_model::{
+    ByteStream, ContentHash, Error, MapVersion, NodeId, Result, ShardId, ShardKey, SnapshotId,
+};
+use liveshard_runtime::Runtime;
+use liveshard_shard_map::{FileLocation, SnapshotContents};
+use liveshard_storage::{Checkpoint, FileDescriptor, Manifest};
+use liveshard_transfer::{ChunkSource, ShardSnapshot, SnapshotSources, stream_chunks};
+use liveshard_transport::{Rpc, Transport};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    BackupOptions, BackupStore, SnapshotIndex,
+    index::verify_hash,
+    list_files,
+    protocol::{self, HolderSource, SNAPSHOTS_DIRECTORY, UploadFile, WriteRange},
+};
+
+const MANIFEST_CHUNK_BYTES: u32 = 1 << 20;
+/// A failed node ends a call much sooner. This allows for the largest file on a throttled disk.
+const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
+/// Together, these outlast the restart of a holder.
+const MAX_RETRY_COUNT: u32 = 30;
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Clones are cheap and share all state.
+#[derive(Clone)]
+pub struct Repository {
+    pub(crate) runtime: Runtime,
+    pub(crate) transport: Transport,
+    pub(crate) cluster: Cluster,
+    options: BackupOptions,
+    seeds: Arc<Mutex<BTreeMap<ShardKey, Weak<SnapshotContents>>>>,
+}
+
+impl Repository {
+    /// Registers the peer handlers.
+    pub fn start(
+        runtime: Runtime,
+        transport: Transport,
+        cluster: Cluster,
+        options: BackupOptions,
+    ) -> Self {
+        let repository = Self {
+            runtime,
+            transport,
+            cluster,
+            options,
+            seeds: Arc::default(),
+        };
+        protocol::register_handlers(&repository);
+        repository
+    }
+
+    pub fn require_store(&self) -> Result<&BackupStore> {
+        self.options.store.as_ref().ok_or_else(|| {
+            let node_id = self.cluster.get_node_id();
+            Error::InvalidInput(format!(
+                "Peer {node_id} has no backup store. Start every node with --backup-store"
+            ))
+        })
+    }
+
+    /// Installs of `shard_key` on this node use `contents` until its last reference is dropped.
+    pub fn offer_seed(&self, shard_key: ShardKey, contents: &Arc<SnapshotContents>) {
+        let mut seeds = self.seeds.lock();
+        seeds.retain(|_, seed| seed.strong_count() > 0);
+        seeds.insert(shard_key, Arc::downgrade(contents));
+    }
+
+    pub async fn open_contents(&self, contents: &SnapshotContents) -> Result<SnapshotReader> {
+        let index = SnapshotIndex::from_bytes(&contents.index)?;
+        let mut sources = BTreeMap::<_, Arc<dyn ChunkSource>>::new();
+        match &contents.location {
+            FileLocation::Snapshot { id, holder_ids } => {
+                for (&shard_id, &holder_id) in holder_ids {
+                    let source = HolderSource {
+                        repository: self.clone(),
+                        snapshot_id: *id,
+                        holder_id,
+                    };
+                    sources.insert(shard_id, Arc::new(source));
+                }
+            }
+            FileLocation::Backup { name } => {
+                let source = self.require_store()?.open_backup(name).await?;
+                sources.extend(
+                    index
+                        .manifests
+                        .keys()
+                        .map(|&shard_id| (shard_id, source.clone())),
+                );
+            }
+        }
+        Ok(SnapshotReader {
+            runtime: self.runtime.clone(),
+            index,
+            sources,
+        })
+    }
+
+    /// Durably adds `checkpoint` to the local files of a snapshot, and returns its manifest file.
+    /// Only the manifest is written; all other files are hard links.
+    pub async fn link_checkpoint(
+        &self,
+        snapshot_id: SnapshotId,
+        checkpoint: &Checkpoint,
+    ) -> Result<FileDescriptor> {
+        let disk = self.runtime.get_disk();
+        disk.create_directory(&protocol::get_directory(snapshot_id))
+            .await?;
+        for descriptor in checkpoint.get_manifest().iter_all_files() {
+            let file = checkpoint
+                .get_file(descriptor.hash)
+                .expect("the manifest lists the file");
+            let link_path = protocol::get_file_path(snapshot_id, descriptor.hash);
+            match disk.create_hard_link(&file.get_path(), &link_path).await {
+                // Another shard has the same file.
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+                result => result?,
+            }
+        }
+        let content = checkpoint.get_manifest_bytes().clone();
+        let file = FileDescriptor::from_content(&content, MANIFEST_CHUNK_BYTES);
+        // This also syncs the directory.
+        protocol::write_range(
+            self.clone(),
+            WriteRange {
+                snapshot_id,
+                hash: file.hash,
+                offset: 0,
+                content,
+            },
+        )
+        .await?;
+        Ok(file)
+    }
+
+    /// Appends `content` to a snapshot file of `offset` bytes on `holder_id`. There is no retry,
+    /// because a delayed first attempt could truncate the file.
+    pub async fn write_range(
+        &self,
+        holder_id: NodeId,
+        snapshot_id: SnapshotId,
+        hash: ContentHash,
+        offset: u64,
+        content: Bytes,
+    ) -> Result<()> {
+        self.call_holder(
+            holder_id,
+            &WriteRange {
+                snapshot_id,
+                hash,
+                offset,
+                content,
+            },
+        )
+        .await?
+    }
+
+    /// Makes `holder_id` copy a snapshot file into the backup `backup_name`.
+    pub async fn upload_file(
+        &self,
+        holder_id: NodeId,
+        snapshot_id: SnapshotId,
+        file: FileDescriptor,
+        backup_name: &str,
+    ) -> Result<()> {
+        let request = UploadFile {
+            snapshot_id,
+            file,
+            backup_name: backup_name.to_owned(),
+        };
+        self.call_with_retries(holder_id, &request).await?;
+        if self
+            .require_store()?
+            .has_file(backup_name, &request.file)
+            .await?
+        {
+            return Ok(());
+        }
+        Err(Error::Internal(format!(
+            "Peer {holder_id} uploaded file {}, but peer {} does not find it. Either the backup \
+             has been deleted, or --backup-store does not name the same storage on both nodes",
+            request.file.hash,
+            self.cluster.get_node_id()
+        )))
+    }
+
+    /// Deletes the local directories of the snapshots that have left the map.
+    pub async fn collect_garbage(&self) -> Result<()> {
+        let (disk, directory) = (self.runtime.get_disk(), Path::new(SNAPSHOTS_DIRECTORY));
+        if !disk.has_path(directory).await? {
+            return Ok(());
+        }
+        let is_deleted = |id| {
+            let map = self.cluster.load_map();
+            id <= map.version && !map.snapshots.contains_key(&id)
+        };
+        for entry in disk.list_directory(directory).await? {
+            if entry.name.parse().map(MapVersion).is_ok_and(is_deleted) {
+                self.runtime
+                    .get_reclaimer()
+                    .move_to_trash(&directory.join(entry.name))
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails with `Error::Unavailable` if no response arrives from a current member.
+    pub async fn call_holder<R: Rpc>(&self, holder_id: NodeId, request: &R) -> Result<R::Response> {
+        if self.cluster.load_map().is_node_removed(holder_id) {
+            return Err(Error::Internal(format!(
+                "Peer {holder_id} held files of the snapshot, and has left the cluster"
+            )));
+        }
+        let cause = match timeout(CALL_TIMEOUT, self.transport.call(holder_id, request)).await {
+            Ok(Ok(response)) => return Ok(response),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => format!("no response within {CALL_TIMEOUT:?}"),
+        };
+        Err(Error::Unavailable(format!(
+            "{} failed on peer {holder_id}: {cause}",
+            R::NAME
+        )))
+    }
+
+    pub(crate) async fn call_with_retries<T>(
+        &self,
+        holder_id: NodeId,
+        request: &impl Rpc<Response = Result<T>>,
+    ) -> Result<T> {
+        for _ in 0..MAX_RETRY_COUNT {
+            match self.call_holder(holder_id, request).await {
+                Err(Error::Unavailable(_)) => {}
+                result => return result?,
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        self.call_holder(holder_id, request).await?
+    }
+
+    async fn find_latest_backup(&self, shard_key: ShardKey) -> Result<Option<SnapshotContents>> {
+        let (cluster_id, collection) = {
+            let map = self.cluster.load_map();
+            (
+                map.cluster_id,
+                map.collections.get(&shard_key.collection_id).cloned(),
+            )
+        };
+        let Some(collection) = collection.filter(|_| self.options.rebuilds_from_backup) else {
+            return Ok(None);
+        };
+        let plan = self
+            .require_store()?
+            .find_latest_plan(cluster_id, &collection.name)
+            .await?;
+        Ok(plan.map(|plan| plan.to_contents()))
+    }
+}
+
+#[async_trait]
+impl SnapshotSources for Repository {
+    async fn open_shard(
+        &self,
+        contents: &SnapshotContents,
+        shard_id: ShardId,
+    ) -> Result<ShardSnapshot> {
+        let reader = self.open_contents(contents).await?;
+        let manifest = reader.read_manifest(shard_id).await?;
+        Ok(ShardSnapshot {
+            manifest,
+            source: reader.sources[&shard_id].clone(),
+        })
+    }
+
+    async fn find_seed(&self, shard_key: ShardKey) -> Result<Option<ShardSnapshot>> {
+        let offered = self.seeds.lock().get(&shard_key).and_then(Weak::upgrade);
+        let contents = match offered {
+            Some(contents) => Some(contents),
+            None => self.find_latest_backup(shard_key).await?.map(Arc::new),
+        };
+        match contents {
+            Some(contents) => self
+                .open_shard(&contents, shard_key.shard_id)
+                .await
+                .map(Some),
+            None => Ok(None),
+        }
+    }
+}
+
+/// Reads the files of one snapshot or backup.
+pub struct SnapshotReader {
+    pub index: SnapshotIndex,
+    runtime: Runtime,
+    sources: BTreeMap<ShardId, Arc<dyn ChunkSource>>,
+}
+
+impl SnapshotReader {
+    pub async fn read_manifests(&self) -> Result<BTreeMap<ShardId, Manifest>> {
+        let mut manifests = BTreeMap::new();
+        for &shard_id in self.index.manifests.keys() {
+            manifests.insert(shard_id, self.read_manifest(shard_id).await?);
+        }
+        Ok(manifests)
+    }
+
+    /// Returns the manifest files and the files that they list, in archive order, each with one
+    /// shard that has it.
+    pub fn list_all_files(
+        &self,
+        manifests: &BTreeMap<ShardId, Manifest>,
+    ) -> Vec<(ShardId, FileDescriptor)> {
+        let files =
+            (list_files(manifests).into_iter()).map(|file| (file.shard_ids[0], file.descriptor));
+        self.index
+            .manifests
+            .clone()
+            .into_iter()
+            .chain(files)
+            .collect()
+    }
+
+    /// Reads every file, and returns one message per missing or corrupt one.
+    pub async fn verify_files(&self) -> Result<Vec<String>> {
+        let mut messages = Vec::new();
+        let mut record_error = |shard_id, error| match error {
+            Error::Unavailable(_) => Err(error),
+            _ => {
+                messages.push(format!("Shard {shard_id}: {error}"));
+                Ok(())
+            }
+        };
+        let mut manifests = BTreeMap::new();
+        for &shard_id in self.index.manifests.keys() {
+            match self.read_manifest(shard_id).await {
+                Ok(manifest) => drop(manifests.insert(shard_id, manifest)),
+                Err(error) => record_error(shard_id, error)?,
+            }
+        }
+        for file in list_files(&manifests) {
+            if let Err(error) = self.verify_file(file.shard_ids[0], &file.descriptor).await {
+                record_error(file.shard_ids[0], error)?;
+            }
+        }
+        Ok(messages)
+    }
+
+    pub(crate) fn stream_file(&self, shard_id: ShardId, file: &FileDescriptor) -> ByteStream {
+        stream_chunks(&self.runtime, &self.sources[&shard_id], file, 0).boxed()
+    }
+
+    async fn read_manifest(&self, shard_id: ShardId) -> Result<Manifest> {
+        let file = self.index.manifests.get(&shard_id);
+        let file =
+            file.ok_or_else(|| Error::NotFound(format!("The snapshot has no shard {shard_id}")))?;
+        let chunks: Vec<_> = self.stream_file(shard_id, file).try_collect().await?;
+        self.index.decode_manifest(&chunks.concat())
+    }
+
+    async fn verify_file(&self, shard_id: ShardId, file: &FileDescriptor) -> Result<()> {
+        let (mut chunks, mut hasher) = (self.stream_file(shard_id, file), blake3::Hasher::new());
+        while let Some(chunk) = chunks.try_next().await? {
+            hasher.update(&chunk);
+        }
+        verify_hash(file, &hasher)
+    }
+}

@@ -1,0 +1,479 @@
+//! Incremental backups in an object store. The protocol needs no lock and no clock, only a store
+//! whose reads and listings show all completed writes.
+//!
+//! - `plans/<name>` lists every object that the backup needs. It is written before any of them.
+//! - `files/<name>/<hash>` is a file that the backup uploaded. No other backup writes that key.
+//! - `completed/<name>` is written after the last file.
+//! - `deleted/<name>` is a permanent tombstone, which overrides the other objects.
+//!
+//! A backup shares files only with its parent, and only if the parent has no tombstone after the
+//! backup's own plan is written. A deletion writes its tombstone before it reads the plans. So
+//! either the backup sees the tombstone, or the deletion sees the plan. A file that no plan needs
+//! is never needed again, which makes a delayed removal harmless. See `journal/backup-store.md`.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::ready,
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use liveshard_model::{BackupInfo, ClusterId, ContentHash, Error, NodeId, Result, ShardId};
+use liveshard_runtime::FileFormat;
+use liveshard_shard_map::{FileLocation, SnapshotContents};
+use liveshard_storage::FileDescriptor;
+use liveshard_transfer::ChunkSource;
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload, path::Path};
+use serde::{Deserialize, Serialize};
+
+use crate::SnapshotIndex;
+
+const PLAN_FORMAT: FileFormat = FileFormat {
+    magic: *b"LSBACKUP",
+    version: 1,
+};
+const PLANS_PREFIX: &str = "plans";
+const FILES_PREFIX: &str = "files";
+const COMPLETED_PREFIX: &str = "completed";
+const DELETED_PREFIX: &str = "deleted";
+
+/// Bounds the memory of one upload. S3 requires at least 5 MiB.
+const PART_BYTES: usize = 8 << 20;
+const PARALLEL_REQUEST_COUNT: usize = 16;
+const MAX_SCAN_ATTEMPT_COUNT: u32 = 10;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackupPlan {
+    pub name: String,
+    pub index: SnapshotIndex,
+    pub point_count: u64,
+    /// The node that uploads each shard.
+    pub holder_ids: BTreeMap<ShardId, NodeId>,
+    /// For each file, its size in bytes and the name of the backup that uploads it.
+    pub files: BTreeMap<ContentHash, (u64, String)>,
+}
+
+impl BackupPlan {
+    pub fn is_uploader(&self, hash: ContentHash) -> bool {
+        self.files[&hash].1 == self.name
+    }
+
+    pub fn to_contents(&self) -> SnapshotContents {
+        SnapshotContents {
+            index: self.index.to_bytes(),
+            location: FileLocation::Backup {
+                name: self.name.clone(),
+            },
+        }
+    }
+
+    pub fn to_info(&self, is_complete: bool) -> BackupInfo {
+        let uploaded_files = self
+            .files
+            .values()
+            .filter(|(_, uploader)| *uploader == self.name);
+        BackupInfo {
+            name: self.name.clone(),
+            collection_name: self.index.collection_name.clone(),
+            creation_time: self.index.creation_time,
+            is_complete,
+            shard_count: self.index.config.shard_count,
+            point_count: self.point_count,
+            size_bytes: self.files.values().map(|(size_bytes, _)| size_bytes).sum(),
+            uploaded_bytes: uploaded_files.map(|(size_bytes, _)| size_bytes).sum(),
+        }
+    }
+}
+
+/// Several clusters may share one store. Clones are cheap.
+#[derive(Clone, Debug)]
+pub struct BackupStore {
+    objects: Arc<dyn ObjectStore>,
+    url: Arc<str>,
+}
+
+impl BackupStore {
+    /// `url` names the root of `objects` in the `location` of a restore.
+    pub fn new(objects: Arc<dyn ObjectStore>, url: &str) -> Self {
+        Self {
+            objects,
+            url: url.trim_end_matches('/').into(),
+        }
+    }
+
+    /// Returns the name in `location` if that is `<url of the store>/<name>`.
+    pub fn parse_location<'a>(&self, location: &'a str) -> Option<&'a str> {
+        let name = location.strip_prefix(&*self.url)?.strip_prefix('/')?;
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+        (name.bytes().all(is_allowed) && name.starts_with(char::is_alphanumeric)).then_some(name)
+    }
+
+    /// Streams an archive that an operator has put in the root of the store.
+    pub async fn read_archive(&self, name: &str) -> Result<liveshard_model::ByteStream> {
+        let object = self
+            .objects
+            .get(&Path::from_iter([name]))
+            .await
+            .map_err(convert_error)?;
+        Ok(object.into_stream().map_err(convert_error).boxed())
+    }
+
+    /// Omits a backup whose plan is corrupt.
+    pub async fn list_backups(&self) -> Result<Vec<BackupInfo>> {
+        let plans = self.list_valid_plans().await?;
+        Ok(plans
+            .iter()
+            .map(|(plan, is_complete)| plan.to_info(*is_complete))
+            .collect())
+    }
+
+    /// Returns the latest complete backup of a collection. If `cluster_id` has made none, that of
+    /// another cluster serves, because the collection may have been restored from it.
+    pub async fn find_latest_plan(
+        &self,
+        cluster_id: ClusterId,
+        collection_name: &str,
+    ) -> Result<Option<BackupPlan>> {
+        let plans = self.list_valid_plans().await?.into_iter();
+        let plans = plans.filter(|(plan, is_complete)| {
+            *is_complete && plan.index.collection_name == collection_name
+        });
+        Ok(plans
+            .map(|(plan, _)| plan)
+            .max_by_key(|plan| plan.index.cluster_id == cluster_id))
+    }
+
+    pub async fn read_complete_plan(&self, name: &str) -> Result<BackupPlan> {
+        if !self.has_object(PLANS_PREFIX, name).await?
+            || self.has_object(DELETED_PREFIX, name).await?
+        {
+            return Err(build_not_found_error(name));
+        }
+        if !self.has_object(COMPLETED_PREFIX, name).await? {
+            return Err(Error::InvalidInput(format!(
+                "Backup `{name}` is incomplete"
+            )));
+        }
+        self.read_plan(name).await
+    }
+
+    /// Fills `plan.files` with `files`, sharing those that `parent` has, and stores the plan.
+    pub async fn begin_backup(
+        &self,
+        plan: &mut BackupPlan,
+        files: Vec<FileDescriptor>,
+        parent: Option<&BackupPlan>,
+    ) -> Result<()> {
+        self.write_plan(plan, files.clone(), parent).await?;
+        if let Some(parent) = parent
+            && self.has_object(DELETED_PREFIX, &parent.name).await?
+        {
+            // The deletion may have missed the plan. A new name keeps a delayed duplicate of the
+            // first write from replacing the second plan.
+            self.delete_backup(&plan.name).await?;
+            plan.name += "-full";
+            self.write_plan(plan, files, None).await?;
+        }
+        Ok(())
+    }
+
+    /// Call it after all files that the backup uploads are stored.
+    pub async fn complete_backup(&self, name: &str) -> Result<()> {
+        self.write_object(COMPLETED_PREFIX, name, Bytes::new())
+            .await?;
+        self.require_no_tombstone(name).await
+    }
+
+    /// Also cancels a running backup, and finishes all earlier deletions that were interrupted.
+    pub async fn delete_backup(&self, name: &str) -> Result<()> {
+        if !self.has_object(PLANS_PREFIX, name).await?
+            && !self.has_object(DELETED_PREFIX, name).await?
+        {
+            return Err(build_not_found_error(name));
+        }
+        self.write_object(DELETED_PREFIX, name, Bytes::new())
+            .await?;
+        for _ in 0..MAX_SCAN_ATTEMPT_COUNT {
+            if let Some(paths) = self.find_garbage().await? {
+                let mut results = self
+                    .objects
+                    .delete_stream(stream::iter(paths).map(Ok).boxed());
+                while let Some(result) = results.next().await {
+                    ignore_not_found(result.map_err(convert_error))?;
+                }
+                return Ok(());
+            }
+        }
+        Err(Error::Overloaded(format!(
+            "Backup `{name}` is deleted, but concurrent deletions delayed the removal of its files"
+        )))
+    }
+
+    pub(crate) async fn open_backup(&self, name: &str) -> Result<Arc<dyn ChunkSource>> {
+        let plan = self.read_complete_plan(name).await?;
+        Ok(Arc::new(BackupSource {
+            objects: self.objects.clone(),
+            plan,
+        }))
+    }
+
+    pub(crate) async fn has_file(&self, uploader: &str, file: &FileDescriptor) -> Result<bool> {
+        let size_bytes = self
+            .find_object_size(&get_file_path(uploader, file.hash))
+            .await?;
+        Ok(size_bytes == Some(file.size_bytes))
+    }
+
+    pub(crate) async fn upload_file(
+        &self,
+        name: &str,
+        file: &FileDescriptor,
+        mut chunks: impl Stream<Item = Result<Bytes>> + Unpin,
+    ) -> Result<()> {
+        self.require_no_tombstone(name).await?;
+        let path = get_file_path(name, file.hash);
+        let mut part = read_part(&mut chunks).await?;
+        if part.content_length() as u64 == file.size_bytes {
+            return self
+                .objects
+                .put(&path, part)
+                .await
+                .map(drop)
+                .map_err(convert_error);
+        }
+        let mut upload = self
+            .objects
+            .put_multipart(&path)
+            .await
+            .map_err(convert_error)?;
+        let upload_parts = async {
+            while part.content_length() > 0 {
+                let (result, next_part) =
+                    futures::join!(upload.put_part(part), read_part(&mut chunks));
+                result.map_err(convert_error)?;
+                part = next_part?;
+            }
+            upload.complete().await.map(drop).map_err(convert_error)
+        };
+        let result = upload_parts.await;
+        if result.is_err()
+            && let Err(error) = upload.abort().await
+        {
+            tracing::warn!(%path, %error, "cannot abort a multipart upload");
+        }
+        result
+    }
+
+    async fn write_plan(
+        &self,
+        plan: &mut BackupPlan,
+        files: Vec<FileDescriptor>,
+        parent: Option<&BackupPlan>,
+    ) -> Result<()> {
+        let name = &plan.name;
+        let entries = stream::iter(files).map(|file| async move {
+            let uploader = match parent.and_then(|parent| parent.files.get(&file.hash)) {
+                Some((_, uploader)) if self.has_file(uploader, &file).await? => uploader,
+                _ => name,
+            };
+            Ok::<_, Error>((file.hash, (file.size_bytes, uploader.clone())))
+        });
+        plan.files = entries
+            .buffered(PARALLEL_REQUEST_COUNT)
+            .try_collect()
+            .await?;
+        self.write_object(PLANS_PREFIX, name, PLAN_FORMAT.encode_value(plan))
+            .await
+    }
+
+    /// Returns the objects that only deleted backups need, or `None` if another deletion began
+    /// during the scan. A listing is not atomic, so it could miss both a new plan and its parent.
+    async fn find_garbage(&self) -> Result<Option<Vec<Path>>> {
+        let deleted_names = self.list_names(DELETED_PREFIX).await?;
+        let mut needed_paths = BTreeSet::new();
+        for plan in self.read_plans(&deleted_names).await? {
+            // A corrupt plan may need any file, so it blocks the removal until it is deleted too.
+            let files = ignore_not_found(plan)?
+                .into_iter()
+                .flat_map(|plan| plan.files);
+            needed_paths.extend(files.map(|(hash, (_, uploader))| get_file_path(&uploader, hash)));
+        }
+        if self.list_names(DELETED_PREFIX).await? != deleted_names {
+            return Ok(None);
+        }
+        let mut paths = Vec::new();
+        for prefix in [FILES_PREFIX, COMPLETED_PREFIX, PLANS_PREFIX] {
+            for (name, path) in self.list_objects(prefix).await? {
+                if deleted_names.contains(&name) && !needed_paths.contains(&path) {
+                    paths.push(path);
+                }
+            }
+        }
+        Ok(Some(paths))
+    }
+
+    /// Returns each plan with whether its backup is complete, oldest first.
+    async fn list_valid_plans(&self) -> Result<Vec<(BackupPlan, bool)>> {
+        let completed_names = self.list_names(COMPLETED_PREFIX).await?;
+        let mut plans = Vec::new();
+        for result in self
+            .read_plans(&self.list_names(DELETED_PREFIX).await?)
+            .await?
+        {
+            match result {
+                Ok(plan) => {
+                    let is_complete = completed_names.contains(&plan.name);
+                    plans.push((plan, is_complete));
+                }
+                Err(error @ Error::Unavailable(_)) => return Err(error),
+                Err(error) => tracing::warn!(%error, "ignoring a backup"),
+            }
+        }
+        plans.sort_by_key(|(plan, _)| plan.index.creation_time);
+        Ok(plans)
+    }
+
+    async fn read_plans(
+        &self,
+        excluded_names: &BTreeSet<String>,
+    ) -> Result<Vec<Result<BackupPlan>>> {
+        let names = &self.list_names(PLANS_PREFIX).await? - excluded_names;
+        let reads = stream::iter(names).map(|name| async move { self.read_plan(&name).await });
+        Ok(reads.buffered(PARALLEL_REQUEST_COUNT).collect().await)
+    }
+
+    async fn read_plan(&self, name: &str) -> Result<BackupPlan> {
+        let read = async {
+            self.objects
+                .get(&Path::from_iter([PLANS_PREFIX, name]))
+                .await?
+                .bytes()
+                .await
+        };
+        let plan = PLAN_FORMAT.decode_value(&read.await.map_err(convert_error)?);
+        plan.map_err(|error| {
+            Error::Internal(format!("The plan of backup `{name}` is corrupt: {error}"))
+        })
+    }
+
+    async fn require_no_tombstone(&self, name: &str) -> Result<()> {
+        if self.has_object(DELETED_PREFIX, name).await? {
+            return Err(Error::NotFound(format!(
+                "Backup `{name}` was deleted while it ran"
+            )));
+        }
+        Ok(())
+    }
+
+    async fn list_names(&self, prefix: &str) -> Result<BTreeSet<String>> {
+        Ok(self
+            .list_objects(prefix)
+            .await?
+            .into_iter()
+            .map(|(name, _)| name)
+            .collect())
+    }
+
+    /// Returns each object below `prefix` with the name of the backup that wrote it.
+    async fn list_objects(&self, prefix: &str) -> Result<Vec<(String, Path)>> {
+        let objects = self
+            .objects
+            .list(Some(&prefix.into()))
+            .try_filter_map(|object| {
+                let name = object
+                    .location
+                    .parts()
+                    .nth(1)
+                    .map(|part| part.as_ref().to_owned());
+                ready(Ok(name.map(|name| (name, object.location))))
+            });
+        objects.try_collect().await.map_err(convert_error)
+    }
+
+    async fn has_object(&self, prefix: &str, name: &str) -> Result<bool> {
+        Ok(self
+            .find_object_size(&Path::from_iter([prefix, name]))
+            .await?
+            .is_some())
+    }
+
+    async fn find_object_size(&self, path: &Path) -> Result<Option<u64>> {
+        let result = self.objects.head(path).await.map_err(convert_error);
+        ignore_not_found(result.map(|object| object.size))
+    }
+
+    async fn write_object(&self, prefix: &str, name: &str, content: Bytes) -> Result<()> {
+        let result = self
+            .objects
+            .put(&Path::from_iter([prefix, name]), content.into())
+            .await;
+        result.map(drop).map_err(convert_error)
+    }
+}
+
+struct BackupSource {
+    objects: Arc<dyn ObjectStore>,
+    plan: BackupPlan,
+}
+
+#[async_trait]
+impl ChunkSource for BackupSource {
+    async fn read_chunk(&self, file: &FileDescriptor, chunk_index: usize) -> Result<Bytes> {
+        let (_, uploader) = self.plan.files.get(&file.hash).ok_or_else(|| {
+            Error::NotFound(format!(
+                "Backup `{}` has no file {}",
+                self.plan.name, file.hash
+            ))
+        })?;
+        let (path, range) = (
+            get_file_path(uploader, file.hash),
+            file.get_chunk_range(chunk_index),
+        );
+        let chunk = self
+            .objects
+            .get_range(&path, range)
+            .await
+            .map_err(convert_error)?;
+        file.verify_chunk(chunk_index, &chunk)?;
+        Ok(chunk)
+    }
+}
+
+/// `Path::from_iter` escapes separators and `..` within a segment, so no name leaves its prefix.
+fn get_file_path(uploader: &str, hash: ContentHash) -> Path {
+    Path::from_iter([FILES_PREFIX, uploader, &hash.to_string()])
+}
+
+/// The part is empty at the end of `chunks`.
+async fn read_part(chunks: &mut (impl Stream<Item = Result<Bytes>> + Unpin)) -> Result<PutPayload> {
+    let (mut part, mut size_bytes) = (Vec::new(), 0);
+    while size_bytes < PART_BYTES
+        && let Some(chunk) = chunks.try_next().await?
+    {
+        size_bytes += chunk.len();
+        part.push(chunk);
+    }
+    Ok(PutPayload::from_iter(part))
+}
+
+fn ignore_not_found<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::NotFound(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn build_not_found_error(name: &str) -> Error {
+    Error::NotFound(format!("Backup `{name}` does not exist"))
+}
+
+fn convert_error(error: object_store::Error) -> Error {
+    match error {
+        object_store::Error::NotFound { path, .. } => {
+            Error::NotFound(format!("The backup store has no object {path}"))
+        }
+        error => Error::Unavailable(format!("The backup store failed: {error}")),
+    }
+}

@@ -1,0 +1,108 @@
+//! Uploads a temporary snapshot to the backup store.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use liveshard_backup::BackupPlan;
+use liveshard_model::{BackupInfo, NodeId, Result};
+use liveshard_runtime::Executor;
+use liveshard_storage::{FileDescriptor, Manifest};
+
+use super::{
+    capture::{Capture, capture_shards},
+    lease::SnapshotLease,
+};
+use crate::context::Context;
+
+/// Per uploading node.
+const PARALLEL_UPLOAD_COUNT: usize = 4;
+
+pub(super) async fn create_backup(
+    context: Arc<Context>,
+    collection_name: String,
+    is_full: bool,
+    is_asynchronous: bool,
+) -> Result<BackupInfo> {
+    let store = context.repository.require_store()?;
+    let collection = context
+        .resolve_current_target(&collection_name)
+        .await?
+        .collection;
+    let cluster_id = context.cluster.load_map().cluster_id;
+    let parent = match is_full {
+        true => None,
+        false => store.find_latest_plan(cluster_id, &collection.name).await?,
+    };
+    // The index files of two replicas differ, so the parent's replicas share the most with it.
+    let preferred_ids = parent
+        .as_ref()
+        .map(|parent| parent.holder_ids.clone())
+        .unwrap_or_default();
+    let Capture {
+        lease,
+        holder_ids,
+        reader,
+        manifests,
+        ..
+    } = capture_shards(&context, &collection, None, &preferred_ids).await?;
+    let files = reader.list_all_files(&manifests);
+    let mut plan = BackupPlan {
+        name: lease.name.clone(),
+        index: reader.index,
+        point_count: manifests.values().map(Manifest::get_point_count).sum(),
+        holder_ids,
+        files: BTreeMap::new(),
+    };
+    context.runtime.pass_failpoint("backup.write_plan").await;
+    let descriptors = files.iter().map(|(_, file)| file.clone()).collect();
+    store
+        .begin_backup(&mut plan, descriptors, parent.as_ref())
+        .await?;
+
+    let mut uploads = BTreeMap::<_, Vec<_>>::new();
+    for (shard_id, file) in files {
+        if plan.is_uploader(file.hash) {
+            uploads
+                .entry(plan.holder_ids[&shard_id])
+                .or_default()
+                .push(file);
+        }
+    }
+    let completion = finish_backup(context.clone(), lease, plan.name.clone(), uploads);
+    if is_asynchronous {
+        context
+            .runtime
+            .spawn_task_on(Executor::Bulk, completion)
+            .detach();
+    } else {
+        completion.await?;
+    }
+    Ok(plan.to_info(!is_asynchronous))
+}
+
+/// Deletes the backup if an upload fails.
+async fn finish_backup(
+    context: Arc<Context>,
+    lease: SnapshotLease,
+    name: String,
+    uploads: BTreeMap<NodeId, Vec<FileDescriptor>>,
+) -> Result<()> {
+    let (repository, name, snapshot_id) = (&context.repository, name.as_str(), lease.id);
+    let store = repository.require_store()?;
+    let uploads = uploads.into_iter().map(|(holder_id, files)| {
+        let uploads = stream::iter(files)
+            .map(move |file| repository.upload_file(holder_id, snapshot_id, file, name));
+        uploads
+            .buffer_unordered(PARALLEL_UPLOAD_COUNT)
+            .try_collect::<()>()
+    });
+    let result = match try_join_all(uploads).await {
+        Ok(_) => store.complete_backup(name).await,
+        Err(error) => Err(error),
+    };
+    if let Err(error) = &result {
+        let deletion = store.delete_backup(name).await;
+        tracing::warn!(name, %error, ?deletion, "the backup failed");
+    }
+    result
+}

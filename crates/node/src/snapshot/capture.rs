@@ -1,0 +1,176 @@
+//! Makes one replica of each shard link a current checkpoint into a snapshot directory.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use liveshard_backup::{SnapshotIndex, SnapshotReader};
+use liveshard_model::{Error, NodeId, Result, ShardId, ShardKey, SnapshotId};
+use liveshard_shard_map::{Collection, FileLocation, SnapshotContents};
+use liveshard_storage::{FileDescriptor, Manifest};
+use liveshard_transport::{Rpc, TrafficClass};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::lease::SnapshotLease;
+use crate::{context::Context, retry::Backoff};
+
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
+const PARALLEL_SHARD_COUNT: usize = 16;
+
+/// Returns the manifest file of a checkpoint that has every write acknowledged before the request.
+#[derive(Serialize, Deserialize)]
+pub(super) struct LinkCheckpoint {
+    snapshot_id: SnapshotId,
+    shard_key: ShardKey,
+}
+
+impl Rpc for LinkCheckpoint {
+    const NAME: &'static str = "snapshot.link_checkpoint";
+    const CLASS: TrafficClass = TrafficClass::Bulk;
+    type Response = Result<FileDescriptor>;
+}
+
+/// An unpublished snapshot whose files are durable.
+pub(super) struct Capture {
+    pub lease: SnapshotLease,
+    pub holder_ids: BTreeMap<ShardId, NodeId>,
+    pub contents: SnapshotContents,
+    pub reader: SnapshotReader,
+    pub manifests: BTreeMap<ShardId, Manifest>,
+}
+
+/// Captures `shard_id`, or else all shards, each on its node of `preferred_ids` if possible.
+pub(super) async fn capture_shards(
+    context: &Arc<Context>,
+    collection: &Collection,
+    shard_id: Option<ShardId>,
+    preferred_ids: &BTreeMap<ShardId, NodeId>,
+) -> Result<Capture> {
+    let mut index = SnapshotIndex {
+        cluster_id: context.cluster.load_map().cluster_id,
+        collection_id: collection.id,
+        collection_name: collection.name.clone(),
+        creation_time: context.runtime.get_unix_time(),
+        config: collection.config.clone(),
+        codebooks: collection.codebooks.clone(),
+        manifests: BTreeMap::new(),
+    };
+    let lease = SnapshotLease::begin_snapshot(context).await?;
+    let snapshot_id = lease.id;
+    let mut shard_keys: Vec<_> = collection.shards.iter().map(|shard| shard.key).collect();
+    shard_keys.retain(|key| shard_id.is_none_or(|shard_id| key.shard_id == shard_id));
+    let captures = stream::iter(shard_keys).map(|shard_key| async move {
+        let preferred_id = preferred_ids.get(&shard_key.shard_id).copied();
+        let result = capture_shard(
+            context,
+            LinkCheckpoint {
+                snapshot_id,
+                shard_key,
+            },
+            preferred_id,
+        )
+        .await;
+        result.map(|(holder_id, file)| (shard_key.shard_id, holder_id, file))
+    });
+    let (mut captures, mut holder_ids) = (
+        captures.buffer_unordered(PARALLEL_SHARD_COUNT),
+        BTreeMap::new(),
+    );
+    while let Some((shard_id, holder_id, file)) = captures.try_next().await? {
+        holder_ids.insert(shard_id, holder_id);
+        index.manifests.insert(shard_id, file);
+    }
+
+    let location = FileLocation::Snapshot {
+        id: snapshot_id,
+        holder_ids: holder_ids.clone(),
+    };
+    let mut contents = SnapshotContents {
+        index: index.to_bytes(),
+        location,
+    };
+    let mut reader = context.repository.open_contents(&contents).await?;
+    let manifests = reader.read_manifests().await?;
+    reader.index.codebooks.retain(|_, codebook| {
+        (manifests.values().flat_map(Manifest::get_codebooks))
+            .any(|file| file.hash == codebook.hash)
+    });
+    contents.index = reader.index.to_bytes();
+    Ok(Capture {
+        lease,
+        holder_ids,
+        contents,
+        reader,
+        manifests,
+    })
+}
+
+/// Tries the replicas in turn. The preferred leader, which has the most foreground work, is last.
+async fn capture_shard(
+    context: &Context,
+    request: LinkCheckpoint,
+    preferred_id: Option<NodeId>,
+) -> Result<(NodeId, FileDescriptor)> {
+    let (shard_id, mut backoff) = (request.shard_key.shard_id, Backoff::default());
+    loop {
+        let shard = context
+            .cluster
+            .load_map()
+            .get_shard(request.shard_key)
+            .cloned();
+        let shard =
+            shard.ok_or_else(|| Error::NotFound("The collection has been deleted".into()))?;
+        let mut node_ids = shard.list_node_ids();
+        node_ids.reverse();
+        node_ids.sort_by_key(|&node_id| Some(node_id) != preferred_id);
+        let mut message =
+            format!("No replica of shard {shard_id} can provide a current checkpoint");
+        for node_id in node_ids {
+            match context
+                .repository
+                .call_holder(node_id, &request)
+                .await
+                .flatten()
+            {
+                Ok(file) => return Ok((node_id, file)),
+                Err(error) => message += &format!("; peer {node_id}: {error}"),
+            }
+        }
+        if !backoff.wait_for_retry(&context.transport, &shard).await {
+            return Err(Error::Unavailable(message));
+        }
+    }
+}
+
+pub(super) async fn link_checkpoint(
+    context: Arc<Context>,
+    request: LinkCheckpoint,
+) -> Result<FileDescriptor> {
+    let create_error = || Error::Unavailable("the replica is not open or has not caught up".into());
+    let replica = context.get_local_replica(request.shard_key);
+    let replica = replica
+        .filter(|replica| replica.has_caught_up())
+        .ok_or_else(create_error)?;
+    let (group, deadline) = (replica.get_group(), Instant::now() + BARRIER_TIMEOUT);
+    for outcome in context
+        .replication
+        .wait_for_read_barrier(&[group], deadline)
+        .await
+    {
+        outcome.map_err(|error| Error::Unavailable(error.to_string()))?;
+    }
+    if context.may_be_replaced(&replica).await {
+        return Err(create_error());
+    }
+    group.create_checkpoint().await.ok_or_else(create_error)?;
+    let checkpoint = replica.get_store().get_checkpoint();
+    drop(replica);
+    context
+        .runtime
+        .pass_failpoint("snapshot.link_checkpoint")
+        .await;
+    context
+        .repository
+        .link_checkpoint(request.snapshot_id, &checkpoint)
+        .await
+}

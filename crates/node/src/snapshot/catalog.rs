@@ -1,0 +1,98 @@
+//! Creates and finds published snapshots.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use liveshard_backup::{compute_checksum, stream_archive};
+use liveshard_model::{Error, Result, ShardId, SnapshotId, SnapshotInfo, SnapshotScope};
+use liveshard_shard_map::{Collection, ShardMap, SnapshotCommand, SnapshotPublication};
+
+use super::capture::{Capture, capture_shards};
+use crate::{context::Context, target::require_collection};
+
+pub(super) const ARCHIVE_EXTENSION: &str = ".snapshot";
+
+pub(super) fn resolve_scope(map: &ShardMap, scope: &SnapshotScope) -> Result<Arc<Collection>> {
+    let collection = require_collection(map, &scope.collection_name)?;
+    if scope
+        .shard_id
+        .is_some_and(|shard_id| collection.get_shard(shard_id).is_none())
+    {
+        let shard_count = collection.config.shard_count;
+        return Err(Error::NotFound(format!(
+            "There is no {scope}, which has {shard_count} shards"
+        )));
+    }
+    Ok(collection.clone())
+}
+
+pub(super) async fn create_snapshot(
+    context: Arc<Context>,
+    collection: Arc<Collection>,
+    shard_id: Option<ShardId>,
+) -> Result<SnapshotInfo> {
+    let local_id = context.cluster.get_node_id();
+    let preferred_ids = BTreeMap::from_iter(shard_id.map(|shard_id| (shard_id, local_id)));
+    let Capture {
+        lease,
+        contents,
+        reader,
+        ..
+    } = capture_shards(&context, &collection, shard_id, &preferred_ids).await?;
+    let creation_time = reader.index.creation_time;
+    let (size_bytes, checksum) = compute_checksum(stream_archive(reader).await?).await?;
+    let info = SnapshotInfo {
+        name: lease.name.clone() + ARCHIVE_EXTENSION,
+        creation_time,
+        size_bytes,
+        checksum,
+    };
+    let scope = SnapshotScope {
+        collection_name: collection.name.clone(),
+        shard_id,
+    };
+    let publication = SnapshotPublication {
+        scope,
+        info: info.clone(),
+        contents,
+    };
+    let command = SnapshotCommand::PublishSnapshot {
+        id: lease.id,
+        publication,
+    };
+    context.cluster.submit_command(command.into()).await?;
+    Ok(info)
+}
+
+/// The snapshots of a deleted collection remain under its name, even if that becomes an alias.
+pub(super) async fn list_snapshots(
+    context: &Context,
+    scope: SnapshotScope,
+) -> Result<Vec<(SnapshotId, SnapshotPublication)>> {
+    let map = context.read_recent_map().await;
+    let mut resolved_scope = scope.clone();
+    if let Some(collection) = map.resolve_name(&scope.collection_name) {
+        resolved_scope.collection_name.clone_from(&collection.name);
+    }
+    let snapshots = map.snapshots.iter().filter_map(|(&id, snapshot)| {
+        let publication = snapshot.publication.as_ref()?;
+        [&scope, &resolved_scope]
+            .contains(&&publication.scope)
+            .then(|| (id, publication.clone()))
+    });
+    let snapshots: Vec<_> = snapshots.collect();
+    if snapshots.is_empty() {
+        resolve_scope(&map, &scope)?;
+    }
+    Ok(snapshots)
+}
+
+/// `name` is only compared with the catalog, and never becomes part of a path (F24).
+pub(super) async fn find_snapshot(
+    context: &Context,
+    scope: SnapshotScope,
+    name: &str,
+) -> Result<(SnapshotId, SnapshotPublication)> {
+    let mut snapshots = list_snapshots(context, scope.clone()).await?.into_iter();
+    let snapshot = snapshots.find(|(_, publication)| publication.info.name == name);
+    snapshot.ok_or_else(|| Error::NotFound(format!("Snapshot `{name}` of {scope} does not exist")))
+}

@@ -1,0 +1,25 @@
+//! Coordinates snapshots, backups and restores. See `journal/snapshots-and-restores.md`.
+
+mod backup;
+mod capture;
+mod catalog;
+mod lease;
+mod location;
+mod maintenance;
+mod restore;
+mod restore_driver;
+mod seeding;
+mod service;
+mod upload;
+
+use std::sync::Arc;
+
+pub(crate) use lease::LeasedNames;
+
+use crate::context::Context;
+
+pub(crate) fn start_tasks(context: &Arc<Context>) {
+    context.register_handler(capture::link_checkpoint);
+    context.register_handler(restore_driver::report_replicas);
+    maintenance::start_tasks(context);
+}

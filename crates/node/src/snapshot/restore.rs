@@ -1,0 +1,207 @@
+//! Validates a restore request and begins it. From then on, `restore_driver` needs only the map.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use liveshard_backup::{ArchiveReader, SnapshotIndex};
+use liveshard_model::{
+    CollectionId, Error, NodeId, RestoreId, RestoreInput, RestoreOptions, Result, ShardId,
+    ShardKey, SnapshotScope, validate_name,
+};
+use liveshard_shard_map::{Command, FileLocation, SnapshotCommand, SnapshotContents};
+
+use super::{
+    catalog::resolve_scope,
+    lease::SnapshotLease,
+    location::{ResolvedInput, resolve_input},
+    restore_driver::wait_for_restore,
+    seeding::seed_local_replica,
+    upload::distribute_archive,
+};
+use crate::{context::Context, status::read_statistics};
+
+enum Destination {
+    /// The command is submitted only after the input has proved valid.
+    NewCollection(Box<Command>),
+    UnwrittenCollection(CollectionId),
+    LiveShard(ShardKey),
+}
+
+/// The nodes that will have a replica of each restored shard.
+type Placement = BTreeMap<ShardId, Vec<NodeId>>;
+
+pub(super) async fn restore_snapshot(
+    context: Arc<Context>,
+    scope: SnapshotScope,
+    input: RestoreInput,
+    options: RestoreOptions,
+) -> Result<Option<RestoreId>> {
+    let (destination, contents, checksum, lease) = match resolve_input(&context, input).await? {
+        ResolvedInput::Stored { contents, checksum } => {
+            let index = SnapshotIndex::from_bytes(&contents.index)?;
+            let (destination, _) = plan_destination(&context, &scope, &index, &options).await?;
+            (destination, contents, checksum, None)
+        }
+        ResolvedInput::Archive(input) => {
+            let mut archive = ArchiveReader::new(input);
+            let mut index = archive.read_index().await?;
+            let (destination, placement) =
+                plan_destination(&context, &scope, &index, &options).await?;
+            let (lease, holder_ids) = (
+                SnapshotLease::begin_snapshot(&context).await?,
+                select_holders(&context, placement),
+            );
+            let checksum =
+                distribute_archive(&context, archive, &index, lease.id, &holder_ids).await?;
+            index
+                .manifests
+                .retain(|shard_id, _| holder_ids.contains_key(shard_id));
+            let location = FileLocation::Snapshot {
+                id: lease.id,
+                holder_ids,
+            };
+            (
+                destination,
+                SnapshotContents {
+                    index: index.to_bytes(),
+                    location,
+                },
+                Some(checksum),
+                Some(lease),
+            )
+        }
+    };
+    let checksum = checksum.as_deref().unwrap_or("none");
+    if let Some(expected) = options
+        .checksum
+        .filter(|expected| !expected.eq_ignore_ascii_case(checksum))
+    {
+        return Err(Error::InvalidInput(format!(
+            "The snapshot has checksum {checksum}, expected {expected}"
+        )));
+    }
+
+    context.runtime.pass_failpoint("restore.begin").await;
+    let collection_id = match destination {
+        Destination::LiveShard(shard_key) => {
+            seed_local_replica(context, shard_key, contents, lease, options.is_asynchronous)
+                .await?;
+            return Ok(None);
+        }
+        Destination::UnwrittenCollection(collection_id) => collection_id,
+        Destination::NewCollection(command) => create_collection(&context, *command).await?,
+    };
+    let command = SnapshotCommand::BeginRestore {
+        collection_id,
+        shard_id: scope.shard_id,
+        contents,
+    };
+    let id = context.cluster.submit_command(command.into()).await?;
+    drop(lease);
+    if !options.is_asynchronous {
+        wait_for_restore(&context, id, collection_id).await?;
+    }
+    Ok(Some(id))
+}
+
+async fn plan_destination(
+    context: &Context,
+    scope: &SnapshotScope,
+    index: &SnapshotIndex,
+    options: &RestoreOptions,
+) -> Result<(Destination, Placement)> {
+    let shard_ids: Vec<_> = match scope.shard_id {
+        Some(shard_id) => vec![shard_id],
+        None => (0..index.config.shard_count).map(ShardId).collect(),
+    };
+    if let Some(shard_id) = shard_ids
+        .iter()
+        .find(|id| !index.manifests.contains_key(id))
+    {
+        return Err(Error::InvalidInput(format!(
+            "Cannot restore into {scope}: the snapshot does not contain shard {shard_id}"
+        )));
+    }
+    let (map, name) = (
+        context.cluster.read_linearizable_map().await?,
+        &scope.collection_name,
+    );
+    if scope.shard_id.is_none() && map.resolve_name(name).is_none() {
+        validate_name(name)?;
+        let mut request = index.to_create_request();
+        request.replication_factor = options.replication_factor.or(request.replication_factor);
+        request.validate()?;
+        let command = context.cluster.plan_collection(name, request).await?;
+        let Command::CreateCollection { placement, .. } = &command else {
+            unreachable!("the planner returned {command:?}, expected CreateCollection");
+        };
+        let placement = shard_ids.into_iter().zip(placement.clone()).collect();
+        return Ok((Destination::NewCollection(command.into()), placement));
+    }
+
+    let collection = resolve_scope(&map, scope)?;
+    let (expected, actual) = (&collection.config, &index.config);
+    if (actual.shard_count, &actual.vectors) != (expected.shard_count, &expected.vectors) {
+        return Err(Error::InvalidInput(format!(
+            "Cannot restore into {scope}: the snapshot has {} shards and vectors {:?}, expected {} \
+             shards and vectors {:?}",
+            actual.shard_count, actual.vectors, expected.shard_count, expected.vectors
+        )));
+    }
+    if let Some(shard_id) = scope.shard_id
+        && (index.cluster_id, index.collection_id) == (map.cluster_id, collection.id)
+        && !options.requires_snapshot_contents
+    {
+        let shard_key = ShardKey {
+            collection_id: collection.id,
+            shard_id,
+        };
+        return Ok((
+            Destination::LiveShard(shard_key),
+            [(shard_id, vec![context.cluster.get_node_id()])].into(),
+        ));
+    }
+    // The seals decide. This check refuses early, and spares the empty shards of a live collection.
+    if scope.shard_id.is_none()
+        && read_statistics(context, &collection)
+            .await
+            .is_ok_and(|statistics| statistics.point_count > 0)
+    {
+        return Err(Error::from_written_target(scope));
+    }
+    let placement = shard_ids
+        .into_iter()
+        .map(|id| (id, collection.shards[id.0 as usize].list_node_ids()));
+    Ok((
+        Destination::UnwrittenCollection(collection.id),
+        placement.collect(),
+    ))
+}
+
+fn select_holders(context: &Context, placement: Placement) -> BTreeMap<ShardId, NodeId> {
+    let get_cost = |&node_id: &NodeId| {
+        (
+            node_id != context.cluster.get_node_id(),
+            !context.transport.get_peer_status(node_id).is_reachable,
+        )
+    };
+    let holders = placement.into_iter().map(|(shard_id, node_ids)| {
+        (
+            shard_id,
+            node_ids
+                .into_iter()
+                .min_by_key(get_cost)
+                .expect("a shard has a replica"),
+        )
+    });
+    holders.collect()
+}
+
+async fn create_collection(context: &Context, command: Command) -> Result<CollectionId> {
+    let version = context.cluster.submit_command(command).await?;
+    let map = context.cluster.load_map();
+    let collection =
+        (map.collections.values()).find(|collection| collection.created_version == version);
+    let collection_id = collection.map(|collection| collection.id);
+    collection_id
+        .ok_or_else(|| Error::NotFound("The collection was deleted during the restore".into()))
+}

@@ -1,0 +1,89 @@
+//! Restores a replica of a live shard. This is an ordinary transfer with one more chunk source, so
+//! it cannot lose a write, and it survives the loss of its seed.
+
+use std::{sync::Arc, time::Duration};
+
+use liveshard_model::{Error, Result, ShardKey, ShardOperation};
+use liveshard_shard_map::{ShardMap, SnapshotContents};
+use tokio::time::{sleep, timeout};
+
+use super::lease::SnapshotLease;
+use crate::context::Context;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Bounds the retention of an uploaded seed whose replica never catches up.
+const SEEDING_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+/// Adds a replica on this node unless it has one, and waits until that replica has caught up.
+pub(super) async fn seed_local_replica(
+    context: Arc<Context>,
+    shard_key: ShardKey,
+    contents: SnapshotContents,
+    lease: Option<SnapshotLease>,
+    is_asynchronous: bool,
+) -> Result<()> {
+    let (seed, node_id) = (Arc::new(contents), context.cluster.get_node_id());
+    context.repository.offer_seed(shard_key, &seed);
+    let source_id = {
+        let map = context.cluster.read_linearizable_map().await?;
+        let shard = map
+            .get_shard(shard_key)
+            .filter(|_| !is_replica_expected(&context, &map, shard_key));
+        let node_ids = shard.into_iter().flat_map(|shard| shard.list_node_ids());
+        node_ids.max_by_key(|&node_id| context.transport.get_peer_status(node_id).is_reachable)
+    };
+    if let Some(from_node_id) = source_id {
+        let operation = ShardOperation::Replicate {
+            from_node_id,
+            to_node_id: node_id,
+        };
+        context.cluster.change_shard(shard_key, operation).await?;
+    }
+    let task = context.runtime.clone().spawn_task(async move {
+        let result = timeout(SEEDING_TIMEOUT, wait_for_replica(&context, shard_key)).await;
+        drop((seed, lease));
+        result.map_err(|_| {
+            Error::UnknownOutcome(format!(
+                "The replica on peer {node_id} has not caught up after {SEEDING_TIMEOUT:?}"
+            ))
+        })?
+    });
+    if is_asynchronous {
+        task.detach();
+        return Ok(());
+    }
+    task.await
+}
+
+/// Whether this node has a replica of the shard, or is the target of one of its transfers.
+fn is_replica_expected(context: &Context, map: &ShardMap, shard_key: ShardKey) -> bool {
+    let node_id = context.cluster.get_node_id();
+    map.get_shard(shard_key)
+        .is_some_and(|shard| shard.find_replica(node_id).is_some())
+        || (map.iter_undecided_transfers(shard_key))
+            .any(|(_, request)| request.added_node_id == Some(node_id))
+}
+
+async fn wait_for_replica(context: &Context, shard_key: ShardKey) -> Result<()> {
+    let node_id = context.cluster.get_node_id();
+    loop {
+        let map = context.cluster.load_map();
+        if !is_replica_expected(context, &map, shard_key) {
+            return Err(Error::Unavailable(format!(
+                "The transfer of shard {} to peer {node_id} was aborted",
+                shard_key.shard_id
+            )));
+        }
+        if map
+            .get_shard(shard_key)
+            .is_some_and(|shard| shard.find_replica(node_id).is_some())
+            && context
+                .get_local_replica(shard_key)
+                .is_some_and(|replica| replica.has_caught_up())
+        {
+            return Ok(());
+        }
+        drop(map);
+        sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,81 @@
+//! Distributes an arriving archive to nodes that will hold its shards. Their replicas link the
+//! files, so no node stores the archive or a second copy of a file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::BytesMut;
+use futures::future::try_join_all;
+use liveshard_backup::{ArchiveReader, SnapshotFile, SnapshotIndex, list_files};
+use liveshard_model::{NodeId, Result, ShardId, SnapshotId};
+use liveshard_runtime::{Executor, Task};
+
+use crate::context::Context;
+
+/// One range is received while the previous one is written.
+const RANGE_BYTES: usize = 8 << 20;
+
+/// Consumes the entries that follow the index, and returns the checksum of the archive. A shard
+/// that is not in `holder_ids` is verified and discarded.
+pub(super) async fn distribute_archive(
+    context: &Context,
+    mut archive: ArchiveReader,
+    index: &SnapshotIndex,
+    snapshot_id: SnapshotId,
+    holder_ids: &BTreeMap<ShardId, NodeId>,
+) -> Result<String> {
+    let (manifests, contents) = archive.read_manifests(index).await?;
+    for (shard_id, content) in contents {
+        if let Some(&holder_id) = holder_ids.get(&shard_id) {
+            let hash = index.manifests[&shard_id].hash;
+            context
+                .repository
+                .write_range(holder_id, snapshot_id, hash, 0, content)
+                .await?;
+        }
+    }
+    let mut pending_write = None;
+    for SnapshotFile {
+        descriptor,
+        shard_ids,
+    } in list_files(&manifests)
+    {
+        let node_ids: BTreeSet<_> = shard_ids
+            .iter()
+            .filter_map(|id| holder_ids.get(id).copied())
+            .collect();
+        archive.begin_file(&descriptor).await?;
+        let mut buffer = BytesMut::new();
+        for chunk_index in 0..descriptor.get_chunk_count() {
+            buffer.extend_from_slice(&archive.read_chunk(&descriptor, chunk_index).await?);
+            let end_offset = descriptor.get_chunk_range(chunk_index).end;
+            if buffer.len() < RANGE_BYTES && end_offset < descriptor.size_bytes {
+                continue;
+            }
+            let (offset, content) = (end_offset - buffer.len() as u64, buffer.split().freeze());
+            let (repository, node_ids, hash) = (
+                context.repository.clone(),
+                node_ids.clone(),
+                descriptor.hash,
+            );
+            let write = async move {
+                let write_range = |node_id| {
+                    repository.write_range(node_id, snapshot_id, hash, offset, content.clone())
+                };
+                try_join_all(node_ids.into_iter().map(write_range))
+                    .await
+                    .map(drop)
+            };
+            wait_for_write(pending_write).await?;
+            pending_write = Some(context.runtime.spawn_task_on(Executor::Bulk, write));
+        }
+    }
+    wait_for_write(pending_write).await?;
+    archive.finish_archive().await
+}
+
+async fn wait_for_write(write: Option<Task<Result<()>>>) -> Result<()> {
+    match write {
+        Some(write) => write.await,
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,153 @@
+//! Installs the files of a founding replica while its restore runs.
+//!
+//! The replica has its own id and directories, and no group runs on them. If the restore completes,
+//! a supervisor opens them. If it is aborted, they are deleted like those of any retired replica.
+
+use std::{sync::Arc, time::Duration};
+
+use liveshard_model::{Error, ReplicaId, Result, ShardId};
+use liveshard_replica::ShardReplica;
+use liveshard_shard_map::{Restore, SnapshotCommand};
+use liveshard_storage::{Checkpoint, Manifest, ReplicaStore, StoredCodebook};
+use tokio::time::{Instant, sleep};
+
+use crate::{ShardSnapshot, codebooks::copy_codebook, context::Context, staging::Staging};
+
+/// A restore is aborted after this many errors other than `Error::Unavailable` without progress.
+const MAX_FAILURE_COUNT: u32 = 3;
+/// A restore is aborted once its source has been unavailable for this long without progress.
+const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(300);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct RestoreInstaller {
+    pub context: Arc<Context>,
+    pub restore: Arc<Restore>,
+    pub shard_id: ShardId,
+    pub replica_id: ReplicaId,
+    pub staging: Arc<Staging>,
+}
+
+impl RestoreInstaller {
+    /// Returns once the map has decided the restore, and nothing writes to the directories.
+    pub async fn run_until_decided(self) {
+        match self.install_with_retries().await {
+            // The checkpoint retains its codebooks.
+            Ok(_checkpoint) => {
+                self.context
+                    .restored_replica_ids
+                    .lock()
+                    .insert(self.replica_id);
+                self.wait_for_decision().await;
+                self.context
+                    .restored_replica_ids
+                    .lock()
+                    .remove(&self.replica_id);
+            }
+            Err(error) => self.abort_restore(error).await,
+        }
+    }
+
+    async fn install_with_retries(&self) -> Result<Arc<Checkpoint>> {
+        let (mut max_staged_bytes, mut progress_time, mut failure_count) = (0, Instant::now(), 0);
+        loop {
+            let error = match self.install_files().await {
+                Ok(checkpoint) => return Ok(checkpoint),
+                Err(error) => error,
+            };
+            let staged_bytes = self.staging.get_progress().staged_byte_count;
+            if staged_bytes > max_staged_bytes {
+                (max_staged_bytes, progress_time, failure_count) =
+                    (staged_bytes, Instant::now(), 0);
+            }
+            failure_count += u32::from(!matches!(error, Error::Unavailable(_)));
+            if !self.is_running()
+                || failure_count >= MAX_FAILURE_COUNT
+                || progress_time.elapsed() >= UNAVAILABILITY_TIMEOUT
+            {
+                return Err(error);
+            }
+            tracing::warn!(%error, "cannot restore the replica; retrying");
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn install_files(&self) -> Result<Arc<Checkpoint>> {
+        match self.verify_install().await {
+            Err(Error::NotFound(_)) => {}
+            result => return result,
+        }
+        // Only the download is cancelled, so no rename can overlap the start of the supervisor.
+        let (manifest, _codebooks) = tokio::select! {
+            biased;
+            () = self.wait_for_decision() => {
+                return Err(Error::NotFound(format!("restore {} is not running", self.restore.id)));
+            }
+            result = self.stage_files() => result?,
+        };
+        self.staging
+            .commit_manifest(ShardReplica::to_founding_manifest(manifest).to_bytes())
+            .await?;
+        self.verify_install().await
+    }
+
+    async fn stage_files(&self) -> Result<(Manifest, Vec<Arc<StoredCodebook>>)> {
+        let sources = &self.context.snapshot_sources;
+        let ShardSnapshot { manifest, source } = sources
+            .open_shard(&self.restore.contents, self.shard_id)
+            .await?;
+        let mut codebooks = Vec::new();
+        for file in manifest.get_codebooks() {
+            codebooks.push(copy_codebook(&self.context, &source, file).await?);
+        }
+        self.staging
+            .stage_files(&source, manifest.get_files())
+            .await?;
+        Ok((manifest, codebooks))
+    }
+
+    /// Opens a committed install once, so that unusable files abort the restore before the old
+    /// group is retired. Fails with `Error::NotFound` if no install is committed.
+    async fn verify_install(&self) -> Result<Arc<Checkpoint>> {
+        self.staging.finish_install().await?;
+        let store =
+            ReplicaStore::open(&self.context.storage, self.staging.get_replica_directory()).await?;
+        store.close_store().await;
+        Ok(store.get_checkpoint())
+    }
+
+    async fn abort_restore(&self, cause: Error) {
+        let cluster = &self.context.cluster;
+        let error = Error::Internal(format!(
+            "Peer {} cannot restore shard {}: {cause}",
+            cluster.get_node_id(),
+            self.shard_id
+        ));
+        let command = SnapshotCommand::AbortRestore {
+            id: self.restore.id,
+            error,
+        };
+        while self.is_running()
+            && cluster
+                .submit_command(command.clone().into())
+                .await
+                .is_err()
+        {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    fn is_running(&self) -> bool {
+        self.context
+            .cluster
+            .load_map()
+            .restores
+            .contains_key(&self.restore.id)
+    }
+
+    async fn wait_for_decision(&self) {
+        let cluster = &self.context.cluster;
+        cluster
+            .wait_for_map(|map| !map.restores.contains_key(&self.restore.id))
+            .await;
+    }
+}

@@ -1,0 +1,89 @@
+//! Files that come from a snapshot or a backup instead of a replica.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use liveshard_model::{ContentHash, Error, Result, ShardId, ShardKey};
+use liveshard_shard_map::SnapshotContents;
+use liveshard_storage::{FileDescriptor, Manifest};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::ChunkSource;
+
+/// A seed that takes longer to open, or to return one chunk, is abandoned.
+const SEED_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// One shard of a snapshot or a backup.
+pub struct ShardSnapshot {
+    pub manifest: Manifest,
+    pub source: Arc<dyn ChunkSource>,
+}
+
+#[async_trait]
+pub trait SnapshotSources: Send + Sync {
+    async fn open_shard(
+        &self,
+        contents: &SnapshotContents,
+        shard_id: ShardId,
+    ) -> Result<ShardSnapshot>;
+
+    /// Returns an earlier state of the live shard `shard_key`, from which an install on this node
+    /// takes the files that the shard still has.
+    async fn find_seed(&self, shard_key: ShardKey) -> Result<Option<ShardSnapshot>>;
+}
+
+/// Returns a source that prefers the shard's seed to `peers`. The manifest to install always comes
+/// from a replica, so the age of the seed affects only the share of the bytes that it supplies.
+pub(crate) async fn prepend_seed(
+    sources: &dyn SnapshotSources,
+    shard_key: ShardKey,
+    peers: Arc<dyn ChunkSource>,
+) -> Arc<dyn ChunkSource> {
+    match apply_seed_timeout(sources.find_seed(shard_key)).await {
+        Ok(Some(ShardSnapshot { manifest, source })) => {
+            let hashes = manifest.iter_all_files().map(|file| file.hash).collect();
+            Arc::new(SeededSource {
+                seed: source,
+                seeded_hashes: Mutex::new(hashes),
+                peers,
+            })
+        }
+        Ok(None) => peers,
+        Err(error) => {
+            tracing::warn!(%error, "cannot open the seed; copying all files from replicas");
+            peers
+        }
+    }
+}
+
+async fn apply_seed_timeout<T>(request: impl Future<Output = Result<T>>) -> Result<T> {
+    let result = timeout(SEED_TIMEOUT, request).await;
+    result.map_err(|_| Error::Unavailable(format!("no response within {SEED_TIMEOUT:?}")))?
+}
+
+struct SeededSource {
+    seed: Arc<dyn ChunkSource>,
+    /// The files to read from `seed`.
+    seeded_hashes: Mutex<BTreeSet<ContentHash>>,
+    peers: Arc<dyn ChunkSource>,
+}
+
+#[async_trait]
+impl ChunkSource for SeededSource {
+    async fn read_chunk(&self, file: &FileDescriptor, chunk_index: usize) -> Result<Bytes> {
+        if self.seeded_hashes.lock().contains(&file.hash) {
+            let error = match apply_seed_timeout(self.seed.read_chunk(file, chunk_index)).await {
+                Ok(chunk) => return Ok(chunk),
+                Err(error) => error,
+            };
+            tracing::warn!(%error, hash = %file.hash, "cannot read the seed; using replicas");
+            let is_seed_available = !matches!(error, Error::Unavailable(_));
+            self.seeded_hashes
+                .lock()
+                .retain(|hash| is_seed_available && *hash != file.hash);
+        }
+        self.peers.read_chunk(file, chunk_index).await
+    }
+}
