@@ -110,6 +110,15 @@ impl TestCluster {
             .then(|| items.swap_remove(self.simulation.generate_in_range(0..items.len())))
     }
 
+    /// Sleeps for up to `max_duration_ms`. Short durations are more likely than long ones.
+    pub async fn sleep_random_duration(&self, max_duration_ms: u64) {
+        let limit_ms = max_duration_ms >> (2 * self.simulation.generate_in_range(0..3));
+        sleep(Duration::from_millis(
+            self.simulation.generate_in_range(0..=limit_ms),
+        ))
+        .await;
+    }
+
     /// Returns a random host, which runs a process if any host does.
     pub fn choose_host(&self) -> Host {
         self.choose_item(self.list_running_hosts())

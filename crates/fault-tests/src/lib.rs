@@ -20,14 +20,17 @@
 //! Every checker panics with the id of the violated guarantee. `RUST_LOG=info` prints the nodes'
 //! logs with virtual timestamps.
 
+pub mod checkers;
 mod cluster;
 mod convergence;
 mod host;
 mod logging;
 mod points;
+mod random;
 mod workload;
 
 pub use cluster::{GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT, TestCluster};
 pub use host::Host;
 pub use points::{create_collection_request, create_point};
+pub use random::{RunSummary, run_random_faults};
 pub use workload::{FIRST_STATIC_KEY, MUTABLE_KEYS, Workload, WorkloadStatistics};

@@ -5,10 +5,11 @@ use std::time::Duration;
 use futures::{StreamExt, future::join_all, stream};
 use itertools::Itertools;
 use liveshard_history::{Key, Write, WriteId};
+use liveshard_simulator::wait_until;
 use tokio::time::sleep;
 
 use super::{FIRST_STATIC_KEY, MUTABLE_KEYS, Workload};
-use crate::Host;
+use crate::{Host, RECOVERY_TIMEOUT};
 
 const MAX_REQUEST_GAP_MS: u64 = 60;
 /// Above one, so that a host that does not respond does not stop the requests to the others.
@@ -22,10 +23,14 @@ impl Workload {
         self.state.lock().clients.extend(clients);
     }
 
-    /// Returns once the requests in flight have ended.
+    /// Returns once the clients' requests, and all other writes, have ended.
     pub async fn stop_clients(&self) {
         let clients = std::mem::take(&mut self.state.lock().clients);
         join_all(clients).await;
+        wait_until(RECOVERY_TIMEOUT, || {
+            self.state.lock().in_flight_write_count == 0
+        })
+        .await;
     }
 
     async fn run_client(self) {

@@ -35,6 +35,7 @@ struct State {
     /// Every key that an upsert was sent for, with the id of the last such upsert.
     last_upsert_ids: BTreeMap<Key, WriteId>,
     static_point_count: u64,
+    in_flight_write_count: usize,
     statistics: WorkloadStatistics,
     /// A client ends after its current request once this is empty.
     clients: Vec<Task<()>>,
@@ -97,6 +98,10 @@ impl Workload {
                 })
                 .await;
         }
+    }
+
+    pub fn get_collection_name(&self) -> &'static str {
+        self.collection_name
     }
 
     pub fn allocate_write_id(&self) -> WriteId {

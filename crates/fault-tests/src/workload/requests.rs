@@ -30,11 +30,13 @@ impl Workload {
                 .extend(keys.iter().map(|&key| (key, id)));
         }
         let (name, request) = (self.collection_name, create_write_request(keys, write));
+        self.state.lock().in_flight_write_count += 1;
         let send_write = async move |node: Arc<Node>| node.write_points(name, request).await;
         let (interval, result) = self
             .send_request(host, RequestKind::Write, send_write)
             .await;
         tracing::debug!(host = host.index, name, ?keys, ?write, ?interval, ?result);
+        self.state.lock().in_flight_write_count -= 1;
         let outcome = match (&result, keys) {
             (Ok(_), _) => Outcome::Acknowledged,
             (Err(Error::Unavailable(_)), _)
@@ -47,6 +49,32 @@ impl Workload {
         }
         if let (Err(Error::NotFound(_)), &[key]) = (&result, keys) {
             history.record_read(interval, [key], []);
+        }
+        result
+    }
+
+    /// Records the deletion of the collection as one of `keys`, which are all keys that clients use.
+    pub async fn delete_collection(&self, host: &Host, keys: &[Key]) -> Result<bool> {
+        let name = self.collection_name;
+        let delete = async move |node: Arc<Node>| node.delete_collection(name, false).await;
+        let (interval, result) = self.send_request(host, RequestKind::Write, delete).await;
+        tracing::debug!(
+            host = host.index,
+            name,
+            ?interval,
+            ?result,
+            "delete_collection"
+        );
+        let outcome = match result {
+            Ok(_) => Outcome::Acknowledged,
+            Err(Error::Unavailable(_)) => Outcome::Refused,
+            Err(_) => Outcome::Unknown,
+        };
+        for &key in keys {
+            self.state
+                .lock()
+                .history
+                .record_write(interval, key, Write::Delete, outcome);
         }
         result
     }

@@ -1,0 +1,65 @@
+//! The check of G7.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use itertools::Itertools;
+use liveshard_history::Write;
+use liveshard_shard_map::ShardMap;
+use tokio::time::{sleep, timeout};
+
+use crate::{GUARANTEE_TIMEOUT, Host, MUTABLE_KEYS, TestCluster, Workload};
+
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(600);
+/// Enough keys to reach every shard of a small collection.
+const KEY_COUNT: usize = 8;
+
+/// Panics if one of `hosts` acknowledges a write while they are a minority of the cluster. They
+/// must be cut off from all other hosts from the call until the return.
+pub async fn check_minority_refuses_writes(
+    cluster: &TestCluster,
+    workload: &Workload,
+    hosts: &[Host],
+) {
+    let is_minority = |map: &ShardMap| {
+        let members = map
+            .nodes
+            .values()
+            .filter(|node| node.is_counted_in_majority)
+            .collect_vec();
+        let is_included = |node_id| {
+            hosts
+                .iter()
+                .any(|host| host.find_node_id().is_none_or(|id| id == node_id))
+        };
+        2 * members.iter().filter(|node| is_included(node.id)).count() < members.len()
+    };
+    sleep(GUARANTEE_TIMEOUT).await;
+    let check_write = |(host, key): (&Host, _)| {
+        let (workload, host) = (workload.clone(), host.clone());
+        let (index, was_minority) = (
+            host.index,
+            host.load_map().is_some_and(|map| is_minority(&map)),
+        );
+        let mut write = cluster.spawn_task(async move {
+            workload
+                .write_keys(&host, &[key], Write::Upsert(workload.allocate_write_id()))
+                .await
+        });
+        async move {
+            match timeout(RESPONSE_TIMEOUT, &mut write).await {
+                Ok(result) => assert!(
+                    result.is_err() || !was_minority,
+                    "G7: host{index} acknowledged a write of key {key} on the minority side"
+                ),
+                Err(_) => write.detach(),
+            }
+        }
+    };
+    let checks = hosts
+        .iter()
+        .cartesian_product(MUTABLE_KEYS.take(KEY_COUNT))
+        .map(check_write)
+        .collect_vec();
+    join_all(checks).await;
+}

@@ -1,0 +1,95 @@
+//! Old and empty disks. They are injected only where every Raft group keeps a majority of intact
+//! voters; any other loss needs an operator who accepts it.
+
+use std::time::Duration;
+
+use liveshard_model::NodeId;
+use liveshard_shard_map::Replica;
+use liveshard_simulator::DiskImage;
+use tokio::time::sleep;
+
+use super::{COLLECTION_NAME, Run};
+use crate::Host;
+
+const LAG_DURATION: Duration = Duration::from_millis(1200);
+
+impl Run {
+    /// Restarts `host` with `image` as its disk, or with an empty disk.
+    pub(super) async fn replace_disk(&self, host: &Host, image: Option<&DiskImage>) {
+        let Some(node_id) = host.find_node_id().filter(|&id| self.is_loss_tolerated(id)) else {
+            return;
+        };
+        tracing::info!(host = host.index, %node_id, is_empty = image.is_none(), "replacing the disk");
+        self.monitor.record_disk_loss(node_id);
+        host.machine.cut_power();
+        match image {
+            Some(image) => host.machine.get_disk().restore_image(image),
+            None => host.machine.get_disk().wipe_content(),
+        }
+        self.cluster.sleep_random_duration(1000).await;
+        self.start_stopped_process(host);
+    }
+
+    pub(super) async fn roll_back_disk(&self, host: &Host) {
+        let recent_image = host.machine.get_disk().save_image();
+        self.cluster.sleep_random_duration(4000).await;
+        let image = self.choose_element(&[&recent_image, &self.initial_images[host.index]]);
+        self.replace_disk(host, Some(image)).await;
+    }
+
+    /// Two of three voters commit writes. Then one of them forgets these writes while the other is
+    /// cut off, so that no reachable voter has them.
+    pub(super) async fn roll_back_disk_with_lagging_voter(&self) {
+        let shard = self.choose_element(&self.cluster.get_collection(COLLECTION_NAME).shards);
+        let mut hosts: Vec<_> = shard
+            .replicas
+            .iter()
+            .filter_map(|replica| self.cluster.find_host(replica.node_id))
+            .collect();
+        hosts.sort_by_cached_key(|_| self.simulation.generate_in_range(0..u32::MAX));
+        let [lagging_host, rolled_back_host, intact_host] = &hosts[..] else {
+            return;
+        };
+        let list_host_links = |host: &Host| {
+            self.list_links(|source, target| source == host.index || target == host.index)
+        };
+        let image = rolled_back_host.machine.get_disk().save_image();
+        self.block_links(list_host_links(lagging_host), sleep(LAG_DURATION))
+            .await;
+        let period = async {
+            self.simulation
+                .get_network()
+                .reset_connections(&lagging_host.machine, &rolled_back_host.machine);
+            self.replace_disk(rolled_back_host, Some(&image)).await;
+            sleep(LAG_DURATION).await;
+        };
+        self.block_links(list_host_links(intact_host), period).await;
+    }
+
+    fn is_loss_tolerated(&self, node_id: NodeId) -> bool {
+        let map = self.cluster.load_latest_map();
+        let mut voter_sets = vec![map.metadata_group.voters.clone()];
+        voter_sets.extend(
+            map.metadata_group
+                .change
+                .iter()
+                .flat_map(|change| [change.old_voters.clone(), change.compute_new_voters()]),
+        );
+        voter_sets.extend(map.iter_shards().map(|shard| shard.replicas.clone()));
+        voter_sets.extend(map.iter_transfers().flat_map(|transfer| {
+            [
+                transfer.old_replicas.clone(),
+                transfer.compute_new_replicas(),
+            ]
+        }));
+        let is_lost = |voter: &&Replica| {
+            voter.node_id == node_id
+                || self.monitor.has_lost_disk(voter.node_id)
+                || map.is_node_removed(voter.node_id)
+        };
+        map.nodes.len() >= 3
+            && voter_sets
+                .iter()
+                .all(|voters| 2 * voters.iter().filter(is_lost).count() < voters.len())
+    }
+}

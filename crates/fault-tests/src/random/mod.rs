@@ -1,0 +1,208 @@
+//! The random fault test. A seed selects the cluster, a subset of the faults and of the operator
+//! requests, and every later decision.
+
+mod disk_loss;
+mod faults;
+mod names;
+mod operator;
+mod partitions;
+mod supervisor;
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use futures::future::join_all;
+use liveshard_model::NodeId;
+use liveshard_simulator::{DiskImage, Simulation, run_simulation};
+use strum::VariantArray;
+use tokio::time::Instant;
+
+use self::{faults::Fault, operator::Operation};
+use crate::{
+    TestCluster, Workload,
+    checkers::{LogMonitor, check_transfer_isolation},
+};
+
+const COLLECTION_NAME: &str = "products";
+/// Above the size at which a collection gets a codebook.
+const TRAINED_POINT_COUNT: u64 = 2048;
+/// The steps of a transfer that can take minutes.
+const SLOW_TRANSFER_FAILPOINTS: [&str; 6] = [
+    "transfer.create_checkpoint",
+    "transfer.read_chunk",
+    "transfer.write_chunk",
+    "transfer.sync",
+    "transfer.start_learner",
+    "transfer.delete_files",
+];
+
+/// Equal for two runs of one seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RunSummary {
+    pub trace_hash: u64,
+    pub virtual_time: Duration,
+    pub read_count: u64,
+    pub write_count: u64,
+    pub error_count: usize,
+    pub map_version: u64,
+}
+
+/// A run that omits most kinds of fault reaches states that a mix of all of them rarely does.
+#[derive(Debug)]
+struct Scenario {
+    host_count: usize,
+    shard_count: u32,
+    replication_factor: u32,
+    fault_duration: Duration,
+    concurrent_fault_count: usize,
+    faults: Vec<Fault>,
+    operations: Vec<Operation>,
+    checks_isolation: bool,
+    swaps_aliases: bool,
+    recreates_collection: bool,
+    trains_codebook: bool,
+}
+
+impl Scenario {
+    fn from_simulation(simulation: &Simulation) -> Self {
+        let host_count = [3, 3, 4, 4, 4, 5, 5, 6][simulation.generate_in_range(0..8)];
+        Self {
+            host_count,
+            shard_count: simulation.generate_in_range(1..=3),
+            replication_factor: simulation.generate_in_range(1..=10).min(3),
+            fault_duration: Duration::from_secs(simulation.generate_in_range(5..=15)),
+            concurrent_fault_count: simulation.generate_in_range(1..=3),
+            faults: choose_subset(simulation, 0.3),
+            operations: choose_subset(simulation, 0.5),
+            checks_isolation: host_count > 3 && simulation.generate_bool(0.1),
+            swaps_aliases: simulation.generate_bool(0.25),
+            recreates_collection: simulation.generate_bool(0.25),
+            trains_codebook: simulation.generate_bool(0.05),
+        }
+    }
+}
+
+/// Returns one random variant, and each variant with the given `probability`.
+fn choose_subset<T: VariantArray + Copy>(simulation: &Simulation, probability: f64) -> Vec<T> {
+    let first = T::VARIANTS[simulation.generate_in_range(0..T::VARIANTS.len())];
+    let others = T::VARIANTS
+        .iter()
+        .copied()
+        .filter(|_| simulation.generate_bool(probability));
+    std::iter::once(first).chain(others).collect()
+}
+
+/// The state that the concurrent activities of one run share.
+struct Run {
+    simulation: Simulation,
+    scenario: Scenario,
+    cluster: TestCluster,
+    workload: Workload,
+    monitor: LogMonitor,
+    /// No fault and no operator request starts after this time.
+    end_time: Instant,
+    /// The number of active faults that block each link, by source and target host index.
+    link_block_counts: RefCell<BTreeMap<(usize, usize), usize>>,
+    held_failpoints: RefCell<BTreeSet<&'static str>>,
+    /// By host index, from before the first fault.
+    initial_images: Vec<DiskImage>,
+    has_injected_disk_errors: Cell<bool>,
+    /// The nodes whose removal the operator has requested.
+    removed_node_ids: RefCell<BTreeSet<NodeId>>,
+}
+
+/// Panics if a guarantee is violated, or if the cluster does not converge once the faults end.
+pub fn run_random_faults(seed: u64) -> RunSummary {
+    run_simulation(seed, async |simulation| {
+        let run = Run::start(simulation.clone()).await;
+        tokio::select! {
+            biased;
+            never = run.supervise_processes() => match never {},
+            () = run.inject_faults_and_check() => {}
+        }
+        let statistics = run.workload.take_statistics();
+        RunSummary {
+            trace_hash: simulation.get_trace_hash(),
+            virtual_time: simulation.get_elapsed_time(),
+            read_count: statistics.read_count,
+            write_count: statistics.write_count,
+            error_count: statistics.errors.len(),
+            map_version: run.cluster.load_latest_map().version.0,
+        }
+    })
+}
+
+impl Run {
+    async fn start(simulation: Simulation) -> Self {
+        let scenario = Scenario::from_simulation(&simulation);
+        let cluster = TestCluster::start(&simulation, scenario.host_count).await;
+        tracing::info!(?scenario);
+        let monitor = LogMonitor::start(&cluster);
+        let workload = Workload::create_collection(
+            &cluster,
+            COLLECTION_NAME,
+            scenario.shard_count,
+            scenario.replication_factor,
+        )
+        .await;
+        workload
+            .load_static_points(simulation.generate_in_range(8..100))
+            .await;
+        if scenario.checks_isolation {
+            simulation.get_network().set_latency_ms(1..=1);
+            workload.start_clients(4);
+            let failpoint = cluster
+                .choose_item(SLOW_TRANSFER_FAILPOINTS)
+                .expect("the list is not empty");
+            check_transfer_isolation(&cluster, &workload, failpoint).await;
+            workload.stop_clients().await;
+            simulation
+                .get_network()
+                .set_latency_ms(faults::NORMAL_LATENCY_MS);
+        }
+        Self {
+            end_time: Instant::now() + scenario.fault_duration,
+            initial_images: cluster
+                .list_hosts()
+                .iter()
+                .map(|host| host.machine.get_disk().save_image())
+                .collect(),
+            link_block_counts: RefCell::default(),
+            held_failpoints: RefCell::default(),
+            has_injected_disk_errors: Cell::default(),
+            removed_node_ids: RefCell::default(),
+            simulation,
+            scenario,
+            cluster,
+            workload,
+            monitor,
+        }
+    }
+
+    fn is_active(&self) -> bool {
+        Instant::now() < self.end_time
+    }
+
+    async fn inject_faults_and_check(&self) {
+        self.workload.start_clients(2);
+        let load_training_points = async {
+            if self.scenario.trains_codebook {
+                self.workload.load_static_points(TRAINED_POINT_COUNT).await;
+            }
+        };
+        tokio::join!(
+            join_all((0..self.scenario.concurrent_fault_count).map(|_| self.inject_faults())),
+            self.send_operator_requests(),
+            self.check_alias_swaps(),
+            self.check_recreated_collection(),
+            load_training_points,
+        );
+        tracing::info!("all faults have ended");
+        self.workload.stop_clients().await;
+        self.wait_for_all_processes().await;
+        self.workload.finish_and_check().await;
+    }
+}
