@@ -172,6 +172,12 @@ impl Replication {
         self.0.context.wal.list_groups()
     }
 
+    /// Returns the least checkpoint index that the replica can start from, or `None` if the WAL has
+    /// neither a log nor a vote of it.
+    pub fn get_purged_index(&self, replica_id: ReplicaId) -> Option<u64> {
+        Some(self.0.context.wal.get_group_state(replica_id)?.purged.index)
+    }
+
     /// Waits until each of `groups` has published every write acknowledged before this call, and
     /// returns the outcomes in the same order. Waits through a failover; fails at once for a group
     /// without a reachable quorum. All concurrent calls share one message per peer.
