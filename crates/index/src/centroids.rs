@@ -59,7 +59,7 @@ pub struct CentroidTable {
     pub groups: Centroids,
     /// The lists of each group. None is empty.
     group_lists: Vec<Range<usize>>,
-    /// For each list, the entry of its centroid relative to that of its group.
+    /// For each grouped list, the entry of its centroid relative to that of its group.
     entries: Vec<u8>,
     /// What a dot product query adds to the Euclidean bias of each entry.
     dot_biases: Vec<f32>,
@@ -103,6 +103,17 @@ impl CentroidTable {
         table
     }
 
+    /// Appends lists that `ListRanker` never yields, with their centroids at the center.
+    pub fn add_ungrouped_lists(&mut self, count: usize) {
+        let dimension = self.lists.vectors.get_levels(0).len();
+        self.lists
+            .vectors
+            .push_vectors(&vec![0.0; count * dimension]);
+        self.lists
+            .squared_norms
+            .resize(self.lists.vectors.len(), 0.0);
+    }
+
     pub fn get_list_count(&self) -> usize {
         self.lists.vectors.len()
     }
@@ -110,7 +121,7 @@ impl CentroidTable {
     /// Appends the lists of `group`, with scores estimated from their 1-bit codes.
     pub fn estimate_scores(&self, query: &Query, group: ScoredList, output: &mut Vec<ScoredList>) {
         const BATCH_LEN: usize = 32;
-        let entry_bytes = self.entries.len() / self.get_list_count();
+        let entry_bytes = self.entries.len() / self.dot_biases.len();
         let lists = &self.group_lists[usize::from(group.list)];
         for start in lists.clone().step_by(BATCH_LEN) {
             let len = BATCH_LEN.min(lists.end - start);

@@ -17,7 +17,7 @@ const MAGIC: [u8; 4] = *b"LSCB";
 const FORMAT_VERSION: u32 = 1;
 
 /// Enough for most unfiltered searches. A node that needs more lists ranks them itself.
-const PLANNED_LIST_COUNT: usize = 256;
+const PLANNED_LIST_COUNT: usize = 96;
 
 /// The IVF centroids of one named vector of a collection.
 #[derive(Clone, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub struct Codebook {
     pub(crate) table: CentroidTable,
     /// The distance of each list's centroid from `space.origin`.
     pub(crate) centroid_lengths: Vec<f32>,
+    /// One per length list. Those are the last lists of `table`.
+    pub(crate) length_thresholds: Vec<f32>,
     pub(crate) effort: Effort,
     pub(crate) estimated_recall: f32,
     pub(crate) distortion: Distortion,
@@ -34,8 +36,9 @@ pub struct Codebook {
 
 impl Codebook {
     /// An uncalibrated codebook.
-    pub(crate) fn new(space: Space, table: CentroidTable) -> Self {
+    pub(crate) fn new(space: Space, mut table: CentroidTable, length_thresholds: Vec<f32>) -> Self {
         assert!(table.get_list_count() >= 2);
+        table.add_ungrouped_lists(length_thresholds.len());
         let centroid_lengths = (0..table.get_list_count())
             .map(|list| {
                 compute_squared_distance(&table.lists.vectors.decode_vector(list), &space.origin)
@@ -49,6 +52,7 @@ impl Codebook {
             space,
             table,
             centroid_lengths,
+            length_thresholds,
         }
     }
 

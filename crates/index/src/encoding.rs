@@ -13,6 +13,12 @@ use crate::kernels::compute_dot;
 use crate::ranking::ListRanker;
 use crate::space::Query;
 
+/// The number of lists from which the two lists of a vector are chosen.
+const NEAREST_LIST_COUNT: usize = 12;
+
+/// The weight of the parallel component in the loss of a secondary list.
+const SOAR_WEIGHT: f32 = 2.0;
+
 /// The two lists and the codes of one vector under one codebook.
 // The bytes are a `Header`, the primary entry, the secondary entry and the refinement.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,7 +58,7 @@ impl EncodedVector {
 
 /// The lists to which `point` may be assigned, nearest first.
 pub fn find_nearest_lists(table: &CentroidTable, point: &Query) -> Vec<ScoredList> {
-    ListRanker::new(table, point).take_lists(12)
+    ListRanker::new(table, point).take_lists(NEAREST_LIST_COUNT)
 }
 
 impl Codebook {
@@ -62,7 +68,9 @@ impl Codebook {
         let squared_length = compute_dot(vector, vector);
         let primary_list = nearest_lists[0].list;
         let primary = self.compute_residual(&point, squared_length, primary_list);
-        let secondary_list = self.choose_secondary_list(&point, &primary, &nearest_lists[1..]);
+        let secondary_list = self
+            .find_length_list(squared_length)
+            .unwrap_or_else(|| self.choose_secondary_list(&point, &primary, &nearest_lists[1..]));
         let secondary = self.compute_residual(&point, squared_length, secondary_list);
 
         let layout = self.get_layout();
@@ -90,7 +98,7 @@ impl Codebook {
         lists: &[ScoredList],
     ) -> ListId {
         let point_dot = compute_dot(&point.values, &primary.values);
-        let weight = 1.5 / primary.squared_norm.max(f32::MIN_POSITIVE);
+        let weight = SOAR_WEIGHT / primary.squared_norm.max(f32::MIN_POSITIVE);
         let losses = lists.iter().map(|&ScoredList { list, score }| {
             let parallel = point_dot
                 - self

@@ -13,6 +13,7 @@ mod codebook;
 mod codes;
 mod encoding;
 mod kernels;
+mod length_lists;
 mod ranking;
 mod search;
 mod segment;

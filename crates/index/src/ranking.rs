@@ -11,7 +11,7 @@ pub struct ProbePlan {
     pub(crate) lists: Vec<ScoredList>,
 }
 
-/// Yields every list once, in approximately descending order of score, with exact scores.
+/// Yields every grouped list once, in approximately descending order of score, with exact scores.
 pub struct ListRanker<'a> {
     table: &'a CentroidTable,
     query: &'a Query,
@@ -42,9 +42,9 @@ impl<'a> ListRanker<'a> {
     /// Returns the next `count` lists, or all remaining ones, best first.
     pub fn take_lists(&mut self, count: usize) -> Vec<ScoredList> {
         let total_count = self.taken_count + count;
-        let scored_target = (total_count as f32 * 1.5) as usize + 12;
-        let estimated_target =
-            (3.0 * ((total_count * self.table.get_list_count()) as f32).sqrt()) as usize;
+        // The surplus covers the errors of the estimates and of the group order, respectively.
+        let scored_target = total_count + total_count / 2 + 12;
+        let estimated_target = 3 * (total_count * self.table.get_list_count()).isqrt();
         let scored_count = self.taken_count + self.scored_lists.len();
         while scored_count + self.estimated_lists.len() < estimated_target.max(scored_target)
             && let Some(group) = self.pending_groups.pop()
@@ -78,4 +78,34 @@ fn split_off_best(lists: &mut Vec<ScoredList>, count: usize) -> Vec<ScoredList> 
         lists.select_nth_unstable_by_key(start, to_sort_key);
     }
     lists.split_off(start)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// A search recovers from a bad ranking by probing more lists, so recall tests do not detect one.
+    #[test]
+    fn ranker_yields_each_grouped_list_once_and_the_best_ones_first() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut generate_values =
+            |count| -> Vec<f32> { (0..count).map(|_| random.random_range(-1.0..1.0)).collect() };
+        let groups: Vec<_> = (0..3).map(|_| generate_values(70 * 128)).collect();
+        let mut table = CentroidTable::from_groups(&groups, 128);
+        table.add_ungrouped_lists(6);
+        for is_dot in [false, true] {
+            let mut query = Query::from_point(generate_values(128));
+            query.is_dot = is_dot;
+            let mut ranker = ListRanker::new(&table, &query);
+            let first_lists = ranker.take_lists(20);
+            let mut lists = [first_lists.clone(), ranker.take_lists(1000)].concat();
+            lists.sort_by(|left, right| right.score.total_cmp(&left.score));
+            assert_eq!(first_lists[..4], lists[..4]);
+            lists.sort_by_key(|scored| scored.list);
+            assert!(lists.iter().map(|scored| scored.list).eq(0..210));
+        }
+    }
 }

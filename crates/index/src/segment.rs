@@ -154,6 +154,16 @@ impl<'a> Sections<'a> {
     }
 
     #[inline]
+    pub fn iterate_entries_from(&self, entry_index: usize) -> impl Iterator<Item = &'a [u8]> {
+        // `chunks_exact` would divide, which costs more than a short run.
+        let (mut remaining, entry_bytes) = (
+            &self.entries[entry_index * self.entry_bytes..],
+            self.entry_bytes,
+        );
+        std::iter::from_fn(move || remaining.split_off(..entry_bytes))
+    }
+
+    #[inline]
     pub fn get_primary_entry(&self, ordinal: usize) -> &'a [u8] {
         self.get_entry(self.primary_entries[ordinal] as usize)
     }

@@ -10,6 +10,7 @@ mod tests;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
+use std::array;
 use std::sync::LazyLock;
 
 use liveshard_model::Distance;
@@ -18,7 +19,10 @@ use liveshard_model::Distance;
 pub const BLOCK_DIMENSION: usize = 64;
 
 /// How many codes ahead `sum_selected` prefetches.
-const PREFETCH_DISTANCE: usize = 24;
+const PREFETCH_DISTANCE: usize = 32;
+/// How many codes `sum_selected` sums together.
+const GROUP_LEN: usize = 4;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Invariant: only `detect_instruction_sets` creates values, so the CPU supports each of them.
 #[derive(Clone, Copy, Debug)]
@@ -122,24 +126,58 @@ define_kernel!(
     x86::sum_selected_avx512, x86::sum_selected_avx2, sum_selected_baseline
 );
 
-/// The loop of `sum_selected`. `sum_code` receives equally many blocks of levels and of bits.
+/// The loop of `sum_selected`. Codes are summed in groups, which share each load of `levels` and
+/// the horizontal additions. `add_block` adds the selected levels of one block to an accumulator.
 #[inline(always)]
-fn sum_each_code(
+fn sum_code_groups<Accumulator: Copy>(
     levels: &[i8],
     codes: &[&[u8]],
     sums: &mut [i32],
-    sum_code: impl Fn(&[[i8; BLOCK_DIMENSION]], &[[u8; 8]]) -> i32,
+    zero: Accumulator,
+    add_block: impl Fn(Accumulator, &[i8; BLOCK_DIMENSION], u64) -> Accumulator,
+    reduce_group: impl Fn([Accumulator; GROUP_LEN]) -> [i32; GROUP_LEN],
 ) {
     assert_eq!(codes.len(), sums.len());
     let (blocks, _) = levels.as_chunks();
     for code in codes.iter().take(PREFETCH_DISTANCE) {
         prefetch_slice(code);
     }
-    for (index, (code, sum)) in codes.iter().zip(sums).enumerate() {
-        if let Some(later_code) = codes.get(index + PREFETCH_DISTANCE) {
-            prefetch_slice(later_code);
+    let (groups, tail) = codes.as_chunks::<GROUP_LEN>();
+    let padded_tail = tail
+        .last()
+        .map(|last| array::from_fn(|index| *tail.get(index).unwrap_or(last)));
+    for group_index in 0..codes.len().div_ceil(GROUP_LEN) {
+        let get_group = |index: usize| groups.get(index).or(padded_tail.as_ref());
+        let group = get_group(group_index).expect("a partial group has a tail");
+        let later_group = get_group(group_index + PREFETCH_DISTANCE / GROUP_LEN).unwrap_or(group);
+        let mut offset = 0;
+        while offset < later_group[0].len() {
+            for code in later_group {
+                prefetch_address(code.as_ptr().wrapping_add(offset));
+            }
+            offset += CACHE_LINE_BYTES;
         }
-        *sum = sum_code(blocks, &code.as_chunks().0[..blocks.len()]);
+        let mut words = [&[][..]; GROUP_LEN];
+        for index in 0..GROUP_LEN {
+            prefetch_address(later_group[index].as_ptr_range().end.wrapping_sub(1));
+            words[index] = &group[index].as_chunks().0[..blocks.len()];
+        }
+        let mut accumulators = [zero; GROUP_LEN];
+        for (block_index, block) in blocks.iter().enumerate() {
+            for index in 0..GROUP_LEN {
+                accumulators[index] = add_block(
+                    accumulators[index],
+                    block,
+                    u64::from_le_bytes(words[index][block_index]),
+                );
+            }
+        }
+        let group_sums = reduce_group(accumulators);
+        let remaining_sums = &mut sums[group_index * GROUP_LEN..];
+        match remaining_sums.first_chunk_mut() {
+            Some(output) => *output = group_sums,
+            None => remaining_sums.copy_from_slice(&group_sums[..tail.len()]),
+        }
     }
 }
 
@@ -164,7 +202,7 @@ pub fn prefetch_slice<T>(values: &[T]) {
     let mut offset = 0;
     while offset < size_of_val(values) {
         prefetch_address(start.wrapping_add(offset));
-        offset += 64;
+        offset += CACHE_LINE_BYTES;
     }
     prefetch_address(start.wrapping_add(size_of_val(values)).wrapping_sub(1));
 }

@@ -1,8 +1,13 @@
 //! Kernels that the compiler vectorizes for each instruction set.
 
 use std::array;
+use std::hint::black_box;
 
 const LANE_COUNT: usize = 16;
+
+/// Aligned, because a store across cache lines is not forwarded to the loads that follow it.
+#[repr(align(64))]
+struct Lanes([f32; LANE_COUNT]);
 
 /// Sums `compute_term` over all pairs, in an order that does not depend on the register width.
 #[inline(always)]
@@ -10,15 +15,25 @@ fn sum_terms<T: Copy>(left: &[f32], right: &[T], compute_term: impl Fn(f32, T) -
     assert_eq!(left.len(), right.len(), "vector dimensions differ");
     let (left_blocks, left_tail) = left.as_chunks::<{ 4 * LANE_COUNT }>();
     let (right_blocks, right_tail) = right.as_chunks::<{ 4 * LANE_COUNT }>();
-    let mut sums = [0.0; 4 * LANE_COUNT];
+    let mut sums = [[0.0; LANE_COUNT]; 4];
     for (left, right) in left_blocks.iter().zip(right_blocks) {
-        for lane in 0..4 * LANE_COUNT {
-            sums[lane] += compute_term(left[lane], right[lane]);
+        for (part, sums) in sums.iter_mut().enumerate() {
+            for (lane, sum) in sums.iter_mut().enumerate() {
+                *sum += compute_term(
+                    left[part * LANE_COUNT + lane],
+                    right[part * LANE_COUNT + lane],
+                );
+            }
         }
     }
-    // Without `black_box`, the compiler narrows the loop above to the width of the last additions.
-    let sums: [f32; 16] = std::hint::black_box(fold_quarters(&sums));
-    let [mut sum] = fold_quarters(&fold_quarters::<4>(&sums));
+    let [first, second, third, fourth] = sums;
+    let mut sums = Lanes([0.0; LANE_COUNT]);
+    for lane in 0..LANE_COUNT {
+        sums.0[lane] = (first[lane] + second[lane]) + (third[lane] + fourth[lane]);
+    }
+    // Without `black_box`, the compiler narrows the loops above to the width of the last additions.
+    let sums: [f32; 4] = fold_quarters(&black_box(&sums).0);
+    let [mut sum] = fold_quarters(&sums);
     for (&left, &right) in left_tail.iter().zip(right_tail) {
         sum += compute_term(left, right);
     }
@@ -26,7 +41,7 @@ fn sum_terms<T: Copy>(left: &[f32], right: &[T], compute_term: impl Fn(f32, T) -
 }
 
 #[inline(always)]
-fn fold_quarters<const N: usize>(sums: &[f32]) -> [f32; N] {
+fn fold_quarters<const M: usize, const N: usize>(sums: &[f32; M]) -> [f32; N] {
     array::from_fn(|lane| (sums[lane] + sums[lane + N]) + (sums[lane + 2 * N] + sums[lane + 3 * N]))
 }
 
@@ -90,7 +105,7 @@ fn apply_hadamard(values: &mut [f32]) {
     for lanes in values.as_chunks_mut().0 {
         let mixed = mix_lanes::<8>(mix_lanes::<4>(mix_lanes::<2>(mix_lanes::<1>(*lanes))));
         // `black_box` keeps the compiler from vectorizing across iterations with gathers.
-        *std::hint::black_box(lanes) = array::from_fn(|lane| mixed[lane] * factor);
+        *black_box(lanes) = array::from_fn(|lane| mixed[lane] * factor);
     }
     let mut block_len = 2 * LANE_COUNT;
     while block_len <= values.len() {
@@ -119,14 +134,10 @@ fn apply_butterflies(block: &mut [f32], factor: f32) {
 
 #[cfg(not(target_arch = "aarch64"))]
 pub fn sum_selected(levels: &[i8], codes: &[&[u8]], sums: &mut [i32]) {
-    super::sum_each_code(levels, codes, sums, |blocks, code| {
-        let mut sum = 0;
-        for (block, bits) in blocks.iter().zip(code) {
-            let bits = u64::from_le_bytes(*bits);
-            for (index, &level) in block.iter().enumerate() {
-                sum += i32::from(level) * (bits >> index & 1) as i32;
-            }
-        }
-        sum
-    });
+    let add_block = |sum: i32, block: &[i8; 64], bits: u64| {
+        (0..64).fold(sum, |sum, index| {
+            sum + i32::from(block[index]) * (bits >> index & 1) as i32
+        })
+    };
+    super::sum_code_groups(levels, codes, sums, 0, add_block, |sums| sums);
 }

@@ -24,7 +24,7 @@ impl Effort {
     pub fn new(params: VectorParams) -> Self {
         Self {
             late_fraction: 0.03,
-            confidence: 1.3,
+            confidence: 1.35,
             metric_deviation: match params.distance {
                 // The value for Gaussian coordinate differences.
                 Distance::Manhattan => 0.53 / (params.dimension as f32).sqrt(),
@@ -35,7 +35,7 @@ impl Effort {
 
     /// The fraction of missed neighbors is roughly inversely proportional to `percent`.
     pub fn scale_by_percent(self, percent: u32) -> Self {
-        let factor = percent.max(1) as f32 / 100.0;
+        let factor = (percent.max(1) as f32 / 100.0).powf(0.6);
         Self {
             late_fraction: self.late_fraction / factor,
             confidence: self.confidence * (1.0 + 0.2 * factor.log2()).max(0.25),

@@ -7,6 +7,9 @@ use rustc_hash::FxHashMap;
 
 use super::Effort;
 
+/// How many rows beyond the limit the convergence sample has.
+const EXTRA_SAMPLE_COUNT: usize = 40;
+
 /// Smaller limits search like this one, since fewer rows give no usable statistics.
 const MIN_PROBED_LIMIT: usize = 10;
 
@@ -38,6 +41,7 @@ impl Estimate {
 pub struct Pool {
     pub estimates: Vec<Estimate>,
     pub effort: Effort,
+    initial_confidence: f32,
     limit: usize,
     /// How many of the best rows decide whether probing has converged. Exceeds `limit`.
     pub sample_count: usize,
@@ -45,6 +49,8 @@ pub struct Pool {
     bound_threshold: f32,
     /// The `sample_count`-th best score of distinct vectors, as of the last `prune_estimates`.
     sample_threshold: f32,
+    /// A row is certainly rejected if `score + confidence * deviation` is below this.
+    pub coarse_threshold: f32,
     /// The length after the last `prune_estimates`.
     pruned_len: usize,
     /// Scratch space, used only for lookups.
@@ -52,14 +58,18 @@ pub struct Pool {
 }
 
 impl Pool {
-    pub fn new(effort: Effort, limit: usize) -> Self {
+    pub fn new(mut effort: Effort, limit: usize) -> Self {
+        // With a small limit, a larger share of the results is close to the threshold.
+        effort.confidence *= 1.0 + 0.3 / limit as f32;
         Self {
             estimates: Vec::with_capacity(1024),
             effort,
+            initial_confidence: effort.confidence,
             limit,
-            sample_count: limit.max(MIN_PROBED_LIMIT) + 40,
+            sample_count: limit.max(MIN_PROBED_LIMIT) + EXTRA_SAMPLE_COUNT,
             bound_threshold: f32::NEG_INFINITY,
             sample_threshold: f32::NEG_INFINITY,
+            coarse_threshold: f32::NEG_INFINITY,
             pruned_len: 0,
             indexes: FxHashMap::with_capacity_and_hasher(1024, Default::default()),
         }
@@ -96,6 +106,14 @@ impl Pool {
         }
         self.merge_rows();
         self.limit_duplicates();
+        // Many overlapping intervals mean that errors rather than scores decide which rows set the
+        // threshold, so it is too high. Wider intervals make up for that.
+        let crowding = self.pruned_len as f32 / (4 * self.limit + 2 * self.sample_count) as f32;
+        let widening = (1.0 + 0.07 * crowding.log2()).min(1.25);
+        self.effort.confidence = self
+            .effort
+            .confidence
+            .max(self.initial_confidence * widening);
         let estimates = self.estimates.iter();
         let lower_bounds = estimates.clone().map(|estimate| {
             estimate.score - self.compute_margin(estimate.score, estimate.deviation)
@@ -105,6 +123,9 @@ impl Pool {
             .filter(|estimate| !estimate.is_duplicate)
             .map(|estimate| estimate.score);
         self.sample_threshold = find_nth_best(scores, self.sample_count);
+        if self.effort.metric_deviation == 0.0 {
+            self.coarse_threshold = self.bound_threshold.min(self.sample_threshold);
+        }
         let mut len = 0;
         for index in 0..self.estimates.len() {
             let estimate = self.estimates[index];
@@ -146,11 +167,12 @@ impl Pool {
         });
     }
 
-    /// Whether few of the best rows were first found at `late_probe_index` or later.
-    pub fn has_converged(&mut self, late_probe_index: usize) -> bool {
+    /// The fraction of the best rows that were first found at `late_probe_index` or later, as a
+    /// multiple of `Effort::late_fraction`.
+    pub fn compute_late_ratio(&mut self, late_probe_index: usize) -> f32 {
         self.prune_estimates();
         if self.sample_threshold == f32::NEG_INFINITY {
-            return false;
+            return f32::INFINITY;
         }
         let is_late = |estimate: &&Estimate| {
             estimate.score >= self.sample_threshold
@@ -161,7 +183,7 @@ impl Pool {
         // The sample extends beyond `limit`, and more distant rows are found later.
         let sample_count = self.sample_count as f32;
         let correction = (sample_count / self.limit.max(MIN_PROBED_LIMIT) as f32).powf(0.4);
-        late_count + 0.5 <= self.effort.late_fraction * correction * sample_count
+        (late_count + 0.5) / (self.effort.late_fraction * correction * sample_count)
     }
 
     /// Empties the pool and returns the rows that may be among the best `limit`.

@@ -7,11 +7,19 @@ use crate::centroids::{ListId, ScoredList};
 use crate::kernels::{prefetch_address, prefetch_slice};
 use crate::ranking::ListRanker;
 
+const MIN_PROBE_COUNT: usize = 8;
+
+/// No search stops above this `Pool::compute_late_ratio`, whatever it has cost so far.
+const MAX_LATE_RATIO: f32 = 3.0;
+
 /// Below this fraction of allowed rows, rows are tested before their entries are loaded.
 const PREFILTER_SELECTIVITY: f32 = 0.4;
 
+/// Scanning stays this many runs behind the lookup, so that their prefetched starts have arrived.
+const RUN_LAG: usize = 64;
+
 /// How many runs ahead the rows of a run are prefetched.
-const PREFETCH_DISTANCE: usize = 8;
+const PREFETCH_DISTANCE: usize = 16;
 
 #[derive(Clone, Copy)]
 struct Run {
@@ -22,19 +30,32 @@ struct Run {
 pub struct Prober<'a, 'b> {
     scanner: &'b mut Scanner<'a>,
     /// The unused part of the coordinator's plan.
-    planned_lists: &'b [ScoredList],
+    planned_lists: std::slice::Iter<'b, ScoredList>,
     ranker: Option<ListRanker<'a>>,
     /// The number of scanned entries of each probe.
     entry_counts: Vec<u32>,
     selectivity: f32,
+    /// The allowed rows of each shard, or nothing above `PREFILTER_SELECTIVITY`.
+    prefilters: Vec<FlatRowSet<'a>>,
 }
 
 impl<'a, 'b> Prober<'a, 'b> {
     pub fn new(scanner: &'b mut Scanner<'a>, plan: Option<&'b ProbePlan>) -> Self {
+        let sources = scanner.sources;
+        let selectivity = sources.match_count as f32 / sources.row_count as f32;
+        let prefiltered_shards = if selectivity < PREFILTER_SELECTIVITY {
+            sources.shards
+        } else {
+            &[]
+        };
         Self {
-            selectivity: scanner.sources.match_count as f32 / scanner.sources.row_count as f32,
+            selectivity,
+            prefilters: prefiltered_shards
+                .iter()
+                .map(|shard| FlatRowSet::new(shard.allowed_rows))
+                .collect(),
             scanner,
-            planned_lists: plan.map_or(&[], |plan| &plan.lists),
+            planned_lists: plan.map(|plan| plan.lists.iter()).unwrap_or_default(),
             ranker: None,
             entry_counts: Vec::new(),
         }
@@ -43,28 +64,53 @@ impl<'a, 'b> Prober<'a, 'b> {
     /// Returns false if scanning all matches is cheaper than continuing.
     pub fn probe_until_converged(mut self) -> bool {
         let list_count = self.scanner.codebook.get_list_count();
-        let matches_per_list = 2.0 * self.scanner.sources.match_count as f32 / list_count as f32;
-        let pool = &self.scanner.pool;
-        let first_count = (0.6 * pool.sample_count as f32 / matches_per_list).max(0.7)
-            / pool.effort.late_fraction;
-        let mut probe_count = (first_count as usize).max(8).min(list_count);
-        while self.is_probing_cheaper(probe_count) {
+        let first_count = self.choose_first_probe_count().min(list_count);
+        let mut probe_count = first_count;
+        // The expected final probe count, as a multiple of `probe_count`.
+        let mut expected_growth = 2.0;
+        let mut previous_ratio = 0.0;
+        while self.is_probing_cheaper(expected_growth * probe_count as f32) {
             let lists = self.add_probes(probe_count);
-            let runs = self.find_runs(&lists);
-            self.scan_runs(&runs);
-            if probe_count == list_count
-                || self.scanner.pool.has_converged(self.find_median_probe())
-            {
+            self.scan_lists(&lists);
+            let late_ratio = self
+                .scanner
+                .pool
+                .compute_late_ratio(self.find_median_probe());
+            // Each round costs more than the last, so it must promise more rows to be worthwhile.
+            let tolerance = (probe_count as f32 / first_count as f32)
+                .powf(0.8)
+                .min(MAX_LATE_RATIO);
+            // A sudden fall of the ratio is more often sampling noise than convergence.
+            let is_converged = late_ratio <= tolerance && previous_ratio <= 1.5 * MAX_LATE_RATIO;
+            if is_converged || probe_count == list_count {
                 return true;
             }
-            probe_count = list_count.min((probe_count as f32 * 1.5) as usize);
+            previous_ratio = late_ratio;
+            expected_growth = (late_ratio / MAX_LATE_RATIO).powi(2).clamp(1.0, 3.0);
+            probe_count = list_count.min(probe_count + probe_count / 2);
         }
         false
     }
 
+    /// Neighbors spread over more lists when lists are numerous or have few matches. The constants
+    /// are fitted; see `journal/vector-search-effort.md`.
+    fn choose_first_probe_count(&self) -> usize {
+        let Scanner {
+            codebook,
+            sources,
+            pool,
+            ..
+        } = &*self.scanner;
+        let list_count = codebook.get_list_count() as f32;
+        let matches_per_list = 2.0 * sources.match_count as f32 / list_count;
+        let spread =
+            list_count.powf(0.25) * (pool.sample_count as f32 / matches_per_list).powf(0.33);
+        MIN_PROBE_COUNT.max((0.15 * spread / pool.effort.late_fraction) as usize)
+    }
+
     /// Compares the cost of `probe_count` probes with that of scanning all matches. The constants
-    /// are measured nanoseconds; see `journal/vector-search-effort.md`.
-    fn is_probing_cheaper(&self, probe_count: usize) -> bool {
+    /// are approximate nanoseconds. They affect only speed.
+    fn is_probing_cheaper(&self, probe_count: f32) -> bool {
         let Scanner {
             sources, codebook, ..
         } = *self.scanner;
@@ -78,19 +124,18 @@ impl<'a, 'b> Prober<'a, 'b> {
             + 0.5 * segment_count
             + 8.0 * segment_count.min(entries_per_list)
             + entries_per_list * (1.0 + self.selectivity * entry_ns);
-        let scan_ns = match_count * (5.0 + entry_ns)
-            + centroid_ns * match_count * list_count / (match_count + list_count);
-        let probing_ns = probe_count as f32 * list_ns;
+        let scan_ns =
+            match_count * (5.0 + entry_ns) + centroid_ns * list_count.min(2.0 * match_count);
+        let probing_ns = probe_count * list_ns;
         match self.scanner.filter {
-            // Probing may not converge, so it gets only a part of the alternative's cost.
-            None => probing_ns < 0.7 * scan_ns,
+            None => probing_ns < scan_ns,
             Some(filter) => {
                 // Knowing the matches would avoid the work that was spent on rejected rows.
                 let call_count = self.scanner.filter_call_count as f32;
                 let rejected_fraction =
                     self.scanner.filter_rejection_count as f32 / call_count.max(1.0);
                 let avoidable_ns = rejected_fraction * (probing_ns + 30.0 * call_count);
-                probing_ns < scan_ns && avoidable_ns <= filter.materialization_cost_ns as f32
+                avoidable_ns.max(probing_ns - scan_ns) <= filter.materialization_cost_ns as f32
             }
         }
     }
@@ -98,40 +143,67 @@ impl<'a, 'b> Prober<'a, 'b> {
     /// Extends the scanner's probes to `probe_count`, and returns the added lists.
     fn add_probes(&mut self, probe_count: usize) -> Vec<ListId> {
         let mut added_lists = Vec::with_capacity(probe_count);
-        while let missing_count @ 1.. = probe_count.saturating_sub(self.scanner.probes.len()) {
-            let lists = if self.planned_lists.is_empty() {
-                let Scanner {
-                    codebook, query, ..
-                } = *self.scanner;
-                match &mut self.ranker {
-                    Some(ranker) => ranker.take_lists(missing_count),
-                    // A new ranker repeats the lists of the plan.
-                    None => self
-                        .ranker
-                        .insert(ListRanker::new(&codebook.table, query))
-                        .take_lists(probe_count),
-                }
-            } else {
-                let lists;
-                (lists, self.planned_lists) = self
-                    .planned_lists
-                    .split_at(missing_count.min(self.planned_lists.len()));
-                lists.to_vec()
-            };
+        let Scanner {
+            codebook, query, ..
+        } = *self.scanner;
+        let mut lists = codebook.select_length_lists(query, probe_count);
+        loop {
             for list in lists {
                 if self.scanner.probe_indexes[usize::from(list.list)] == NO_PROBE {
                     self.scanner.add_probe(list);
                     added_lists.push(list.list);
                 }
             }
+            let missing_count = probe_count.saturating_sub(self.scanner.probes.len());
+            lists = if missing_count == 0 {
+                break;
+            } else if self.planned_lists.len() > 0 {
+                self.planned_lists
+                    .by_ref()
+                    .take(missing_count)
+                    .copied()
+                    .collect()
+            } else if let Some(ranker) = &mut self.ranker {
+                ranker.take_lists(missing_count)
+            } else {
+                // A new ranker repeats the lists of the plan.
+                self.ranker
+                    .insert(ListRanker::new(&codebook.table, query))
+                    .take_lists(probe_count)
+            };
         }
         self.entry_counts.resize(self.scanner.probes.len(), 0);
         added_lists
     }
 
-    /// Finds the runs of `lists`, the newest probes, in all segments. Whether a small segment has
-    /// a list is unpredictable, so hits are collected without branches.
-    fn find_runs(&self, lists: &[ListId]) -> Vec<Run> {
+    /// Scans `lists`, the newest probes, in all segments.
+    fn scan_lists(&mut self, lists: &[ListId]) {
+        let segments = &self.scanner.sources.segments;
+        let mut runs = Vec::with_capacity(2 * RUN_LAG + lists.len());
+        let mut hits = vec![0; lists.len()];
+        for source_index in 0..segments.len() {
+            if let Some(later) = segments.get(source_index + 2) {
+                later.sections.prefetch_lists(lists);
+            }
+            self.find_runs(source_index as u32, lists, &mut hits, &mut runs);
+            if runs.len() >= 2 * RUN_LAG {
+                let count = runs.len() - RUN_LAG;
+                self.scan_runs(&runs, count);
+                runs.drain(..count);
+            }
+        }
+        self.scan_runs(&runs, runs.len());
+        self.scanner.scan_queued_entries();
+    }
+
+    /// Appends the runs of `lists` in one segment, iterating over whichever are fewer.
+    fn find_runs(
+        &self,
+        source_index: u32,
+        lists: &[ListId],
+        hits: &mut [u16],
+        runs: &mut Vec<Run>,
+    ) {
         let Scanner {
             sources,
             probes,
@@ -139,46 +211,39 @@ impl<'a, 'b> Prober<'a, 'b> {
             ..
         } = &*self.scanner;
         let first_probe_index = (probes.len() - lists.len()) as u16;
-        let mut runs = Vec::with_capacity(lists.len() * sources.segments.len().min(64));
-        let mut hits = vec![0_u16; lists.len()];
-        for (source, source_index) in sources.segments.iter().zip(0..) {
-            if let Some(later) = sources.segments.get(source_index as usize + 2) {
-                later.sections.prefetch_lists(lists);
+        let sections = &sources.segments[source_index as usize].sections;
+        let create_run = |probe_index: u16, run_index: usize| {
+            prefetch_address(sections.run_starts.as_ptr().wrapping_add(run_index));
+            Run {
+                origin: EntryOrigin {
+                    source_index,
+                    probe_index,
+                },
+                run_index: run_index as u32,
             }
-            let sections = &source.sections;
-            let create_run = |probe_index: u16, run_index: usize| {
-                prefetch_address(sections.run_starts.as_ptr().wrapping_add(run_index));
-                Run {
-                    origin: EntryOrigin {
-                        source_index,
-                        probe_index,
-                    },
-                    run_index: run_index as u32,
-                }
+        };
+        if sections.run_lists.len() <= lists.len() {
+            let get_probe_index = |list: ListId| probe_indexes[usize::from(list)];
+            let is_new = |list| {
+                usize::from(get_probe_index(list).wrapping_sub(first_probe_index)) < lists.len()
             };
-            if sections.run_lists.len() <= lists.len() {
-                let get_probe_index = |list: ListId| probe_indexes[usize::from(list)];
-                let is_new = |list| {
-                    usize::from(get_probe_index(list).wrapping_sub(first_probe_index)) < lists.len()
-                };
-                let hits = select_indexes(sections.run_lists, &mut hits, is_new);
-                runs.extend(
-                    hits.map(|index| create_run(get_probe_index(sections.run_lists[index]), index)),
-                );
-            } else {
-                let hits = select_indexes(lists, &mut hits, |list| sections.has_run(list));
-                runs.extend(hits.map(|index| {
-                    create_run(
-                        first_probe_index + index as u16,
-                        sections.get_run_index(lists[index]),
-                    )
-                }));
-            }
+            let hits = select_indexes(sections.run_lists, hits, is_new);
+            runs.extend(
+                hits.map(|index| create_run(get_probe_index(sections.run_lists[index]), index)),
+            );
+        } else {
+            let hits = select_indexes(lists, hits, |list| sections.has_run(list));
+            runs.extend(hits.map(|index| {
+                create_run(
+                    first_probe_index + index as u16,
+                    sections.get_run_index(lists[index]),
+                )
+            }));
         }
-        runs
     }
 
-    fn scan_runs(&mut self, runs: &[Run]) {
+    /// Scans the first `count` of `runs`.
+    fn scan_runs(&mut self, runs: &[Run], count: usize) {
         let segments = &self.scanner.sources.segments;
         let get_source = |run: &Run| &segments[run.origin.source_index as usize];
         let get_entries = |run: &Run| {
@@ -186,44 +251,34 @@ impl<'a, 'b> Prober<'a, 'b> {
                 .sections
                 .get_run_entries(run.run_index as usize)
         };
-        if self.selectivity >= PREFILTER_SELECTIVITY {
-            for run in runs {
+        if self.prefilters.is_empty() {
+            for run in &runs[..count] {
                 let (sections, entries) = (&get_source(run).sections, get_entries(run));
                 self.entry_counts[usize::from(run.origin.probe_index)] += entries.len() as u32;
-                for entry_index in entries {
-                    self.scanner
-                        .queue_entry(sections.get_entry(entry_index), run.origin);
-                }
+                self.scanner.queue_run(sections, entries, run.origin);
             }
         } else {
             let get_rows = |run: &Run| &get_source(run).sections.entry_rows[get_entries(run)];
             let mut later_runs = runs.iter().skip(PREFETCH_DISTANCE);
             let mut hits = [0; 256];
-            for shard_runs in runs.chunk_by(|left, right| {
-                get_source(left).shard_index == get_source(right).shard_index
-            }) {
-                let allowed_rows = FlatRowSet::new(get_source(&shard_runs[0]).allowed_rows);
-                for run in shard_runs {
-                    if let Some(later_run) = later_runs.next() {
-                        prefetch_slice(get_rows(later_run));
+            for run in &runs[..count] {
+                if let Some(later_run) = later_runs.next() {
+                    prefetch_slice(get_rows(later_run));
+                }
+                let allowed_rows = &self.prefilters[get_source(run).shard_index];
+                let mut start = get_entries(run).start;
+                for rows in get_rows(run).chunks(hits.len()) {
+                    for index in select_indexes(rows, &mut hits, |row| allowed_rows.contains(row)) {
+                        self.entry_counts[usize::from(run.origin.probe_index)] += 1;
+                        self.scanner.queue_entry(
+                            get_source(run).sections.get_entry(start + index),
+                            run.origin,
+                        );
                     }
-                    let mut start = get_entries(run).start;
-                    for rows in get_rows(run).chunks(hits.len()) {
-                        for index in
-                            select_indexes(rows, &mut hits, |row| allowed_rows.contains(row))
-                        {
-                            self.entry_counts[usize::from(run.origin.probe_index)] += 1;
-                            self.scanner.queue_entry(
-                                get_source(run).sections.get_entry(start + index),
-                                run.origin,
-                            );
-                        }
-                        start += rows.len();
-                    }
+                    start += rows.len();
                 }
             }
         }
-        self.scanner.scan_queued_entries();
     }
 
     /// The probe that holds the middle one of the scanned entries. Progress is counted in entries

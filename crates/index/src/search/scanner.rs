@@ -1,6 +1,8 @@
 //! Turns entries into score estimates. Entries of any lists and segments are queued together, so
 //! that the kernel prefetches across runs of one or two entries.
 
+use std::ops::Range;
+
 use super::pool::{Estimate, Pool};
 use super::sources::Sources;
 use super::{Candidate, Effort, LazyFilter};
@@ -8,9 +10,12 @@ use crate::Codebook;
 use crate::centroids::{ListId, ScoredList};
 use crate::codes::{EntryTrailer, RefinementTrailer, SIGN_CODE_VARIANCE, read_trailer};
 use crate::kernels::{compute_dot, sum_selected};
+use crate::segment::Sections;
 use crate::space::Query;
 
 const BATCH_LEN: usize = 512;
+/// The queue always has this many free slots.
+const QUEUE_STEP: usize = 8;
 
 /// The value in `Scanner::probe_indexes` of a list without a probe.
 pub const NO_PROBE: u16 = u16::MAX;
@@ -123,8 +128,34 @@ impl<'a> Scanner<'a> {
         self.queued_entries[self.queued_count] = entry;
         self.queued_origins[self.queued_count] = origin;
         self.queued_count += 1;
-        if self.queued_count == BATCH_LEN {
+        if self.queued_count + QUEUE_STEP > BATCH_LEN {
             self.scan_queued_entries();
+        }
+    }
+
+    /// Queues the entries with `entry_indexes`, which belong to one run.
+    #[inline(always)]
+    pub fn queue_run(
+        &mut self,
+        sections: &Sections<'a>,
+        mut entry_indexes: Range<usize>,
+        origin: EntryOrigin,
+    ) {
+        while !entry_indexes.is_empty() {
+            // Writing a fixed number of slots avoids a mispredicted loop exit for every short run.
+            let slots = self.queued_count..self.queued_count + QUEUE_STEP;
+            self.queued_origins[slots.clone()].fill(origin);
+            for (slot, entry) in self.queued_entries[slots]
+                .iter_mut()
+                .zip(sections.iterate_entries_from(entry_indexes.start))
+            {
+                *slot = entry;
+            }
+            self.queued_count += entry_indexes.len().min(QUEUE_STEP);
+            entry_indexes.start += QUEUE_STEP;
+            if self.queued_count + QUEUE_STEP > BATCH_LEN {
+                self.scan_queued_entries();
+            }
         }
     }
 
@@ -134,18 +165,34 @@ impl<'a> Scanner<'a> {
         let (entries, origins) = (&self.queued_entries[..count], &self.queued_origins[..count]);
         let sums = &mut [0; BATCH_LEN][..count];
         sum_selected(&self.query.levels, entries, sums);
-        for ((entry, origin), &sum) in entries.iter().zip(origins).zip(&*sums) {
-            let EntryTrailer { scale, bias, row } = read_trailer(entry);
-            let probe = &self.probes[usize::from(origin.probe_index)];
-            let score = probe.centroid_score + scale * self.query.to_sign_dot(sum) + bias;
-            let deviation = scale * probe.unit_deviation;
+        let (query, probes) = (self.query, &self.probes[..]);
+        let estimate_entry = |index: usize| {
+            let EntryTrailer { scale, bias, row } = read_trailer(entries[index]);
+            let probe = &probes[usize::from(origins[index].probe_index)];
+            (
+                probe.centroid_score + scale * query.to_sign_dot(sums[index]) + bias,
+                scale * probe.unit_deviation,
+                row,
+            )
+        };
+        let mut indexes = 0..count;
+        // Most entries are rejected, in an inner loop with one comparison.
+        while let (confidence, threshold) =
+            (self.pool.effort.confidence, self.pool.coarse_threshold)
+            && let Some(index) = indexes.find(|&index| {
+                let (score, deviation, _) = estimate_entry(index);
+                let is_rejected = score + confidence * deviation < threshold;
+                !is_rejected
+            })
+        {
+            let (score, deviation, row) = estimate_entry(index);
             if self.pool.is_rejected(score, deviation) {
                 continue;
             }
             let EntryOrigin {
                 source_index,
                 probe_index,
-            } = *origin;
+            } = origins[index];
             let source = &self.sources.segments[source_index as usize];
             let is_allowed = source.allowed_rows.contains(row)
                 && self.filter.is_none_or(|filter| {
@@ -169,6 +216,12 @@ impl<'a> Scanner<'a> {
 
     /// Scans the primary entry of every allowed row.
     pub fn scan_allowed_rows(&mut self) {
+        if self.sources.match_count >= self.probe_indexes.len() / 2 {
+            // Most centroids are needed, and they are faster to read in order.
+            for list in 0..self.probe_indexes.len() {
+                self.reserve_probe(list as ListId);
+            }
+        }
         for (source, source_index) in self.sources.segments.iter().zip(0..) {
             source.visit_allowed_rows(|_, ordinal| {
                 let probe_index = self.reserve_probe(source.sections.primary_lists[ordinal]);
@@ -249,7 +302,7 @@ impl<'a> Scanner<'a> {
                 .hypot(entry.scale * self.query.get_rounding_variance().sqrt());
             self.pool.push_estimate(Estimate {
                 score: probe.centroid_score + scale * code_dot + bias,
-                deviation: deviation * 1.0,
+                deviation,
                 ..*estimate
             });
         }

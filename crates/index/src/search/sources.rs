@@ -27,6 +27,7 @@ impl Source<'_> {
 }
 
 pub struct Sources<'a> {
+    pub shards: &'a [ShardPostings<'a>],
     /// The non-empty segments, ordered by shard.
     pub segments: Vec<Source<'a>>,
     pub row_count: usize,
@@ -35,7 +36,7 @@ pub struct Sources<'a> {
 }
 
 impl<'a> Sources<'a> {
-    pub fn new(shards: &[ShardPostings<'a>]) -> Self {
+    pub fn new(shards: &'a [ShardPostings<'a>]) -> Self {
         let mut segments =
             Vec::with_capacity(shards.iter().map(|shard| shard.postings.len() + 3).sum());
         let (mut row_count, mut match_count) = (0, 0);
@@ -63,6 +64,7 @@ impl<'a> Sources<'a> {
             match_count += shard_row_count.min(shard.allowed_rows.len());
         }
         Self {
+            shards,
             segments,
             row_count,
             match_count,

@@ -10,7 +10,10 @@ use super::{JOB_VECTOR_COUNT, JobRunner, TrainingSet};
 use crate::search::{Effort, search_postings};
 use crate::{CandidateRequest, Codebook, PostingSegment, Postings, ShardPostings, compute_score};
 
-const QUERY_COUNT: usize = 192;
+/// The initial effort gives about 0.97 on embeddings. A higher target would react to sampling noise.
+const TARGET_RECALL: f32 = 0.963;
+
+const QUERY_COUNT: usize = 256;
 const JOB_QUERY_COUNT: usize = 16;
 const LIMIT: usize = 10;
 const MAX_STEP_COUNT: usize = 16;
@@ -38,7 +41,7 @@ pub async fn calibrate_codebook(
     let mut effort = benchmark.codebook.effort;
     let mut recall = benchmark.measure_recall(effort, runner).await;
     for _ in 0..MAX_STEP_COUNT {
-        if recall >= 0.97 {
+        if recall >= TARGET_RECALL {
             break;
         }
         let raised = Effort {

@@ -3,6 +3,8 @@
 use crate::centroids::compute_mean;
 use crate::kernels::compute_dot;
 
+const ITERATION_COUNT: usize = 4;
+
 /// Returns 1 to `cluster_count` concatenated centroids.
 pub fn run_kmeans(points: &[f32], dimension: usize, cluster_count: usize) -> Vec<f32> {
     let point_count = points.len() / dimension;
@@ -11,7 +13,7 @@ pub fn run_kmeans(points: &[f32], dimension: usize, cluster_count: usize) -> Vec
     for cluster in 0..cluster_count {
         centroids.extend_from_slice(get_point(cluster * point_count / cluster_count));
     }
-    for _ in 0..4 {
+    for _ in 0..ITERATION_COUNT {
         let clusters = group_by_cluster(&assign_points(points, &centroids, dimension));
         centroids.clear();
         for members in clusters {

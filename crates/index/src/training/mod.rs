@@ -1,4 +1,4 @@
-//! Codebook training: hierarchical k-means, global Lloyd iterations, then calibration.
+//! Codebook training: hierarchical k-means, one global Lloyd iteration, then calibration.
 
 mod calibration;
 mod jobs;
@@ -8,12 +8,15 @@ mod sample;
 
 use std::sync::Arc;
 
+use liveshard_model::Distance;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::Codebook;
 use crate::centroids::{CentroidTable, compute_mean};
+use crate::kernels::compute_dot;
+use crate::length_lists::compute_length_thresholds;
 use crate::ranking::ListRanker;
 use crate::space::{Query, Space};
 use jobs::map_chunks;
@@ -56,6 +59,19 @@ impl TrainingSet {
         self.sample.decode_vector(self.training_indexes[index])
     }
 
+    fn choose_length_thresholds(&self) -> Vec<f32> {
+        if self.space.params.distance != Distance::Dot {
+            return Vec::new();
+        }
+        let vectors =
+            (0..self.training_indexes.len().min(65_536)).map(|index| self.load_vector(index));
+        compute_length_thresholds(
+            vectors
+                .map(|vector| compute_dot(&vector, &vector))
+                .collect(),
+        )
+    }
+
     fn load_point(&self, index: usize) -> Vec<f32> {
         self.space.transform_point(&self.load_vector(index))
     }
@@ -78,16 +94,20 @@ pub async fn train_codebook(sample: TrainingSample, runner: &impl JobRunner) -> 
     );
     let set = Arc::new(runner.run_job(|| TrainingSet::new(sample)).await);
     let dimension = set.space.get_padded_dimension();
-    let mut centroids = create_initial_centroids(&set, runner).await;
-    for _ in 0..2 {
-        let table = runner
-            .run_job(move || build_table(&centroids, dimension))
-            .await;
-        centroids = run_lloyd_iteration(&set, table, runner).await;
-    }
-    let space = set.space.clone();
+    let centroids = create_initial_centroids(&set, runner).await;
+    let table = runner
+        .run_job(move || build_table(&centroids, dimension))
+        .await;
+    let centroids = run_lloyd_iteration(&set, table, runner).await;
+    let job_set = set.clone();
     let codebook = runner
-        .run_job(move || Codebook::new(space, build_table(&centroids, dimension)))
+        .run_job(move || {
+            Codebook::new(
+                job_set.space.clone(),
+                build_table(&centroids, dimension),
+                job_set.choose_length_thresholds(),
+            )
+        })
         .await;
     calibration::calibrate_codebook(codebook, set, runner).await
 }
@@ -180,11 +200,7 @@ fn build_table(centroids: &[f32], dimension: usize) -> CentroidTable {
         // Every vector needs two lists.
         return CentroidTable::from_groups(&[centroids.repeat(2)], dimension);
     }
-    let group_centroids = run_kmeans(
-        centroids,
-        dimension,
-        ((list_count.isqrt() as f32 * 1.5) as usize).min(list_count),
-    );
+    let group_centroids = run_kmeans(centroids, dimension, 2 * list_count.isqrt());
     let mut groups = vec![Vec::new(); group_centroids.len() / dimension];
     let assignments = assign_points(centroids, &group_centroids, dimension);
     for (centroid, group) in centroids.chunks_exact(dimension).zip(assignments) {

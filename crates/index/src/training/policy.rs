@@ -19,6 +19,7 @@ const RETRAINING_SHRINK_FACTOR: u64 = 8;
 /// Every node holds the codebook. At 1536 dimensions this many lists take 57 MB.
 const MAX_LIST_COUNT: usize = 32_768;
 const MAX_SAMPLE_BYTES: usize = 768 << 20;
+const SAMPLES_PER_LIST: usize = 32;
 const MIN_SAMPLES_PER_LIST: usize = 12;
 const MIN_VECTORS_PER_LIST: u64 = 32;
 
@@ -43,7 +44,7 @@ pub fn choose_sample_size(vector_count: u64, dimension: usize) -> usize {
     let max_size = (MAX_SAMPLE_BYTES / dimension)
         .min(vector_count as usize)
         .max(1);
-    (32 * choose_list_count(vector_count, max_size) + DRIFT_SAMPLE_SIZE).min(max_size)
+    (SAMPLES_PER_LIST * choose_list_count(vector_count, max_size) + DRIFT_SAMPLE_SIZE).min(max_size)
 }
 
 /// The squared distance from vectors to their nearest centroids.

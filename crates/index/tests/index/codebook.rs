@@ -1,0 +1,72 @@
+use liveshard_index::{DRIFT_SAMPLE_SIZE, JobRunner, TrainingSample, is_training_due};
+use liveshard_model::VectorParams;
+
+use super::*;
+
+struct ThreadRunner;
+
+impl JobRunner for ThreadRunner {
+    async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        tokio::task::spawn_blocking(job).await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn training_does_not_depend_on_scheduling() {
+    let dataset = generate_dataset(Distribution::Clustered, Distance::Euclid, 5000, 40);
+    let concurrent = tokio::spawn(train_codebook(dataset.draw_sample(5000), &ThreadRunner));
+    assert!(concurrent.await.unwrap().to_bytes() == train_on_prefix(&dataset, 5000).to_bytes());
+}
+
+#[test]
+fn stored_codebook_encodes_identically_and_corruption_is_an_error() {
+    let dataset = generate_dataset(Distribution::Clustered, Distance::Dot, 1000, 40);
+    let codebook = train_on_prefix(&dataset, 1000);
+    let bytes = codebook.to_bytes();
+    let loaded = Codebook::from_bytes(&bytes).unwrap();
+    assert_eq!(loaded.get_params(), dataset.params);
+    assert!(encode_vectors(&dataset, &loaded) == encode_vectors(&dataset, &codebook));
+    for offset in [0, 4, 8, 12, bytes.len() - 1] {
+        let mut corrupt = bytes.to_vec();
+        corrupt[offset] ^= 1;
+        assert!(Codebook::from_bytes(&corrupt).is_err(), "offset {offset}");
+        assert!(
+            Codebook::from_bytes(&bytes[..offset]).is_err(),
+            "length {offset}"
+        );
+    }
+}
+
+#[test]
+fn drift_is_reported_only_for_another_distribution() {
+    for distribution in [Distribution::Clustered, Distribution::Duplicates] {
+        let dataset = generate_dataset(distribution, Distance::Euclid, 12_000, 128);
+        let codebook = train_on_prefix(&dataset, 8000);
+        for vectors in dataset.vectors[8000..].chunks_exact(DRIFT_SAMPLE_SIZE) {
+            assert!(!codebook.has_drifted(&vectors.concat()), "{distribution:?}");
+        }
+        let mut vectors = generate_vectors(Distribution::Clustered, DRIFT_SAMPLE_SIZE / 2, 128, 8);
+        vectors.extend_from_slice(&dataset.vectors[..DRIFT_SAMPLE_SIZE / 2]);
+        assert!(codebook.has_drifted(&vectors.concat()), "{distribution:?}");
+    }
+}
+
+#[test]
+fn training_is_due_after_large_size_changes() {
+    assert!(!is_training_due(100, None));
+    assert!(is_training_due(10_000, None));
+    assert!(!is_training_due(300_000, Some(100_000)));
+    assert!(is_training_due(400_000, Some(100_000)));
+    assert!(!is_training_due(50_000, Some(100_000)));
+    assert!(is_training_due(10_000, Some(100_000)));
+}
+
+#[test]
+fn sample_memory_is_bounded() {
+    let params = VectorParams {
+        dimension: 1536,
+        distance: Distance::Cosine,
+    };
+    let sample = TrainingSample::new(params, 2_000_000_000, 1);
+    assert!(sample.get_target_count() * params.dimension <= 1 << 30);
+}

@@ -1,0 +1,215 @@
+//! Generated vectors and exact answers, shared with `examples/measure_search.rs`.
+
+use clap::ValueEnum;
+use liveshard_index::{TrainingSample, compute_score, normalize_vector};
+use liveshard_model::{Distance, VectorParams};
+use rand::seq::{SliceRandom, index};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::StandardNormal;
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Distribution {
+    /// Anisotropic clusters of uneven size, which resemble text embeddings.
+    Clustered,
+    /// Clustered, with log-normal lengths.
+    Unnormalized,
+    /// Clustered, far from the origin.
+    Offset,
+    /// Clustered, with about 50 copies of each vector and many more of a few.
+    Duplicates,
+    /// Independent coordinates between 0 and 1.
+    Uniform,
+    /// Clustered, with all but the largest coordinates set to zero.
+    Sparse,
+}
+
+pub struct Dataset {
+    pub params: VectorParams,
+    pub vectors: Vec<Vec<f32>>,
+    pub queries: Vec<Vec<f32>>,
+}
+
+impl Dataset {
+    /// The last `query_count` vectors become the queries.
+    pub fn new(distance: Distance, mut vectors: Vec<Vec<f32>>, query_count: usize) -> Self {
+        if distance == Distance::Cosine {
+            vectors
+                .iter_mut()
+                .for_each(|vector| normalize_vector(vector));
+        }
+        let queries = vectors.split_off(vectors.len() - query_count);
+        Self {
+            params: VectorParams {
+                dimension: vectors[0].len(),
+                distance,
+            },
+            vectors,
+            queries,
+        }
+    }
+
+    /// Samples a collection that consists of the first `vector_count` vectors.
+    pub fn draw_sample(&self, vector_count: usize) -> TrainingSample {
+        let mut sample = TrainingSample::new(self.params, vector_count as u64, 1);
+        let indexes = index::sample(
+            &mut ChaCha8Rng::seed_from_u64(2),
+            vector_count,
+            sample.get_target_count(),
+        );
+        for batch in indexes.into_vec().chunks(256) {
+            let vectors: Vec<_> = batch
+                .iter()
+                .map(|&index| &self.vectors[index][..])
+                .collect();
+            sample.push_vectors(&vectors.concat());
+        }
+        sample
+    }
+
+    /// The exact score of vector `id`, negated if lower is better.
+    pub fn compute_similarity(&self, query: &[f32], id: usize) -> f32 {
+        let score = compute_score(self.params.distance, query, &self.vectors[id]);
+        score
+            * if self.params.distance.is_similarity() {
+                1.0
+            } else {
+                -1.0
+            }
+    }
+
+    /// For each query, the similarity of its `limit`-th neighbor among `ids`.
+    pub fn find_thresholds(&self, queries: &[Vec<f32>], ids: &[usize], limit: usize) -> Vec<f32> {
+        let mut similarities = vec![Vec::new(); queries.len()];
+        for &id in ids {
+            for (query, values) in queries.iter().zip(&mut similarities) {
+                values.push(self.compute_similarity(query, id));
+            }
+        }
+        similarities
+            .iter_mut()
+            .map(|values| {
+                *values
+                    .select_nth_unstable_by(ids.len() - limit, f32::total_cmp)
+                    .1
+            })
+            .collect()
+    }
+
+    /// Counts ties with the threshold as correct.
+    pub fn compute_recall(
+        &self,
+        candidate_ids: &[Vec<usize>],
+        thresholds: &[f32],
+        limit: usize,
+    ) -> f64 {
+        let mut found_count = 0;
+        for ((query, ids), &threshold) in self.queries.iter().zip(candidate_ids).zip(thresholds) {
+            found_count += ids
+                .iter()
+                .filter(|&&id| self.compute_similarity(query, id) >= threshold)
+                .take(limit)
+                .count();
+        }
+        found_count as f64 / (limit * self.queries.len()) as f64
+    }
+}
+
+pub fn generate_vectors(
+    distribution: Distribution,
+    count: usize,
+    dimension: usize,
+    seed: u64,
+) -> Vec<Vec<f32>> {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    if distribution == Distribution::Uniform {
+        return (0..count)
+            .map(|_| (0..dimension).map(|_| random.random()).collect())
+            .collect();
+    }
+    let mut vectors = generate_clusters(count, dimension, random);
+    let originals = vectors[..count.div_ceil(50)].to_vec();
+    for vector in &mut vectors {
+        match distribution {
+            Distribution::Clustered | Distribution::Uniform => {}
+            Distribution::Unnormalized => {
+                let length = 20.0 * (0.7 * random.sample::<f32, _>(StandardNormal)).exp();
+                vector.iter_mut().for_each(|value| *value *= length);
+            }
+            Distribution::Offset => vector.iter_mut().for_each(|value| *value += 1.0),
+            Distribution::Duplicates => {
+                vector.clone_from(&originals[choose_skewed_index(originals.len(), random)]);
+            }
+            Distribution::Sparse => {
+                let threshold = 1.3 / (dimension as f32).sqrt();
+                vector
+                    .iter_mut()
+                    .for_each(|value| *value = (*value - threshold).max(0.0));
+            }
+        }
+    }
+    vectors
+}
+
+fn choose_skewed_index(count: usize, random: &mut ChaCha8Rng) -> usize {
+    (count as f64 * random.random::<f64>().powi(3)) as usize
+}
+
+fn generate_clusters(count: usize, dimension: usize, random: &mut ChaCha8Rng) -> Vec<Vec<f32>> {
+    const AXIS_COUNT: usize = 96;
+    let generate_gaussian = |len, random: &mut ChaCha8Rng| -> Vec<f32> {
+        random.sample_iter(StandardNormal).take(len).collect()
+    };
+    let compute_decay = |exponent: f32| -> Vec<f32> {
+        (0..AXIS_COUNT)
+            .map(|axis| (axis as f32 + 4.0).powf(-exponent))
+            .collect()
+    };
+    let to_unit = |mut vector: Vec<f32>| {
+        normalize_vector(&mut vector);
+        vector
+    };
+    let spectrum = compute_decay(0.45);
+    let apply_spectrum = |values: Vec<f32>| {
+        to_unit(
+            values
+                .iter()
+                .zip(&spectrum)
+                .map(|(value, weight)| value * weight)
+                .collect(),
+        )
+    };
+
+    // Random directions are almost orthogonal.
+    let axes: Vec<_> = (0..AXIS_COUNT)
+        .map(|_| to_unit(generate_gaussian(dimension, random)))
+        .collect();
+    let clusters: Vec<_> = (0..4 * count.isqrt())
+        .map(|_| {
+            let mut scales = compute_decay(random.random_range(0.8..1.2));
+            scales.shuffle(random);
+            (
+                apply_spectrum(generate_gaussian(AXIS_COUNT, random)),
+                apply_spectrum(scales),
+            )
+        })
+        .collect();
+    let generate_vector = |_| {
+        let (center, scales) = &clusters[choose_skewed_index(clusters.len(), random)];
+        let mut vector = generate_gaussian(dimension, random);
+        vector
+            .iter_mut()
+            .for_each(|value| *value *= 0.4 / (dimension as f32).sqrt());
+        for (axis, offset) in generate_gaussian(AXIS_COUNT, random)
+            .into_iter()
+            .enumerate()
+        {
+            let coordinate = 0.7 * center[axis] + scales[axis] * offset;
+            for (value, component) in vector.iter_mut().zip(&axes[axis]) {
+                *value += coordinate * component;
+            }
+        }
+        to_unit(vector)
+    };
+    (0..count).map(generate_vector).collect()
+}

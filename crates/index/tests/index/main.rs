@@ -1,0 +1,41 @@
+//! Tests of the public interface against exact search.
+
+mod codebook;
+mod dataset;
+mod postings;
+mod search;
+mod sharded_index;
+
+use dataset::{Dataset, Distribution, generate_vectors};
+use liveshard_index::{Codebook, EncodedVector, InlineRunner, train_codebook};
+use liveshard_model::Distance;
+
+const QUERY_COUNT: usize = 100;
+
+fn generate_dataset(
+    distribution: Distribution,
+    distance: Distance,
+    count: usize,
+    dimension: usize,
+) -> Dataset {
+    Dataset::new(
+        distance,
+        generate_vectors(distribution, count + QUERY_COUNT, dimension, 7),
+        QUERY_COUNT,
+    )
+}
+
+fn train_on_prefix(dataset: &Dataset, vector_count: usize) -> Codebook {
+    futures::executor::block_on(train_codebook(
+        dataset.draw_sample(vector_count),
+        &InlineRunner,
+    ))
+}
+
+fn encode_vectors(dataset: &Dataset, codebook: &Codebook) -> Vec<EncodedVector> {
+    dataset
+        .vectors
+        .iter()
+        .map(|vector| codebook.encode_vector(vector))
+        .collect()
+}

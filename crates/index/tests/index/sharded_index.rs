@@ -1,0 +1,70 @@
+//! Postings laid out as on a node, shared with `examples/measure_search.rs`.
+
+use liveshard_index::{
+    Candidate, EncodedVector, PostingBuffer, PostingSegment, Postings, ShardPostings,
+};
+use liveshard_rows::{Row, RowSet};
+
+/// Vector `id` is row `id / shard_count` of shard `id % shard_count`.
+pub struct ShardedIndex {
+    pub shards: Vec<(Vec<PostingSegment>, PostingBuffer)>,
+}
+
+impl ShardedIndex {
+    /// Each shard gets `segment_count` equal segments, and a buffer with its last rows.
+    pub fn new(
+        vectors: &[EncodedVector],
+        shard_count: usize,
+        segment_count: usize,
+        buffered_row_count: usize,
+    ) -> Self {
+        let build_shard = |shard_index: usize| {
+            let mut rows: Vec<_> = (0..)
+                .zip(vectors[shard_index..].iter().step_by(shard_count))
+                .collect();
+            let mut buffer = PostingBuffer::default();
+            for (row, vector) in rows.split_off(rows.len() - buffered_row_count) {
+                buffer.push_vector(row, vector);
+            }
+            let chunks = rows.chunks(rows.len().div_ceil(segment_count));
+            (
+                chunks
+                    .map(|rows| PostingSegment::from_vectors(rows.iter().copied()))
+                    .collect(),
+                buffer,
+            )
+        };
+        Self {
+            shards: (0..shard_count).map(build_shard).collect(),
+        }
+    }
+
+    pub fn to_row_sets(&self, ids: &[usize]) -> Vec<RowSet> {
+        let mut row_sets = vec![RowSet::default(); self.shards.len()];
+        for id in ids {
+            row_sets[id % self.shards.len()].insert((id / self.shards.len()) as Row);
+        }
+        row_sets
+    }
+
+    pub fn to_ids(&self, candidates: &[Candidate]) -> Vec<usize> {
+        candidates
+            .iter()
+            .map(|candidate| candidate.row as usize * self.shards.len() + candidate.shard_index)
+            .collect()
+    }
+
+    pub fn list_postings<'a>(&'a self, row_sets: &'a [RowSet]) -> Vec<ShardPostings<'a>> {
+        let shards = self.shards.iter().zip(row_sets);
+        shards
+            .map(|((segments, buffer), allowed_rows)| ShardPostings {
+                postings: segments
+                    .iter()
+                    .map(Postings::Segment)
+                    .chain([Postings::Buffer(buffer)])
+                    .collect(),
+                allowed_rows,
+            })
+            .collect()
+    }
+}
