@@ -16,5 +16,6 @@ pub use cluster::{ClusterOptions, LocalCluster};
 pub use disk::{DiskOptions, DiskSpeed, DiskTraffic, ThrottledDisk};
 pub use launcher::{Launcher, LiveshardLauncher, NodeConfig};
 pub use node::LocalNode;
+pub use ports::PortReservation;
 pub use process::{ChildProcess, ResourceUsage, list_allowed_cpus, pin_current_thread};
 pub use wait::{run_until_signal, wait_until};

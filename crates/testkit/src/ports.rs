@@ -10,7 +10,7 @@ const PORT_RANGE: Range<u16> = 12_000..32_000;
 const MAX_ATTEMPT_COUNT: usize = 1_000;
 
 /// Excludes other harnesses from a TCP port by holding the UDP port with the same number.
-pub(crate) struct PortReservation {
+pub struct PortReservation {
     pub address: SocketAddr,
     _lock: UdpSocket,
 }
