@@ -112,8 +112,12 @@ no voter changes. The protocol has not been model-checked exhaustively.
 
 The last four bugs survived 1,000 seeds of each random test, which is why the scripted tests exist.
 
-One real bug came from a scripted test. With all disks full, followers dropped the first entry of a
-new leader, so reads timed out. A full follower now drops only commands.
+Both real bugs cost availability, and scripted tests found them:
+
+- With all disks full, followers dropped the first entry of a new leader, so reads timed out. A full
+  follower now drops only commands.
+- A restarted voter that installed a checkpoint repeated the old-disk check, and so waited for a leader
+  that had died meanwhile. The vote floor now survives the restart of a group within one process.
 
 ## Unmeasured constants
 

@@ -36,7 +36,7 @@ fn build_startup() -> Startup {
         ),
         checkpoint_term: 0,
         live_nodes: Arc::new((0..3).map(NodeId).collect()),
-        may_be_outdated: false,
+        vote_floor: Some(id),
         random_seed: 0,
     }
 }
@@ -134,7 +134,7 @@ fn a_leader_older_than_the_checkpoint_is_rejected() {
 #[test]
 fn a_restarted_replica_abstains_in_the_highest_reported_term() {
     let mut raft = Raft::new(Startup {
-        may_be_outdated: true,
+        vote_floor: None,
         ..build_startup()
     });
     let [Body::ReportRequest { nonce }] = execute_effects(&mut raft)[..] else {

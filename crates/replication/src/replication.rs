@@ -11,7 +11,7 @@ use std::{
 
 use futures::{FutureExt, future::Shared};
 use liveshard_model::{NodeId, ReplicaId};
-use liveshard_raft::{Condition, Member, Raft, Startup};
+use liveshard_raft::{Condition, LogId, Member, Raft, Startup};
 use liveshard_runtime::{Runtime, Task};
 use liveshard_transport::Transport;
 use liveshard_wal::Wal;
@@ -41,8 +41,9 @@ pub(crate) struct Registry {
     pub peer_view: Mutex<PeerView>,
     pub is_shutting_down: AtomicBool,
     groups: RwLock<BTreeMap<ReplicaId, RunningGroup>>,
-    /// The replicas from an earlier process that have not passed the old-disk check (G8).
-    unverified_replicas: Mutex<BTreeSet<ReplicaId>>,
+    /// The progress of the old-disk check (G8) for each replica of an earlier process. It survives
+    /// the restart of a group that installs a checkpoint.
+    vote_floors: Mutex<BTreeMap<ReplicaId, Option<LogId>>>,
     request_ids: RequestIdAllocator,
 }
 
@@ -70,7 +71,7 @@ impl Replication {
     ) -> io::Result<Self> {
         let stamps = Stamps::start(&runtime, &transport, &wal, options.rebuild_delay).await?;
         let replication = Self(Arc::new(Registry {
-            unverified_replicas: Mutex::new(wal.list_groups().into_iter().collect()),
+            vote_floors: Mutex::new(wal.list_groups().into_iter().map(|id| (id, None)).collect()),
             context: Arc::new(Context {
                 barrier: ReadBarrier::start(transport.clone(), stamps.clone()),
                 runtime,
@@ -107,6 +108,7 @@ impl Replication {
             self.stop_group(replica_id).await;
         }
         let stored = load_replica(&context.wal, replica_id, initial_state).await?;
+        let vote_floor = self.0.vote_floors.lock().get(&replica_id).copied();
         self.refresh_peer_view();
         let peer_view = self.0.peer_view.lock();
         let raft = Raft::new(Startup {
@@ -115,7 +117,7 @@ impl Replication {
             log: stored.log,
             checkpoint_term: stored.state.term,
             live_nodes: peer_view.live_nodes.clone(),
-            may_be_outdated: self.0.unverified_replicas.lock().contains(&replica_id),
+            vote_floor: vote_floor.unwrap_or(Some(LogId::default())),
             random_seed: context.runtime.generate_random_u64(),
         });
         let driver = Driver::new(raft, &stored.state, stored.checkpoint_index);
@@ -149,9 +151,12 @@ impl Replication {
             return;
         };
         group.stop_driver();
-        if !group.0.driver.lock().raft.may_be_outdated() {
-            self.0.unverified_replicas.lock().remove(&replica_id);
-        }
+        let vote_floor = group.0.driver.lock().raft.get_vote_floor();
+        self.0
+            .vote_floors
+            .lock()
+            .entry(replica_id)
+            .and_modify(|floor| *floor = vote_floor);
         apply_task.await;
         self.0
             .groups

@@ -19,7 +19,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
 
 use self::{election::Election, follower::Following, leader::Leadership, recovery::Recovery};
-use crate::{Body, Condition, Configuration, Entry, Log, Member, Message};
+use crate::{Body, Condition, Configuration, Entry, Log, LogId, Member, Message};
 
 /// The period of [`Raft::handle_tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -42,8 +42,9 @@ pub struct Startup {
     /// `hard_state`, and the leader of an earlier term may lack the checkpoint's entries.
     pub checkpoint_term: u64,
     pub live_nodes: Arc<BTreeSet<NodeId>>,
-    /// Whether the replica may have had a newer vote or log than this one (G8).
-    pub may_be_outdated: bool,
+    /// `None` if the replica may have had a newer vote or log than this one (G8). Otherwise the
+    /// default id for a new replica, or [`Raft::get_vote_floor`] of its last run in this process.
+    pub vote_floor: Option<LogId>,
     /// Differs between starts.
     pub random_seed: u64,
 }
@@ -122,7 +123,7 @@ impl Raft {
             leadership: None,
             following: Following::default(),
             election: Election::default(),
-            recovery: startup.may_be_outdated.then(Recovery::default),
+            recovery: Some(Recovery::new(startup.vote_floor)),
             live_nodes: startup.live_nodes,
             condition: Condition::default(),
             replicated_index: 0,

@@ -25,6 +25,15 @@ pub(super) struct Recovery {
     tick_count: u32,
 }
 
+impl Recovery {
+    pub fn new(vote_floor: Option<LogId>) -> Self {
+        Self {
+            vote_floor,
+            ..Self::default()
+        }
+    }
+}
+
 impl Raft {
     /// Returns whether the replica neither votes, accepts entries nor confirms reads.
     pub fn is_recovering(&self) -> bool {
@@ -33,9 +42,12 @@ impl Raft {
             .is_some_and(|recovery| recovery.vote_floor.is_none())
     }
 
-    /// Returns whether the log may still lack entries that this replica once acknowledged.
-    pub fn may_be_outdated(&self) -> bool {
-        self.recovery.is_some()
+    /// Returns the least last id that this replica votes for, besides its own. It is `None` while
+    /// the replica is recovering, and the default id once its log has caught up.
+    pub fn get_vote_floor(&self) -> Option<LogId> {
+        self.recovery
+            .as_ref()
+            .map_or(Some(LogId::default()), |recovery| recovery.vote_floor)
     }
 
     /// Returns the nodes that can block the recovery: those of voters that are down or have not
@@ -61,8 +73,7 @@ impl Raft {
     }
 
     pub(super) fn is_above_vote_floor(&self, last_id: LogId) -> bool {
-        let recovery = self.recovery.as_ref();
-        recovery.is_none_or(|recovery| recovery.vote_floor.is_some_and(|floor| last_id >= floor))
+        self.get_vote_floor().is_some_and(|floor| last_id >= floor)
     }
 
     /// Also announces this replica, so that a leader or a candidate contacts it at once.

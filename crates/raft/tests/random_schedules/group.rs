@@ -20,6 +20,7 @@ use crate::{
 
 const MAX_CONVERGENCE_TICKS: usize = 400;
 const TICKS_PER_AUDIT: usize = 20;
+const NO_VOTE_FLOOR: Option<LogId> = Some(LogId { term: 0, index: 0 });
 /// Proposed only after the faults have ended.
 const FINAL_VALUE: u64 = 0;
 
@@ -71,7 +72,7 @@ impl Group {
             configuration: LoggedConfiguration { id, configuration },
         });
         for voter in group.map.voters.clone() {
-            group.start_replica(voter, disk.clone());
+            group.start_replica(voter, disk.clone(), NO_VOTE_FLOOR);
         }
         group
     }
@@ -162,7 +163,7 @@ impl Group {
     fn inject_fault(&mut self, member: Member) {
         let other_member = self.choose_member();
         match self.random.random_range(0..20) {
-            0..2 => self.start_replica(member, self.replicas[&member].disk.clone()),
+            0..2 => self.start_replica(member, self.replicas[&member].disk.clone(), None),
             2..4 => drop(
                 self.network
                     .pop_front_if(|(.., delivery)| matches!(delivery, Delivery::Message(_))),
@@ -210,7 +211,8 @@ impl Group {
             .unwrap_or_default();
         self.outdated_member.take_if(|member| {
             self.replicas.get(member).is_none_or(|replica| {
-                !replica.raft.may_be_outdated() && replica.disk.has_committed_id(commit_id)
+                replica.raft.get_vote_floor() == NO_VOTE_FLOOR
+                    && replica.disk.has_committed_id(commit_id)
             })
         });
         let Some(images) = &mut self.disk_images else {
@@ -242,7 +244,7 @@ impl Group {
             {
                 self.step_raft(peer, |raft| raft.handle_reconnection(member.node_id));
             }
-            self.start_replica(member, image);
+            self.start_replica(member, image, None);
         }
     }
 
@@ -285,7 +287,7 @@ impl Group {
             .target
             .filter(|target| !self.replicas.contains_key(target))
         {
-            self.start_replica(target, Disk::new(checkpoint));
+            self.start_replica(target, Disk::new(checkpoint), NO_VOTE_FLOOR);
         }
     }
 
@@ -350,19 +352,18 @@ impl Group {
             self.checker.record_event("checkpoint installed");
             let mut disk = self.replicas[&target].disk.clone();
             disk.checkpoint = checkpoint;
-            self.start_replica(target, disk);
+            self.start_replica(target, disk, self.replicas[&target].raft.get_vote_floor());
         }
     }
 
-    fn start_replica(&mut self, member: Member, disk: Disk) {
-        let is_restart = self.replicas.contains_key(&member);
+    fn start_replica(&mut self, member: Member, disk: Disk, vote_floor: Option<LogId>) {
         let (entries, live_nodes) = (&self.checker.committed_entries, self.all_nodes.clone());
         let replica = Replica::start(
             member,
             disk,
             entries,
             live_nodes,
-            is_restart,
+            vote_floor,
             self.random.random(),
         );
         self.replicas.insert(member, replica);

@@ -64,7 +64,7 @@ impl Replica {
         mut disk: Disk,
         committed_entries: &[Entry],
         live_nodes: Arc<BTreeSet<NodeId>>,
-        may_be_outdated: bool,
+        vote_floor: Option<LogId>,
         random_seed: u64,
     ) -> Self {
         let Checkpoint {
@@ -85,7 +85,7 @@ impl Replica {
             log: Log::new(id, &terms, id.index, configurations),
             checkpoint_term: term,
             live_nodes,
-            may_be_outdated,
+            vote_floor,
             random_seed,
         });
         Self {

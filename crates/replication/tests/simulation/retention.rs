@@ -50,6 +50,8 @@ fn a_voter_behind_the_purged_log_asks_for_a_checkpoint() {
         })
         .await;
         assert_eq!(cluster.read_values(2).await, Err(BarrierError::NotServing));
+        // The replica has passed the old-disk check, so its restart must not wait for node 0.
+        cluster.nodes[0].kill_process();
         cluster.install_checkpoint(0, 1, 2).await;
         assert_catches_up(cluster, 2, 3 * VOTER_RETENTION_COUNT).await;
     });
