@@ -1,0 +1,7 @@
+//! Scripted faults under continuous client load. Tests named `fNN_*` cover that row of the failure
+//! catalog. `SCENARIO_SEED` selects another schedule.
+
+mod blocking;
+mod crashes;
+mod scenario;
+mod writes;

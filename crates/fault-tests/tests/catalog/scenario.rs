@@ -1,0 +1,454 @@
+//! A cluster with one loaded collection and running clients, and the steps that tests share.
+
+use std::{ops::Deref, sync::Arc, time::Duration};
+
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, Host, RECOVERY_TIMEOUT, TestCluster, Workload};
+use liveshard_history::{Key, Write};
+use liveshard_model::{
+    JsonObject, Payload, Result, Service, ShardId, ShardOperation, UpdateCollection,
+};
+use liveshard_node::NodeOptions;
+use liveshard_replica::ShardReplica;
+use liveshard_runtime::Failpoint;
+use liveshard_shard_map::Shard;
+use liveshard_simulator::{SimulatedNetwork, run_simulation, wait_until};
+use tokio::time::{sleep, timeout};
+
+pub const COLLECTION: &str = "products";
+/// Keys that only the tests write. They are numerous enough to reach every shard.
+pub const SCRIPTED_KEYS: [Key; 8] = [100, 101, 102, 103, 104, 105, 106, 107];
+const CLIENT_COUNT: usize = 2;
+
+/// The steps of a target, up to the publication of its replica.
+pub const INSTALL_FAILPOINTS: [&str; 8] = [
+    "transfer.fetch_manifest",
+    "transfer.write_chunk",
+    "transfer.sync",
+    "transfer.commit",
+    "transfer.replace",
+    "transfer.rename",
+    "transfer.start_learner",
+    "transfer.publish",
+];
+pub const CUTOVER_FAILPOINTS: [&str; 3] = [
+    "transfer.enter_joint",
+    "transfer.complete",
+    "transfer.retire",
+];
+
+#[derive(Clone, Copy)]
+pub struct Layout {
+    pub host_count: usize,
+    pub shard_count: u32,
+    pub replication_factor: u32,
+    pub point_count: u64,
+    pub update_options: fn(&mut NodeOptions),
+}
+
+impl Layout {
+    /// Dead nodes are not rebuilt, so that the controller does not interfere with the script.
+    pub fn new(host_count: usize, shard_count: u32) -> Self {
+        Self {
+            host_count,
+            shard_count,
+            replication_factor: 3,
+            point_count: 300,
+            update_options: disable_rebuilds,
+        }
+    }
+
+    pub fn with_replication_factor(self, replication_factor: u32) -> Self {
+        Self {
+            replication_factor,
+            ..self
+        }
+    }
+
+    pub fn with_point_count(self, point_count: u64) -> Self {
+        Self {
+            point_count,
+            ..self
+        }
+    }
+
+    pub fn with_options(self, update_options: fn(&mut NodeOptions)) -> Self {
+        Self {
+            update_options,
+            ..self
+        }
+    }
+
+    pub fn with_rebuilds(self) -> Self {
+        self.with_options(|_| {})
+    }
+
+    /// Runs `script`, and then checks the history, convergence, and that no request has failed.
+    pub fn run_scenario(self, script: impl AsyncFnOnce(&Scenario)) {
+        let seed = std::env::var("SCENARIO_SEED").map_or(1, |seed| seed.parse().unwrap());
+        run_simulation(seed, async |simulation| {
+            let cluster =
+                TestCluster::start_with_options(&simulation, self.host_count, self.update_options)
+                    .await;
+            let workload = Workload::create_collection(
+                &cluster,
+                COLLECTION,
+                self.shard_count,
+                self.replication_factor,
+            )
+            .await;
+            workload.load_static_points(self.point_count).await;
+            cluster.wait_for_convergence().await;
+            workload.start_clients(CLIENT_COUNT);
+            let scenario = Scenario { cluster, workload };
+            scenario.assert_service().await;
+            script(&scenario).await;
+            scenario.wait_for_convergence().await;
+            scenario.assert_service().await;
+            scenario.workload.finish_and_check().await;
+            assert_eq!(scenario.workload.take_statistics().errors, []);
+        });
+    }
+}
+
+pub fn disable_rebuilds(options: &mut NodeOptions) {
+    options.cluster.policy.rebuild_delay = Duration::from_secs(3600);
+}
+
+pub struct Scenario {
+    cluster: TestCluster,
+    pub workload: Workload,
+}
+
+impl Deref for Scenario {
+    type Target = TestCluster;
+
+    fn deref(&self) -> &TestCluster {
+        &self.cluster
+    }
+}
+
+/// Methods without a `shard_index` refer to the first shard.
+impl Scenario {
+    pub fn get_network(&self) -> &SimulatedNetwork {
+        self.simulation.get_network()
+    }
+
+    pub fn isolate_hosts<'a>(&self, hosts: impl IntoIterator<Item = &'a Host>) {
+        self.get_network()
+            .isolate_nodes(hosts.into_iter().map(|host| &host.machine));
+    }
+
+    pub fn get_shard(&self, shard_index: usize) -> Arc<Shard> {
+        self.get_collection(COLLECTION).shards[shard_index].clone()
+    }
+
+    pub fn get_replica(&self, host: &Host) -> Arc<ShardReplica> {
+        host.find_replica(self.get_shard(0).key)
+            .expect("the replica runs")
+    }
+
+    /// Whether the latest map has an authoritative replica on `host`.
+    pub fn has_replica(&self, host: &Host) -> bool {
+        self.get_shard(0).find_replica(host.get_node_id()).is_some()
+    }
+
+    /// Returns the hosts of the authoritative replicas, the leader first.
+    pub fn list_replica_hosts(&self, shard_index: usize) -> Vec<Host> {
+        let shard = self.get_shard(shard_index);
+        let node_ids = shard.list_node_ids().into_iter();
+        let mut hosts: Vec<_> = node_ids.filter_map(|id| self.find_host(id)).collect();
+        hosts.sort_by_key(|host| {
+            let status = host
+                .find_replica(shard.key)
+                .map(|replica| replica.get_group().get_status());
+            std::cmp::Reverse(status.map(|status| (status.is_leader, status.term)))
+        });
+        hosts
+    }
+
+    /// Returns the first `N` of [`Self::list_replica_hosts`].
+    pub fn get_replica_hosts<const N: usize>(&self) -> [Host; N] {
+        std::array::from_fn(|index| self.list_replica_hosts(0)[index].clone())
+    }
+
+    /// Returns the running hosts that have no member of the shard.
+    pub fn list_spare_hosts(&self, shard_index: usize) -> Vec<Host> {
+        let (shard, mut hosts) = (self.get_shard(shard_index), self.list_running_hosts());
+        hosts.retain(|host| shard.find_member(host.get_node_id()).is_none());
+        hosts
+    }
+
+    /// Returns the running hosts other than `excluded_hosts`.
+    pub fn list_other_hosts(&self, excluded_hosts: &[&Host]) -> Vec<Host> {
+        let mut hosts = self.list_running_hosts();
+        hosts.retain(|host| excluded_hosts.iter().all(|other| other.index != host.index));
+        hosts
+    }
+
+    pub async fn find_metadata_leader(&self) -> Host {
+        loop {
+            let info = self
+                .retry_request(|node| async move { node.get_cluster_info().await })
+                .await;
+            if let Some(host) = info.metadata_leader.and_then(|id| self.find_host(id)) {
+                return host;
+            }
+            sleep_seconds(0.1).await;
+        }
+    }
+
+    /// Plans a move from the shard's leader to a spare host.
+    pub fn plan_move(&self, shard_index: usize) -> Move<'_> {
+        let spare_hosts = self.list_spare_hosts(shard_index);
+        Move {
+            scenario: self,
+            shard_index,
+            source: self.list_replica_hosts(shard_index).remove(0),
+            target: spare_hosts[shard_index % spare_hosts.len()].clone(),
+        }
+    }
+
+    pub fn plan_move_between(&self, source: &Host, target: &Host) -> Move<'_> {
+        Move {
+            scenario: self,
+            shard_index: 0,
+            source: source.clone(),
+            target: target.clone(),
+        }
+    }
+
+    /// Returns the first ready host that has the latest map and reaches a majority of the nodes.
+    pub fn choose_operator_host(&self) -> Host {
+        let hosts = self.list_hosts().into_iter().filter(|host| {
+            host.is_ready() && host.get_node().get_cluster().unwrap().has_node_majority()
+        });
+        hosts
+            .rev()
+            .max_by_key(|host| host.load_map().unwrap().version)
+            .expect("a host has a node majority")
+    }
+
+    pub async fn change_shard(&self, shard_index: usize, operation: ShardOperation) -> Result<()> {
+        let shard_id = ShardId(shard_index as _);
+        self.choose_operator_host()
+            .run_request(
+                |node| async move { node.change_shard(COLLECTION, shard_id, operation).await },
+            )
+            .await
+    }
+
+    /// Also changes the tuning parameters, so that every call changes the configuration.
+    pub async fn update_collection(&self, replication_factor: Option<u32>) {
+        let marker = (
+            "marker".to_owned(),
+            self.workload.allocate_write_id().into(),
+        );
+        let tuning_patch = Payload::from_object(&JsonObject::from_iter([marker]));
+        let update = UpdateCollection {
+            replication_factor,
+            tuning_patch,
+        };
+        self.choose_operator_host()
+            .run_request(|node| async move { node.update_collection(COLLECTION, update).await })
+            .await
+            .unwrap();
+    }
+
+    /// Asserts that a configuration change commits and applies on `hosts` within the bound of G4.
+    pub async fn assert_metadata_progress_on(&self, hosts: &[Host]) {
+        let apply_change = async {
+            self.update_collection(None).await;
+            let version = self.load_latest_map().version;
+            wait_for_condition(|| {
+                hosts
+                    .iter()
+                    .all(|host| host.load_map().unwrap().version >= version)
+            })
+            .await;
+        };
+        timeout(GUARANTEE_TIMEOUT, apply_change)
+            .await
+            .expect("G4: the change applies in time");
+    }
+
+    pub async fn assert_metadata_progress(&self) {
+        self.assert_metadata_progress_on(&self.list_running_hosts())
+            .await;
+    }
+
+    /// Asserts that no request has failed so far, that reads and writes complete during the next
+    /// second, and that none remains blocked.
+    pub async fn assert_service(&self) {
+        assert_eq!(self.workload.take_statistics().errors, []);
+        sleep_seconds(1.0).await;
+        self.restart_clients().await;
+        let statistics = self.workload.take_statistics();
+        assert_eq!(statistics.errors, []);
+        assert!(statistics.read_count > 0 && statistics.write_count > 0);
+    }
+
+    /// Ends a period in which requests may fail, because some host or shard had no quorum.
+    pub async fn end_outage(&self) {
+        self.get_network().heal_partitions();
+        sleep(GUARANTEE_TIMEOUT).await;
+        self.wait_for_convergence().await;
+        self.discard_errors().await;
+    }
+
+    pub async fn discard_errors(&self) {
+        self.restart_clients().await;
+        self.workload.take_statistics();
+    }
+
+    /// Waits for the requests in flight.
+    async fn restart_clients(&self) {
+        self.workload.stop_clients().await;
+        self.workload.start_clients(CLIENT_COUNT);
+    }
+
+    pub async fn upsert_scripted_keys(&self, host: &Host) -> Result<u64> {
+        let write = Write::Upsert(self.workload.allocate_write_id());
+        self.workload.write_keys(host, &SCRIPTED_KEYS, write).await
+    }
+
+    /// Retrieves, scrolls, counts and searches. The history check finds a stale result.
+    pub async fn read_scripted_keys(&self, host: &Host) -> Result<()> {
+        let (retrieved, scrolled, counted, found) = futures::join!(
+            self.workload.retrieve_keys(host, &SCRIPTED_KEYS),
+            self.workload
+                .scroll_keys(host, SCRIPTED_KEYS[0], SCRIPTED_KEYS.len()),
+            self.workload.count_keys(host, Some(&SCRIPTED_KEYS)),
+            self.workload.search_keys(host, &SCRIPTED_KEYS),
+        );
+        retrieved.and(scrolled).and(counted).and(found).map(drop)
+    }
+
+    pub fn hold_on_all_hosts(&self, name: &'static str) -> Probe {
+        Probe::hold_on_hosts(&self.list_hosts(), name)
+    }
+}
+
+/// A move of one replica.
+pub struct Move<'a> {
+    scenario: &'a Scenario,
+    shard_index: usize,
+    pub source: Host,
+    pub target: Host,
+}
+
+impl Move<'_> {
+    pub async fn request_transfer(&self) -> Result<()> {
+        let (from_node_id, to_node_id) = (self.source.get_node_id(), self.target.get_node_id());
+        let operation = ShardOperation::Move {
+            from_node_id,
+            to_node_id,
+        };
+        self.scenario
+            .change_shard(self.shard_index, operation)
+            .await
+    }
+
+    pub async fn start_transfer(&self) {
+        self.request_transfer().await.unwrap();
+    }
+
+    /// Returns once the transfer is suspended at the failpoint `name`.
+    pub async fn start_and_hold(&self, name: &'static str) -> Probe {
+        let probe = self.scenario.hold_on_all_hosts(name);
+        self.start_transfer().await;
+        probe.wait_for_hits(1).await;
+        probe
+    }
+
+    pub async fn abort_transfer(&self) {
+        let (from_node_id, to_node_id) = (self.source.get_node_id(), self.target.get_node_id());
+        let operation = ShardOperation::AbortTransfer {
+            from_node_id,
+            to_node_id,
+        };
+        self.scenario
+            .change_shard(self.shard_index, operation)
+            .await
+            .unwrap();
+    }
+
+    pub fn is_in_progress(&self) -> bool {
+        let shard = self.scenario.get_shard(self.shard_index);
+        let map = self.scenario.load_latest_map();
+        shard.transfer.is_some() || map.iter_undecided_transfers(shard.key).next().is_some()
+    }
+
+    /// Waits until the transfer is retired, and returns whether the replica has moved.
+    pub async fn wait_for_outcome(&self) -> bool {
+        wait_for_condition(|| !self.is_in_progress()).await;
+        let shard = self.scenario.get_shard(self.shard_index);
+        (self.target.find_node_id()).is_some_and(|id| shard.find_replica(id).is_some())
+    }
+
+    pub async fn assert_completion(&self) {
+        assert!(self.wait_for_outcome().await, "the transfer was aborted");
+    }
+
+    pub async fn assert_abort(&self) {
+        assert!(!self.wait_for_outcome().await, "the transfer completed");
+    }
+
+    pub async fn run_to_completion(&self) {
+        self.start_transfer().await;
+        self.assert_completion().await;
+    }
+}
+
+/// One failpoint, armed on several hosts until the drop.
+pub struct Probe {
+    name: &'static str,
+    failpoints: Vec<Failpoint>,
+}
+
+impl Probe {
+    pub fn hold_on_hosts<'a>(
+        hosts: impl IntoIterator<Item = &'a Host>,
+        name: &'static str,
+    ) -> Self {
+        let arm_failpoint = |host: &Host| host.machine.get_failpoints().hold_failpoint(name);
+        Self {
+            name,
+            failpoints: hosts.into_iter().map(arm_failpoint).collect(),
+        }
+    }
+
+    pub fn count_on_hosts<'a>(
+        hosts: impl IntoIterator<Item = &'a Host>,
+        name: &'static str,
+    ) -> Self {
+        let arm_failpoint = |host: &Host| host.machine.get_failpoints().count_hits(name);
+        Self {
+            name,
+            failpoints: hosts.into_iter().map(arm_failpoint).collect(),
+        }
+    }
+
+    pub fn get_hit_count(&self) -> u64 {
+        self.failpoints.iter().map(Failpoint::get_hit_count).sum()
+    }
+
+    pub async fn wait_for_hits(&self, hit_count: u64) {
+        let hits = wait_until(2 * RECOVERY_TIMEOUT, || self.get_hit_count() >= hit_count);
+        let result = timeout(RECOVERY_TIMEOUT, hits).await;
+        assert!(
+            result.is_ok(),
+            "{} has {} hits, expected {hit_count}",
+            self.name,
+            self.get_hit_count()
+        );
+    }
+}
+
+#[track_caller]
+pub fn wait_for_condition(condition: impl FnMut() -> bool) -> impl Future<Output = ()> {
+    wait_until(RECOVERY_TIMEOUT, condition)
+}
+
+pub async fn sleep_seconds(seconds: f64) {
+    sleep(Duration::from_secs_f64(seconds)).await;
+}
