@@ -100,6 +100,8 @@ impl Applier {
     }
 
     async fn apply_batch(&mut self, entries: Vec<Entry>) -> io::Result<()> {
+        let runtime = &self.group.0.context.runtime;
+        runtime.pass_failpoint("replication.apply_batch").await;
         let mut outcomes: Vec<(LogId, Outcome)> = Vec::with_capacity(entries.len());
         for entry in entries {
             if let Some(command) = entry.to_command() {

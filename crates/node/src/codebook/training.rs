@@ -195,6 +195,7 @@ async fn replace_codebook(
             source_node_id: context.cluster.get_node_id(),
         },
     };
+    runner.0.pass_failpoint("node.publish_codebook").await;
     context.cluster.submit_command(command).await?;
     tracing::info!(collection_id = %collection.id, ?vector_name, vector_count, list_count, estimated_recall, duration = ?start_time.elapsed(), "published a codebook");
     Ok(())

@@ -98,6 +98,7 @@ pub(super) async fn read_local_shards<O: ReadOperation>(
         .into_iter()
         .map(|replica| replica.get_store().load_view())
         .collect();
+    context.runtime.pass_failpoint("node.read_views").await;
     let output = request.operation.read_views(&context.runtime, &views).await;
     output.map_err(|error| ReadRefusal::Node(ReplicaFailure::Read(error)))
 }
