@@ -12,7 +12,6 @@ use tokio::{
 
 use crate::{
     Membership,
-    identity::{Identity, Predecessor},
     join::JoinRequest,
     map_store::wait_for_map,
     metadata::{Client, METADATA_TIMEOUT, ReplicaHost},
@@ -177,26 +176,11 @@ impl Cluster {
                 "Peer {node_id} has been removed from its cluster, or replaced by a node with the \
                  same address. To join as a new peer, start with an empty data directory"
             )),
-            () = self.client.replication.wait_until_found_behind() => self.prepare_rejoin().await,
+            () = self.client.replication.wait_until_found_behind() => {
+                self.membership.prepare_rejoin().await;
+                Exit::Rejoin
+            }
         }
-    }
-
-    async fn prepare_rejoin(&self) -> Exit {
-        let (map, node_id) = (self.load_map(), self.get_node_id());
-        tracing::warn!(%node_id, "the data directory is outdated; rejoining as a new node");
-        let peers = map.nodes.values().filter(|node| node.id != node_id);
-        let predecessor = Predecessor {
-            cluster_id: map.cluster_id,
-            node_id,
-            peer_addresses: peers
-                .map(|node| node.location.peer_address.clone())
-                .collect(),
-        };
-        let runtime = &self.membership.runtime;
-        if let Err(error) = Identity::begin_incarnation(runtime, Some(predecessor)).await {
-            runtime.stop_node(format!("cannot write the identity file: {error}"));
-        }
-        Exit::Rejoin
     }
 
     async fn admit_node(self, request: JoinRequest) -> Result<Arc<ShardMap>> {

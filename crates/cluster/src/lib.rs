@@ -19,6 +19,7 @@ mod metadata;
 mod operations;
 mod options;
 mod outdated_data;
+mod rejoin;
 mod reports;
 
 pub use cluster::{Cluster, Exit};

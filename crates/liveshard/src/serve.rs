@@ -66,6 +66,12 @@ pub struct ServeOptions {
     /// Copy to new replicas from the latest backup, and only the newer files from other replicas
     #[arg(long, requires = "backup_store")]
     rebuild_from_backup: bool,
+    /// Period in which the checksums of every stored file are verified once; 0s disables the scrub
+    #[arg(long, value_name = "DURATION", default_value_t = NodeOptions::DEFAULT_SCRUB_INTERVAL.into())]
+    scrub_interval: humantime::Duration,
+    /// If the write-ahead log is corrupt, join as a new peer and rebuild the replicas from other peers
+    #[arg(long)]
+    rejoin_if_wal_corrupt: bool,
     /// Allow addresses other than loopback, although no traffic is authenticated or encrypted
     #[arg(long)]
     insecure: bool,
@@ -123,7 +129,11 @@ impl ServeOptions {
                 store: self.backup_store.clone(),
                 rebuilds_from_backup: self.rebuild_from_backup,
             },
-            ..NodeOptions::new(self.peer_addr.clone(), cluster)
+            ..NodeOptions {
+                scrub_interval: self.scrub_interval.into(),
+                rejoins_if_wal_is_corrupt: self.rejoin_if_wal_corrupt,
+                ..NodeOptions::new(self.peer_addr.clone(), cluster)
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Startup and shutdown.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use liveshard_backup::{BackupOptions, Repository};
 use liveshard_cluster::{Cluster, ClusterOptions, Exit, join_cluster};
@@ -10,7 +11,7 @@ use liveshard_runtime::Runtime;
 use liveshard_storage::{StorageContext, StorageOptions};
 use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
-use liveshard_wal::{Wal, WalOptions};
+use liveshard_wal::{Wal, WalError, WalOptions};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -26,10 +27,16 @@ pub struct NodeOptions {
     pub replication: ReplicationOptions,
     pub storage: StorageOptions,
     pub wal: WalOptions,
+    /// The period in which each file is verified once. Zero disables the scrub.
+    pub scrub_interval: Duration,
+    /// Whether a node with a corrupt WAL joins as a new incarnation instead of failing to start.
+    pub rejoins_if_wal_is_corrupt: bool,
     pub backup: BackupOptions,
 }
 
 impl NodeOptions {
+    pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_hours(7 * 24);
+
     pub fn new(peer_listen_address: String, cluster: ClusterOptions) -> Self {
         Self {
             peer_listen_address,
@@ -40,6 +47,8 @@ impl NodeOptions {
             cluster,
             storage: StorageOptions::default(),
             wal: WalOptions::default(),
+            scrub_interval: Self::DEFAULT_SCRUB_INTERVAL,
+            rejoins_if_wal_is_corrupt: false,
             backup: BackupOptions::default(),
         }
     }
@@ -72,7 +81,9 @@ impl Node {
     /// Joins the cluster and serves. Returns if startup fails or the node cannot continue under
     /// its id. The node's tasks end only with the process.
     pub async fn run_until_exit(&self, runtime: Runtime, options: NodeOptions) -> Result<Exit> {
-        let context = start_components(runtime, options).await?;
+        let Some(context) = start_components(runtime, options).await? else {
+            return Ok(Exit::Rejoin);
+        };
         assert!(
             self.context.set(context.clone()).is_ok(),
             "a node runs only once"
@@ -153,7 +164,8 @@ impl Node {
     }
 }
 
-async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Arc<Context>> {
+/// Returns `None` if the node must restart as a new incarnation.
+async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Option<Arc<Context>>> {
     let address = &options.peer_listen_address;
     let transport = Transport::start(runtime.clone(), address)
         .await
@@ -163,9 +175,15 @@ async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Arc<
             ))
         })?;
     let membership = join_cluster(&options.cluster, &runtime, &transport).await?;
-    let wal = Wal::open(&runtime, options.wal)
-        .await
-        .map_err(|error| Error::Internal(error.to_string()))?;
+    let wal = match Wal::open(&runtime, options.wal).await {
+        Err(WalError::Corrupt(cause)) => {
+            membership
+                .abandon_corrupt_wal(&cause, options.rejoins_if_wal_is_corrupt)
+                .await?;
+            return Ok(None);
+        }
+        result => result.map_err(|error| Error::Internal(error.to_string()))?,
+    };
     let storage = StorageContext::open(runtime.clone(), options.storage).await?;
     let replication =
         Replication::start(runtime.clone(), transport.clone(), wal, options.replication).await?;
@@ -184,6 +202,9 @@ async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Arc<
         storage.clone(),
         Arc::new(repository.clone()),
     );
+    if !options.scrub_interval.is_zero() {
+        reconciler.start_scrub(options.scrub_interval);
+    }
     let context = Arc::new(Context {
         read_router: read::ReadRouter::new(transport.clone()),
         leader_hints: write::LeaderHints::default(),
@@ -201,5 +222,5 @@ async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Arc<
     status::register_handlers(&context);
     codebook::start_tasks(&context);
     snapshot::start_tasks(&context);
-    Ok(context)
+    Ok(Some(context))
 }

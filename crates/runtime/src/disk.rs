@@ -33,6 +33,7 @@ pub enum BulkClass {
     Compaction,
     /// Also paces a truncation by [`File::set_len`].
     Deletion,
+    Scrub,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -99,6 +99,27 @@ impl CodebookStore {
         self.codebooks.lock().get(&hash).cloned()
     }
 
+    pub fn list_codebooks(&self) -> Vec<Arc<StoredCodebook>> {
+        self.codebooks.lock().values().cloned().collect()
+    }
+
+    /// Verifies the file of `codebook`, and writes it again from memory if it is corrupt.
+    pub async fn scrub_codebook(&self, codebook: Arc<StoredCodebook>) -> Result<()> {
+        if let Err(error) = codebook.file.verify_content(BulkClass::Scrub).await {
+            tracing::warn!(%error, "rewriting a corrupt codebook file");
+            let job = move || codebook.codebook.to_bytes();
+            let content = self
+                .directory
+                .runtime
+                .run_blocking(Pool::Background, job)
+                .await;
+            let file = self.directory.write_file(content).await?;
+            self.directory.sync_names().await?;
+            file.verify_content(BulkClass::Scrub).await?;
+        }
+        Ok(())
+    }
+
     /// Enqueues the removal of each codebook that is not in `retained_hashes` and that no view,
     /// checkpoint or caller holds. Call it only after the node's replicas have been opened.
     pub fn collect_garbage(&self, retained_hashes: &BTreeSet<ContentHash>) {

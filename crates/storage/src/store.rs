@@ -10,8 +10,8 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Checkpoint, IndexTargets, MANIFEST_FILE_NAME, Manifest, ShardWrite, StorageContext, View,
-    WriteOutcome, checkpoint::load_replica, maintenance::run_scheduler,
+    Checkpoint, IndexTargets, MANIFEST_FILE_NAME, Manifest, ShardWrite, StorageContext, StoredFile,
+    View, WriteOutcome, checkpoint::load_replica, maintenance::run_scheduler,
     memtable_budget::MemoryPressure, replica::Replica, state::State,
 };
 
@@ -75,10 +75,10 @@ impl ReplicaStore {
     }
 
     /// Applies the committed entry at `log_index`. Calls must not overlap. The call waits while
-    /// flushes lag, as they do on a full disk.
+    /// flushes lag, as they do on a full disk, and while a payload that it needs awaits repair.
     ///
-    /// An error (a payload cannot be read, or the store is closed) or a cancellation changes
-    /// nothing. The caller must not skip the entry.
+    /// An error (the store is closed) or a cancellation changes nothing. The caller must not skip
+    /// the entry.
     pub async fn apply_write(&self, log_index: u64, write: ShardWrite) -> Result<WriteOutcome> {
         match write {
             ShardWrite::Upsert(points) => {
@@ -97,7 +97,9 @@ impl ReplicaStore {
                 filter,
                 change: PointChange::Delete,
             } => {
-                let matches = read_matches(self.get_applied_view(), ids, filter).await?;
+                let matches = self
+                    .read_matches(self.get_applied_view(), ids, filter)
+                    .await?;
                 self.change_points(matches, |state, (id, _, _)| state.delete_point(id));
             }
             ShardWrite::Change {
@@ -112,7 +114,7 @@ impl ReplicaStore {
                 {
                     return Ok(WriteOutcome::PointNotFound(id));
                 }
-                let matches = read_matches(view, ids, filter).await?;
+                let matches = self.read_matches(view, ids, filter).await?;
                 for (_, _, payload) in &matches {
                     if let Err(error) = update.check_result_size(payload) {
                         return Ok(WriteOutcome::Rejected(error));
@@ -176,6 +178,15 @@ impl ReplicaStore {
     /// The latest durable checkpoint.
     pub fn get_checkpoint(&self) -> Arc<Checkpoint> {
         self.replica.checkpoint.load_full()
+    }
+
+    /// Returns the files in which a read has failed since their last successful verification.
+    pub fn list_suspect_files(&self) -> Vec<Arc<StoredFile>> {
+        self.replica.directory.list_suspect_files()
+    }
+
+    pub async fn wait_for_suspect_file(&self) {
+        self.replica.directory.wait_for_suspect_file().await;
     }
 
     /// Loads payload files and then vector files into the page cache, up to `max_bytes`.
@@ -277,28 +288,43 @@ impl Drop for ReplicaStore {
     }
 }
 
-/// Returns the distinct known points of `ids` that match `filter`, in id order.
-async fn read_matches(
-    view: Arc<View>,
-    mut ids: Vec<PointId>,
-    filter: Option<Filter>,
-) -> Result<Vec<(PointId, Row, Payload)>> {
-    ids.sort_unstable();
-    ids.dedup();
-    let rows: Vec<_> = ids.into_iter().filter_map(|id| view.find_row(id)).collect();
-    let payloads = view.read_payloads(&rows).await?;
-    let points = rows
-        .into_iter()
-        .zip(payloads)
-        .map(|(row, payload)| (view.get_id(row), row, payload));
-    let is_match = |(id, row, payload): &(PointId, Row, Payload)| {
-        let has_vector = |name: &str| {
-            view.get_vector_column(name)
-                .is_some_and(|column| column.rows.contains(*row))
+impl ReplicaStore {
+    async fn read_payloads_with_retries(&self, view: &View, rows: &[Row]) -> Result<Vec<Payload>> {
+        loop {
+            // A failure makes the file a suspect, which the store's owner reports and repairs.
+            if let Ok(payloads) = view.read_payloads(rows).await {
+                return Ok(payloads);
+            }
+            let delay = tokio::time::sleep(self.replica.get_options().retry_delay / 10);
+            (self.cancellation.run_until_cancelled(delay).await)
+                .ok_or_else(|| self.create_closed_error())?;
+        }
+    }
+
+    /// Returns the distinct known points of `ids` that match `filter`, in id order.
+    async fn read_matches(
+        &self,
+        view: Arc<View>,
+        mut ids: Vec<PointId>,
+        filter: Option<Filter>,
+    ) -> Result<Vec<(PointId, Row, Payload)>> {
+        ids.sort_unstable();
+        ids.dedup();
+        let rows: Vec<_> = ids.into_iter().filter_map(|id| view.find_row(id)).collect();
+        let payloads = self.read_payloads_with_retries(&view, &rows).await?;
+        let points = rows
+            .into_iter()
+            .zip(payloads)
+            .map(|(row, payload)| (view.get_id(row), row, payload));
+        let is_match = |(id, row, payload): &(PointId, Row, Payload)| {
+            let has_vector = |name: &str| {
+                view.get_vector_column(name)
+                    .is_some_and(|column| column.rows.contains(*row))
+            };
+            filter
+                .as_ref()
+                .is_none_or(|filter| filter.matches_point(*id, &payload.to_object(), &has_vector))
         };
-        filter
-            .as_ref()
-            .is_none_or(|filter| filter.matches_point(*id, &payload.to_object(), &has_vector))
-    };
-    Ok(points.filter(is_match).collect())
+        Ok(points.filter(is_match).collect())
+    }
 }

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     sync::Arc,
+    time::Duration,
 };
 
 use arc_swap::{ArcSwap, Guard};
@@ -11,7 +12,7 @@ use liveshard_cluster::Cluster;
 use liveshard_model::{ContentHash, NodeId, ReplicaId, Result, TransferId, TransferProgress};
 use liveshard_replica::ShardTable;
 use liveshard_replication::Replication;
-use liveshard_runtime::{Runtime, Task};
+use liveshard_runtime::{Executor, Runtime, Task};
 use liveshard_storage::{StorageContext, StoredCodebook};
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
@@ -26,6 +27,7 @@ use crate::{
     garbage::{Supervision, collect_garbage},
     peer::{PeerSource, fetch_codebook_descriptor, start_server},
     restore::RestoreInstaller,
+    scrub::scrub_files,
     staging::Staging,
     supervisor::Supervisor,
 };
@@ -76,6 +78,12 @@ impl Reconciler {
             .spawn_task(delete_unused_codebooks(context.clone()))
             .detach();
         Self(context)
+    }
+
+    /// Verifies each file once per `interval`, which must not be zero, until the node stops.
+    pub fn start_scrub(&self, interval: Duration) {
+        let scrub = scrub_files(self.0.clone(), interval);
+        self.0.runtime.spawn_task_on(Executor::Bulk, scrub).detach();
     }
 
     /// Returns all running replicas, including learners. Drop the guard before any `.await`.

@@ -7,6 +7,7 @@ use liveshard_replica::{ShardReplica, ShardTable};
 use liveshard_replication::Group;
 use liveshard_shard_map::{Collection, Replica, Shard, ShardMap};
 use liveshard_storage::{Manifest, ReplicaStore};
+use tokio::sync::watch;
 
 use crate::{
     context::Context,
@@ -14,6 +15,7 @@ use crate::{
     garbage::wait_for_deletion_version,
     installer::{Installer, find_running_transfer},
     peer::Target,
+    repair::repair_files,
     staging::Staging,
 };
 
@@ -187,21 +189,53 @@ impl Supervisor {
         pending().await
     }
 
-    /// Runs the replica until it is behind the leader's purged log and a checkpoint is staged. It
-    /// keeps voting during the download.
+    /// Runs the replica until a checkpoint is staged, because it is corrupt or behind the leader's
+    /// purged log. It keeps voting during the download.
     async fn run_until_reinstall(&mut self, replica: &ShardReplica) -> Result<()> {
         let context = self.context.clone();
+        let (target, needs_checkpoint) = (self.installer.get_target(), watch::Sender::new(false));
         let manifest = tokio::select! {
             biased;
             never = follow_map(&context, replica) => match never {},
-            manifest = self.stage_when_behind(replica.get_group()) => manifest,
+            never = repair_files(&context, target, replica.get_store(), &needs_checkpoint) => match never {},
+            manifest = self.stage_replacement(replica.get_group(), needs_checkpoint.subscribe()) => manifest,
         };
         self.stop_replica().await;
+        let (progress, is_corrupt) = (
+            replica.get_group().get_progress(),
+            *needs_checkpoint.borrow(),
+        );
+        if is_corrupt && manifest.get_log_index() < progress.purged_index {
+            // The replica kept applying and purging during the download.
+            return self.install_checkpoint().await;
+        }
         // Another leader may have supplied the missing entries just before the stop.
-        if manifest.get_log_index() > replica.get_group().get_progress().applied_index {
+        if is_corrupt || manifest.get_log_index() > progress.applied_index {
             self.staging.commit_manifest(manifest.to_bytes()).await?;
         }
         Ok(())
+    }
+
+    async fn stage_replacement(
+        &mut self,
+        group: &Group,
+        mut corruption: watch::Receiver<bool>,
+    ) -> Manifest {
+        loop {
+            tokio::select! {
+                biased;
+                _ = corruption.wait_for(|is_corrupt| *is_corrupt) => {}
+                manifest = self.stage_when_behind(group) => return manifest,
+            }
+            let result = tokio::select! {
+                result = self.installer.stage_checkpoint(group.get_progress().applied_index) => result,
+                _ = corruption.wait_for(|is_corrupt| !is_corrupt) => continue,
+            };
+            match result {
+                Ok(manifest) => return manifest,
+                Err(error) => self.installer.handle_failure(error).await,
+            }
+        }
     }
 
     async fn stage_when_behind(&mut self, group: &Group) -> Manifest {

@@ -56,6 +56,13 @@ pub(crate) async fn read_shards<O: ReadOperation>(
         };
         let shard = context.get_placement(target)?.shards[shard_id.0 as usize].clone();
         let create_error = match cause {
+            // The failed reads have started repairs.
+            ReplicaFailure::Read(_)
+                if shard.replicas.len() > 1
+                    && backoff.wait_for_retry(&context.transport, &shard).await =>
+            {
+                continue;
+            }
             ReplicaFailure::Read(_) | ReplicaFailure::Rpc(RpcError::Protocol(_)) => Error::Internal,
             ReplicaFailure::Rpc(RpcError::Overloaded) => Error::Overloaded,
             _ if backoff.wait_for_retry(&context.transport, &shard).await => continue,

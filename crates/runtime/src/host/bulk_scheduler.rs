@@ -16,7 +16,7 @@ use super::{
 use crate::BulkClass;
 
 /// The requests of each [`BulkClass`] in one round.
-const CLASS_WEIGHTS: [u32; 4] = [8, 4, 2, 1];
+const CLASS_WEIGHTS: [u32; 5] = [8, 4, 2, 1, 1];
 
 pub(super) struct BulkScheduler(Arc<Shared>);
 
@@ -29,8 +29,8 @@ struct Shared {
 /// Weighted round robin among classes, and plain round robin within one.
 struct Queue<T> {
     /// Bounded by the number of tasks, since each waits for its job.
-    jobs: [VecDeque<T>; 4],
-    remaining_requests: [u32; 4],
+    jobs: [VecDeque<T>; CLASS_WEIGHTS.len()],
+    remaining_requests: [u32; CLASS_WEIGHTS.len()],
     is_closed: bool,
 }
 
@@ -200,12 +200,12 @@ mod tests {
     fn busy_classes_share_requests_by_weight() {
         let mut queue = Queue::new();
         queue.jobs.iter_mut().for_each(|jobs| jobs.push_back(()));
-        let mut request_counts = [0; 4];
-        for _ in 0..150 {
+        let mut request_counts = [0; 5];
+        for _ in 0..160 {
             let (class_index, job) = queue.pop_job().unwrap();
             request_counts[class_index] += 1;
             queue.jobs[class_index].push_back(job);
         }
-        assert_eq!(request_counts, [80, 40, 20, 10]);
+        assert_eq!(request_counts, [80, 40, 20, 10, 10]);
     }
 }

@@ -14,12 +14,13 @@ use liveshard_runtime::{BulkClass, Executor, Pool, Runtime};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
+use super::integrity::SuspectHashes;
 use crate::{FileDescriptor, StorageOptions};
 
 /// A reference that keeps a file on disk. Dropping the last one enqueues the file's removal.
 pub struct StoredFile {
     descriptor: FileDescriptor,
-    directory: FileDirectory,
+    pub(super) directory: FileDirectory,
 }
 
 impl StoredFile {
@@ -45,8 +46,9 @@ impl StoredFile {
                 .read_at(range.start, (range.end - range.start) as usize)
                 .await
         };
-        let chunk = read.await.map_err(|error| self.describe_error(error))?;
-        self.descriptor.verify_chunk(chunk_index, &chunk)?;
+        let chunk = read.await.map_err(|error| self.report_error(error))?;
+        (self.descriptor.verify_chunk(chunk_index, &chunk))
+            .map_err(|error| self.report_error(error))?;
         Ok(chunk)
     }
 
@@ -62,7 +64,7 @@ impl StoredFile {
             .await;
         let file = self.clone();
         let job = move || {
-            let content = content.map_err(|error| file.describe_error(error))?;
+            let content = content.map_err(|error| file.report_error(error))?;
             file.verify_size(content.len() as u64)?;
             for (chunk_index, chunk) in content
                 .chunks(file.descriptor.chunk_bytes as usize)
@@ -70,7 +72,7 @@ impl StoredFile {
             {
                 file.descriptor.verify_chunk(chunk_index, chunk)?;
             }
-            decode(content).map_err(|error| file.describe_error(error))
+            decode(content).map_err(|error| file.report_error(error))
         };
         self.get_runtime().run_blocking(Pool::Background, job).await
     }
@@ -80,12 +82,14 @@ impl StoredFile {
         if actual_bytes == expected_bytes {
             return Ok(());
         }
-        Err(self.describe_error(format!(
+        Err(self.report_error(format!(
             "size is {actual_bytes} bytes, expected {expected_bytes}"
         )))
     }
 
-    pub(crate) fn describe_error(&self, cause: impl ToString) -> Error {
+    /// Every failed read passes through here, which makes the file a suspect.
+    pub(crate) fn report_error(&self, cause: impl ToString) -> Error {
+        self.set_suspect(true);
         Error::Internal(format!(
             "cannot read {}: {}",
             self.get_path().display(),
@@ -100,6 +104,7 @@ impl StoredFile {
 
 impl Drop for StoredFile {
     fn drop(&mut self) {
+        self.set_suspect(false);
         // After the directory is closed, its files stay on disk.
         let _ = self
             .directory
@@ -143,6 +148,7 @@ pub(crate) struct FileDirectory {
     pub runtime: Runtime,
     pub path: Arc<Path>,
     pub chunk_bytes: u32,
+    pub(super) suspect_hashes: SuspectHashes,
     references: Arc<Mutex<References>>,
     /// Bounded by the number of files plus the number of writers.
     commands: mpsc::UnboundedSender<Command>,
@@ -158,6 +164,7 @@ impl FileDirectory {
             runtime: runtime.clone(),
             path: path.into(),
             chunk_bytes: options.chunk_bytes,
+            suspect_hashes: SuspectHashes::default(),
             references,
             commands,
         }
@@ -175,6 +182,10 @@ impl FileDirectory {
             *reference = Arc::downgrade(&file);
             file
         })
+    }
+
+    pub(super) fn find_file(&self, hash: ContentHash) -> Option<Arc<StoredFile>> {
+        self.references.lock().files.get(&hash)?.upgrade()
     }
 
     /// Removes every entry that has no reference and is not named `retained_name`.

@@ -2,6 +2,7 @@
 
 mod descriptor;
 mod directory;
+mod integrity;
 mod writer;
 
 pub(crate) use descriptor::DescriptorBuilder;

@@ -145,29 +145,29 @@ impl RecordFile {
     }
 
     pub async fn open(stored_file: Arc<StoredFile>, footer_offset: u64) -> Result<Arc<Self>> {
-        let describe_error = |error| stored_file.describe_error(error);
+        let report_error = |error| stored_file.report_error(error);
         let bulk_io = stored_file.get_runtime().get_bulk_io();
         let reader = bulk_io
             .open_reader(&stored_file.get_path(), BulkClass::Flush)
             .await
-            .map_err(describe_error)?;
+            .map_err(report_error)?;
         stored_file.verify_size(reader.get_len())?;
         let footer_length = reader.get_len().saturating_sub(footer_offset) as usize;
         let footer_bytes = reader
             .read_at(footer_offset, footer_length)
             .await
-            .map_err(describe_error)?;
+            .map_err(report_error)?;
         Self::from_footer(stored_file, footer_bytes).await
     }
 
     async fn from_footer(stored_file: Arc<StoredFile>, footer_bytes: Bytes) -> Result<Arc<Self>> {
         let runtime = stored_file.get_runtime().clone();
         let handle = runtime.get_disk().open_file(&stored_file.get_path()).await;
-        let handle = handle.map_err(|error| stored_file.describe_error(error))?;
+        let handle = handle.map_err(|error| stored_file.report_error(error))?;
         let job = move || {
             let footer: Vec<FooterEntry> = FOOTER_FORMAT
                 .decode_value(&footer_bytes)
-                .map_err(|error| stored_file.describe_error(error))?;
+                .map_err(|error| stored_file.report_error(error))?;
             let sequences =
                 AscendingList::from_increments(footer.iter().map(|entry| entry.sequence_increment));
             let lengths = footer.iter().map(|entry| entry.length_bytes);

@@ -259,7 +259,7 @@ impl RangeRead<'_> {
                 .await
             }
         };
-        content.map_err(|error| stored_file.describe_error(error))
+        content.map_err(|error| stored_file.report_error(error))
     }
 
     fn extract_records(&self, content: &Bytes, records: &mut [Bytes]) -> Result<()> {
@@ -274,7 +274,7 @@ impl RangeRead<'_> {
             );
             let actual = crc32fast::hash(&record);
             if actual != *checksum {
-                return Err(self.file.stored_file.describe_error(format!(
+                return Err(self.file.stored_file.report_error(format!(
                     "checksum of bytes {range:?} is {actual:#010x}, expected {checksum:#010x}"
                 )));
             }

@@ -15,8 +15,9 @@ use liveshard_transport::Transport;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{LeaseId, ReadChunk};
+use super::{LeaseId, ReadChunk, Target};
 use crate::chunk_source::ChunkSource;
+use crate::context::Context;
 
 /// A read fails once its peer has answered no read for this long. A deadline per read would fail a
 /// throttled transfer that makes progress (F04).
@@ -58,6 +59,12 @@ impl PeerSource {
             lease_id: None,
             peers: peers.collect(),
         }
+    }
+
+    /// Reads from the latest checkpoints of the target's shard, without a lease.
+    pub(crate) fn from_replicas(context: &Context, target: Target, node_ids: &[NodeId]) -> Self {
+        let nonce = context.runtime.generate_random_u64();
+        Self::new(context.transport.clone(), node_ids).with_lease(LeaseId { target, nonce })
     }
 
     pub(super) fn with_lease(self, lease_id: LeaseId) -> Self {

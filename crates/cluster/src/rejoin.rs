@@ -1,0 +1,67 @@
+//! Gives up the identity of a node whose log and votes cannot be trusted (G8).
+
+use liveshard_model::{Error, Result};
+use liveshard_shard_map::{Replica, ShardMap};
+
+use crate::{
+    Membership,
+    identity::{Identity, Predecessor},
+};
+
+impl Membership {
+    /// After `Ok`, the node must restart, as after `Exit::Rejoin`. An error changes nothing, and
+    /// its text tells the operator how to proceed.
+    pub async fn abandon_corrupt_wal(&self, cause: &str, is_rejoin_allowed: bool) -> Result<()> {
+        let advice = match self.find_only_copy(&self.load_map()) {
+            Some(subject) => format!(
+                "This peer has the only copy of {subject}, so it cannot be rebuilt from other peers. \
+                 Keep the data directory, start with an empty one, and restore a backup"
+            ),
+            None if !is_rejoin_allowed => {
+                "To rebuild this peer's replicas from the other peers, start it \
+                 with --rejoin-if-wal-corrupt"
+                    .into()
+            }
+            None => {
+                tracing::error!(cause, "the WAL is corrupt");
+                self.prepare_rejoin().await;
+                return Ok(());
+            }
+        };
+        Err(Error::Internal(format!(
+            "The WAL of peer {} is corrupt: {cause}. {advice}. Do not delete files in wal/: the \
+             peer would forget acknowledged writes",
+            self.node_id
+        )))
+    }
+
+    fn find_only_copy(&self, map: &ShardMap) -> Option<String> {
+        let is_local = |replica: &Replica| replica.node_id == self.node_id;
+        let mut members = map.iter_node_members(self.node_id);
+        match members.find(|(_, shard, _)| shard.replicas.iter().all(is_local)) {
+            Some((collection, shard, _)) => Some(format!(
+                "shard {} of collection `{}`",
+                shard.key.shard_id, collection.name
+            )),
+            None => (map.nodes.len() == 1).then(|| "the shard map".into()),
+        }
+    }
+
+    /// Makes the next start join as a new incarnation.
+    pub(crate) async fn prepare_rejoin(&self) {
+        let (map, node_id) = (self.load_map(), self.node_id);
+        tracing::warn!(%node_id, "the data directory is outdated or corrupt; rejoining as a new node");
+        let peers = map.nodes.values().filter(|node| node.id != node_id);
+        let predecessor = Predecessor {
+            cluster_id: map.cluster_id,
+            node_id,
+            peer_addresses: peers
+                .map(|node| node.location.peer_address.clone())
+                .collect(),
+        };
+        if let Err(error) = Identity::begin_incarnation(&self.runtime, Some(predecessor)).await {
+            self.runtime
+                .stop_node(format!("cannot write the identity file: {error}"));
+        }
+    }
+}

@@ -1,0 +1,298 @@
+//! Each way in which corruption is found leads to its repair.
+
+use std::{path::PathBuf, time::Duration};
+
+use itertools::Itertools;
+use liveshard_fault_tests::RECOVERY_TIMEOUT;
+use liveshard_history::Write;
+use liveshard_model::{ContentHash, Service, ShardId, ShardOperation};
+use liveshard_simulator::wait_until;
+use tokio::time::sleep;
+
+use super::*;
+
+const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Returns once all points are in files.
+async fn start_cluster(
+    simulation: &Simulation,
+    replication_factor: u32,
+    scrub_interval: Duration,
+) -> (TestCluster, Workload) {
+    let cluster = TestCluster::start_with_options(simulation, 3, |options| {
+        options.scrub_interval = scrub_interval
+    })
+    .await;
+    let workload = load_collection(&cluster, replication_factor).await;
+    sleep(Duration::from_secs(8)).await;
+    (cluster, workload)
+}
+
+/// Returns the content-named files whose content matches their name, or those where it does not.
+fn list_files(host: &Host, directory: &str, is_intact: bool) -> Vec<PathBuf> {
+    let disk = host.machine.get_disk();
+    let mut paths = disk.list_files(directory);
+    paths.retain(|path| {
+        let actual = ContentHash::from_content(&disk.get_file_content(path).unwrap());
+        let expected = path.file_name().unwrap().to_str().unwrap().parse();
+        expected.is_ok_and(|expected: ContentHash| (actual == expected) == is_intact)
+    });
+    paths
+}
+
+fn corrupt_all_files(host: &Host, directory: &str) {
+    let paths = list_files(host, directory, true);
+    assert!(!paths.is_empty());
+    for path in paths {
+        host.machine.get_disk().flip_bit(path, 0);
+    }
+}
+
+async fn wait_for_repair(host: &Host, directory: &str) {
+    wait_until(RECOVERY_TIMEOUT, || {
+        list_files(host, directory, false).is_empty()
+    })
+    .await;
+}
+
+async fn transfer_first_replica(cluster: &TestCluster, is_move: bool) {
+    let node_ids = cluster.get_collection(NAME).shards[0].list_node_ids();
+    let hosts = cluster.list_hosts();
+    let to_node_id = hosts
+        .iter()
+        .map(Host::get_node_id)
+        .find(|id| !node_ids.contains(id))
+        .unwrap();
+    let from_node_id = node_ids[0];
+    let operation = match is_move {
+        true => ShardOperation::Move {
+            from_node_id,
+            to_node_id,
+        },
+        false => ShardOperation::Replicate {
+            from_node_id,
+            to_node_id,
+        },
+    };
+    cluster
+        .retry_request(|node| async move { node.change_shard(NAME, ShardId(0), operation).await })
+        .await;
+}
+
+#[test]
+fn scrub_repairs_all_files_of_an_idle_leader() {
+    run_seeds(async |simulation| {
+        let (cluster, workload) = start_cluster(&simulation, 3, SCRUB_INTERVAL).await;
+        let host = &list_replica_hosts(&cluster)[0];
+        corrupt_all_files(host, "replicas");
+        sleep(SCRUB_INTERVAL * 3 / 2).await;
+        assert!(list_files(host, "replicas", false).is_empty());
+        finish_without_errors(&workload).await;
+    });
+}
+
+#[test]
+fn scrub_repairs_a_file_that_has_another_corrupt_chunk_on_each_replica() {
+    run_seeds(async |simulation| {
+        let (cluster, workload) = start_cluster(&simulation, 2, SCRUB_INTERVAL).await;
+        let hosts = list_replica_hosts(&cluster);
+        let find_replica = |host: &Host| host.find_replica(get_shard_key(&cluster)).unwrap();
+        let replicas = hosts.iter().map(find_replica).collect_vec();
+        let [first, second] = [0, 1].map(|index| replicas[index].get_store().get_checkpoint());
+        let mut files = first.get_manifest().get_files().iter();
+        let file = files
+            .find(|file| file.get_chunk_count() > 1 && second.get_file(file.hash).is_some())
+            .unwrap();
+        for (index, checkpoint) in [&first, &second].into_iter().enumerate() {
+            let path = checkpoint.get_file(file.hash).unwrap().get_path();
+            hosts[index]
+                .machine
+                .get_disk()
+                .flip_bit(path, file.get_chunk_range(index).start);
+        }
+        for (host, replica) in hosts.iter().zip(&replicas) {
+            wait_for_repair(host, "replicas").await;
+            assert!(!replica.get_group().get_status().is_stopped);
+        }
+        finish_without_errors(&workload).await;
+    });
+}
+
+#[test]
+fn checkpoint_replaces_corrupt_files_that_no_other_replica_has() {
+    run_seeds(async |simulation| {
+        let (cluster, workload) = start_cluster(&simulation, 3, Duration::from_millis(100)).await;
+        let host = &list_replica_hosts(&cluster)[0];
+        let installs = host.machine.get_failpoints().count_hits("transfer.commit");
+        workload.start_clients(3);
+        // Replicas take checkpoints at different indexes, so their newest files differ.
+        for _ in 0..10 {
+            sleep(Duration::from_secs(1)).await;
+            for path in list_files(host, "replicas", true) {
+                host.machine.get_disk().flip_bit(path, 0);
+            }
+        }
+        wait_for_repair(host, "replicas").await;
+        assert!(installs.get_hit_count() > 0);
+        finish_without_errors(&workload).await;
+    });
+}
+
+#[test]
+fn failed_read_starts_a_repair_and_is_hidden_from_the_client() {
+    run_seeds(async |simulation| {
+        let (cluster, workload) = start_cluster(&simulation, 3, Duration::ZERO).await;
+        let host = &cluster.get_host(0);
+        let repairs = host
+            .machine
+            .get_failpoints()
+            .count_hits("transfer.restore_chunk");
+        corrupt_all_files(host, "replicas");
+        for _ in 0..30 {
+            workload
+                .retrieve_keys(host, &STATIC_KEYS.collect_vec())
+                .await
+                .unwrap();
+        }
+        wait_until(RECOVERY_TIMEOUT, || repairs.get_hit_count() > 0).await;
+        finish_without_errors(&workload).await;
+    });
+}
+
+#[test]
+fn apply_loop_waits_for_the_repair_while_another_leader_acknowledges() {
+    run_seeds(async |simulation| {
+        let (cluster, workload) = start_cluster(&simulation, 3, Duration::ZERO).await;
+        let host = &list_replica_hosts(&cluster)[0];
+        let repairs = host
+            .machine
+            .get_failpoints()
+            .hold_failpoint("transfer.restore_chunk");
+        corrupt_all_files(host, "replicas");
+        let update = Write::Update(workload.allocate_write_id());
+        workload
+            .write_keys(host, &[FIRST_STATIC_KEY], update)
+            .await
+            .unwrap();
+        assert_eq!(repairs.get_hit_count(), 1);
+        drop(repairs);
+        finish_without_errors(&workload).await;
+        assert!(host.is_ready());
+    });
+}
+
+#[test]
+fn compaction_of_a_corrupt_file_ends_after_the_repair() {
+    run_seeds(async |simulation| {
+        let (cluster, workload) = start_cluster(&simulation, 3, Duration::ZERO).await;
+        let host = &cluster.get_host(0);
+        let retries = host.machine.get_failpoints().count_hits("storage.retry");
+        corrupt_all_files(host, "replicas");
+        let keys = STATIC_KEYS.skip(1).step_by(2).collect_vec();
+        workload
+            .write_keys(host, &keys, Write::Delete)
+            .await
+            .unwrap();
+        sleep(Duration::from_secs(20)).await;
+        let retry_count = retries.get_hit_count();
+        assert!(retry_count > 0);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(retries.get_hit_count(), retry_count);
+        finish_without_errors(&workload).await;
+    });
+}
+
+#[test]
+fn transfer_source_repairs_the_chunks_that_it_cannot_serve() {
+    run_seeds(async |simulation| {
+        let (cluster, workload) = start_cluster(&simulation, 2, Duration::ZERO).await;
+        let host = &list_replica_hosts(&cluster)[0];
+        let repairs = host
+            .machine
+            .get_failpoints()
+            .count_hits("transfer.restore_chunk");
+        corrupt_all_files(host, "replicas");
+        transfer_first_replica(&cluster, false).await;
+        wait_until(RECOVERY_TIMEOUT, || repairs.get_hit_count() > 0).await;
+        finish_without_errors(&workload).await;
+    });
+}
+
+#[test]
+fn replica_that_cannot_be_opened_is_reinstalled() {
+    run_seeds(async |simulation| {
+        let (cluster, workload) = start_cluster(&simulation, 3, Duration::ZERO).await;
+        let host = &cluster.get_host(0);
+        corrupt_all_files(host, "replicas");
+        host.restart_process();
+        wait_for_repair(host, "replicas").await;
+        finish_without_errors(&workload).await;
+    });
+}
+
+#[test]
+fn corrupt_only_copy_survives_scrubs_moves_and_restarts() {
+    run_seeds(async |simulation| {
+        let (cluster, workload) = start_cluster(&simulation, 1, SCRUB_INTERVAL).await;
+        let host = &list_replica_hosts(&cluster)[0];
+        corrupt_all_files(host, "replicas");
+        let corrupt_paths = list_files(host, "replicas", false);
+        transfer_first_replica(&cluster, true).await;
+        sleep(2 * SCRUB_INTERVAL).await;
+        cluster.wait_for_convergence().await;
+        assert_error_contains(
+            workload.retrieve_keys(host, &[FIRST_STATIC_KEY]).await,
+            "checksum",
+        );
+        workload
+            .retrieve_keys(host, &[FIRST_STATIC_KEY + 1])
+            .await
+            .unwrap();
+        host.restart_process();
+        sleep(2 * SCRUB_INTERVAL).await;
+        assert_eq!(list_files(host, "replicas", false), corrupt_paths);
+    });
+}
+
+async fn restart_until_exit(host: &Host) -> liveshard_model::Result<liveshard_node::Exit> {
+    host.restart_process();
+    wait_until(RECOVERY_TIMEOUT, || host.get_exit().is_some()).await;
+    host.get_exit().unwrap()
+}
+
+fn corrupt_wal(host: &Host) {
+    host.machine.kill_process();
+    for path in host.machine.get_disk().list_files("wal") {
+        host.machine.get_disk().flip_bit(path, 16);
+    }
+}
+
+#[test]
+fn node_with_a_corrupt_wal_names_the_flag_and_rejoins_with_it() {
+    run_seeds(async |simulation| {
+        let (cluster, workload) = start_cluster(&simulation, 3, Duration::ZERO).await;
+        let host = &cluster.get_host(0);
+        let old_id = host.get_node_id();
+        workload.start_clients(2);
+        corrupt_wal(host);
+        assert_error_contains(restart_until_exit(host).await, "--rejoin-if-wal-corrupt");
+        host.update_options(|options| options.rejoins_if_wal_is_corrupt = true);
+        host.restart_process();
+        cluster.wait_for_convergence().await;
+        workload.finish_and_check().await;
+        assert!(host.is_ready() && host.get_node_id() > old_id);
+    });
+}
+
+#[test]
+fn node_with_a_corrupt_wal_and_an_only_copy_does_not_rejoin() {
+    run_seeds(async |simulation| {
+        let (cluster, _) = start_cluster(&simulation, 1, Duration::ZERO).await;
+        let host = &list_replica_hosts(&cluster)[0];
+        corrupt_wal(host);
+        let paths = host.machine.get_disk().list_files("replicas");
+        host.update_options(|options| options.rejoins_if_wal_is_corrupt = true);
+        assert_error_contains(restart_until_exit(host).await, "only copy of shard 0");
+        assert_eq!(host.machine.get_disk().list_files("replicas"), paths);
+    });
+}

@@ -1,0 +1,55 @@
+//! Recovery from corrupt files, lost majorities and full disks.
+
+mod corruption;
+
+use std::ops::Range;
+
+use liveshard_fault_tests::{FIRST_STATIC_KEY, Host, TestCluster, Workload};
+use liveshard_model::ShardKey;
+use liveshard_simulator::{Simulation, run_simulation};
+
+const NAME: &str = "products";
+const STATIC_POINT_COUNT: u64 = 200;
+const STATIC_KEYS: Range<u64> = FIRST_STATIC_KEY..FIRST_STATIC_KEY + STATIC_POINT_COUNT;
+
+/// `SEED_COUNT` raises the number of seeds.
+fn run_seeds(test: impl AsyncFn(Simulation)) {
+    let seed_count = std::env::var("SEED_COUNT").map_or(2, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        run_simulation(seed, &test);
+    }
+}
+
+/// Creates a collection with one shard that holds `STATIC_KEYS`.
+async fn load_collection(cluster: &TestCluster, replication_factor: u32) -> Workload {
+    let workload = Workload::create_collection(cluster, NAME, 1, replication_factor).await;
+    workload.load_static_points(STATIC_POINT_COUNT).await;
+    cluster.wait_for_equal_replicas().await;
+    workload.take_statistics();
+    workload
+}
+
+fn get_shard_key(cluster: &TestCluster) -> ShardKey {
+    cluster.get_collection(NAME).shards[0].key
+}
+
+/// The preferred leader is first.
+fn list_replica_hosts(cluster: &TestCluster) -> Vec<Host> {
+    let node_ids = cluster.get_collection(NAME).shards[0].list_node_ids();
+    node_ids
+        .into_iter()
+        .map(|id| cluster.find_host(id).unwrap())
+        .collect()
+}
+
+async fn finish_without_errors(workload: &Workload) {
+    workload.finish_and_check().await;
+    assert_eq!(workload.take_statistics().errors, []);
+}
+
+#[track_caller]
+fn assert_error_contains<T: std::fmt::Debug>(result: liveshard_model::Result<T>, expected: &str) {
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains(expected), "{message}");
+}

@@ -1,0 +1,76 @@
+//! Replaces the corrupt chunks of a running replica with those of other replicas.
+
+use std::{convert::Infallible, time::Duration};
+
+use liveshard_model::Result;
+use liveshard_runtime::BulkClass;
+use liveshard_storage::{ReplicaStore, StoredFile};
+use tokio::{sync::watch, time::sleep};
+
+use crate::{
+    chunk_source::ChunkSource,
+    context::Context,
+    peer::{PeerSource, Target},
+};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+/// Repairs each file in which any reader has failed. `needs_checkpoint` is true while some file
+/// cannot be repaired, usually because no other replica has a file with the same content.
+pub(crate) async fn repair_files(
+    context: &Context,
+    target: Target,
+    store: &ReplicaStore,
+    needs_checkpoint: &watch::Sender<bool>,
+) -> Infallible {
+    let mut retry_delay = MIN_RETRY_DELAY;
+    loop {
+        let mut has_failed = false;
+        for file in store.list_suspect_files() {
+            if let Err(error) = repair_file(context, target, &file).await {
+                has_failed = true;
+                tracing::error!(
+                    path = %file.get_path().display(), %error,
+                    "cannot repair a corrupt file in place; it is kept until a checkpoint of another replica replaces it"
+                );
+            }
+        }
+        needs_checkpoint.send_replace(has_failed);
+        retry_delay = if has_failed {
+            MAX_RETRY_DELAY.min(2 * retry_delay)
+        } else {
+            MIN_RETRY_DELAY
+        };
+        sleep(retry_delay).await;
+        if !has_failed {
+            store.wait_for_suspect_file().await;
+        }
+    }
+}
+
+async fn repair_file(context: &Context, target: Target, file: &StoredFile) -> Result<()> {
+    let shard = context
+        .cluster
+        .load_map()
+        .get_shard(target.shard_key)
+        .cloned();
+    let mut node_ids = shard.map(|shard| shard.list_node_ids()).unwrap_or_default();
+    node_ids.retain(|&node_id| node_id != context.cluster.get_node_id());
+    let source = PeerSource::from_replicas(context, target, &node_ids);
+
+    // The apply loop may be waiting, so the reads have the highest bulk priority.
+    let descriptor = file.get_descriptor();
+    for chunk_index in 0..descriptor.get_chunk_count() {
+        if let Err(error) = file.read_chunk(chunk_index, BulkClass::Flush).await {
+            let chunk = source.read_chunk(descriptor, chunk_index).await?;
+            context
+                .runtime
+                .pass_failpoint("transfer.restore_chunk")
+                .await;
+            file.restore_chunk(chunk_index, chunk).await?;
+            tracing::warn!(%error, "replaced a corrupt chunk with that of another replica");
+        }
+    }
+    file.verify_content(BulkClass::Flush).await
+}

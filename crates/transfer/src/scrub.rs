@@ -1,0 +1,96 @@
+//! Verifies each file of the node once per interval. See `journal/corruption-repair.md`.
+//!
+//! A file's hash determines its time within the interval. Hashes are uniform, so the reads are
+//! spread evenly, and a restart continues the schedule without stored state.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use liveshard_model::{ContentHash, NodeId};
+use liveshard_runtime::BulkClass;
+use tokio::time::{Instant, sleep};
+
+use crate::context::Context;
+
+const MIN_STEP_DURATION: Duration = Duration::from_millis(100);
+const MAX_STEP_DURATION: Duration = Duration::from_secs(10);
+
+pub(crate) async fn scrub_files(context: Arc<Context>, interval: Duration) {
+    let (start_time, start_unix_time) = (Instant::now(), context.runtime.get_unix_time());
+    let mut window = start_unix_time..start_unix_time;
+    loop {
+        sleep((interval / 100).clamp(MIN_STEP_DURATION, MAX_STEP_DURATION)).await;
+        window = window.end..start_unix_time + start_time.elapsed();
+        let is_due = |hash| is_file_due(hash, context.cluster.get_node_id(), interval, &window);
+
+        let mut files = Vec::new();
+        for replica in context.table.load().values() {
+            let checkpoint = replica.get_store().get_checkpoint();
+            let descriptors = checkpoint.get_manifest().get_files().iter();
+            let due_hashes = descriptors
+                .map(|file| file.hash)
+                .filter(|&hash| is_due(hash));
+            files.extend(
+                due_hashes
+                    .filter_map(|hash| checkpoint.get_file(hash))
+                    .map(Arc::downgrade),
+            );
+        }
+        for file in files {
+            if let Some(file) = file.upgrade()
+                && let Err(error) = file.verify_content(BulkClass::Scrub).await
+            {
+                tracing::warn!(%error, "the scrub found an unreadable file");
+            }
+        }
+
+        let store = context.storage.get_codebook_store();
+        for codebook in store.list_codebooks() {
+            if (is_due(codebook.get_hash()) || codebook.get_file().is_suspect())
+                && let Err(error) = store.scrub_codebook(codebook).await
+            {
+                tracing::warn!(%error, "cannot repair a codebook file");
+            }
+        }
+    }
+}
+
+/// `window` is in Unix time. `node_id` makes replicas read their common files at different times.
+fn is_file_due(
+    hash: ContentHash,
+    node_id: NodeId,
+    interval: Duration,
+    window: &Range<Duration>,
+) -> bool {
+    let prefix = u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"));
+    let phase_ns = u128::from(prefix.wrapping_mul(2 * node_id.0 + 1));
+    let get_cycle = |time: Duration| (time.as_nanos() + phase_ns) / interval.as_nanos();
+    get_cycle(window.start) != get_cycle(window.end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_file_is_due_once_per_interval_and_the_load_is_even() {
+        let (step, mut file_counts) = (Duration::from_secs(3600), [0; 24]);
+        for content in 0..2400u32 {
+            let hash = ContentHash::from_content(&content.to_le_bytes());
+            let is_due = |&index: &u32| {
+                is_file_due(
+                    hash,
+                    NodeId(3),
+                    step * 24,
+                    &(step * index..step * (index + 1)),
+                )
+            };
+            let due_indexes: Vec<_> = (0..24).filter(is_due).collect();
+            assert_eq!(due_indexes.len(), 1);
+            file_counts[due_indexes[0] as usize] += 1;
+        }
+        assert!(
+            file_counts.iter().all(|count| (60..140).contains(count)),
+            "{file_counts:?}"
+        );
+    }
+}
