@@ -94,8 +94,8 @@ within two more. A sole voter has only the stamps: it waits for the peers that a
 ## Tests and planted bugs
 
 `crates/raft/tests/random_schedules` passed 30,000 seeds without and 30,000 with old disks. Of the
-former, 19,761 elected a leader under a decision, 13,442 had a decision with an uncommitted joint entry,
-and 902 a completion on a replica without it. The driver's random fault test passed 1,800 seeds; it has
+former, 19,846 elected a leader under a decision, 13,464 had a decision with an uncommitted joint entry,
+and 935 a completion on a replica without it. The driver's random fault test passed 1,800 seeds; it has
 no voter changes. The protocol has not been model-checked exhaustively.
 
 | Planted bug | Caught by |
