@@ -127,7 +127,7 @@ impl Installer {
             outage_duration = start_time.elapsed();
         } else {
             self.failure_count = self.failure_count.saturating_add(1);
-            tracing::warn!(%error, self.failure_count, "cannot install the replica");
+            tracing::warn!(%error, failure_count = self.failure_count, "cannot open or install the replica");
         }
 
         let cluster = &self.context.cluster;

@@ -102,8 +102,12 @@ impl Supervisor {
             ..
         } = &*self.context;
         self.staging.finish_install().await?;
-        let store = match ReplicaStore::open(storage, self.staging.get_replica_directory()).await {
-            Err(error @ Error::NotFound(_)) => self.create_store_if_new().await?.ok_or(error)?,
+        let directory = self.staging.get_replica_directory();
+        let store = match ReplicaStore::open(storage, directory).await {
+            Err(Error::NotFound(_)) if self.is_empty_founder().await? => {
+                let schema = &self.collection.config.vectors;
+                ShardReplica::create_founding_store(storage, directory, schema).await?
+            }
             result => result?,
         };
         if self.installer.is_transfer_target() {
@@ -132,55 +136,47 @@ impl Supervisor {
         Ok(replica)
     }
 
-    /// For a replica without files: creates an empty store if it is a founding replica that has
-    /// never voted or acknowledged an entry.
-    async fn create_store_if_new(&self) -> Result<Option<ReplicaStore>> {
-        let context = &self.context;
-        if context
-            .replication
-            .list_stored_groups()
-            .contains(&self.member.replica_id)
-        {
-            return Ok(None);
-        }
-        let map = wait_for_deletion_version(context).await?;
-        let is_founder = self.shard.founding_replicas.contains(&self.member)
-            && !map.is_replica_retired(self.member.replica_id);
-        let is_authoritative = is_authoritative(&map, self.installer.get_target());
-        let is_transfer_target = find_running_transfer(&map, self.installer.get_target()).is_some();
-        drop(map);
-        if is_founder && self.shard.restored_version.is_none() {
-            let (directory, schema) = (
-                self.staging.get_replica_directory(),
-                &self.collection.config.vectors,
-            );
-            return ShardReplica::create_founding_store(&context.storage, directory, schema)
-                .await
-                .map(Some);
-        }
-        // A restore completed without this founder, so it copies the files of another one.
-        if is_founder || is_transfer_target {
-            return Ok(None);
-        }
-        if is_authoritative {
-            tracing::error!(
-                "the replica has lost its files, its log and its vote, so it cannot restart under \
-                 its id; move it to another peer or drop it"
-            );
-        }
-        pending().await
+    /// Whether this is a founding replica that has never voted or acknowledged an entry. A founder
+    /// that missed its shard's restore copies the files of another one instead.
+    async fn is_empty_founder(&self) -> Result<bool> {
+        let replica_id = self.member.replica_id;
+        Ok(self.shard.founding_replicas.contains(&self.member)
+            && self.shard.restored_version.is_none()
+            && self
+                .context
+                .replication
+                .get_purged_index(replica_id)
+                .is_none()
+            && !wait_for_deletion_version(&self.context)
+                .await?
+                .is_replica_retired(replica_id))
     }
 
     /// Stages and commits a checkpoint for a replica that is not running.
     async fn install_checkpoint(&mut self) -> Result<()> {
-        let target = self.installer.get_target();
+        let (context, target) = (&self.context, self.installer.get_target());
+        let purged_index = context.replication.get_purged_index(target.replica_id);
+        if purged_index.is_none() {
+            let map = wait_for_deletion_version(context).await?;
+            if is_authoritative(&map, target)
+                && !self.shard.founding_replicas.contains(&self.member)
+            {
+                return Err(Error::Internal(format!(
+                    "replica {} has lost its files, its log and its vote, so it cannot restart \
+                     under its id; move it to another peer or drop it",
+                    target.replica_id
+                )));
+            }
+        }
         let is_obsolete = |map: &ShardMap| {
             !is_authoritative(map, target) && find_running_transfer(map, target).is_none()
         };
         tokio::select! {
             biased;
-            _ = self.context.cluster.wait_for_map(is_obsolete) => {}
-            manifest = self.installer.stage_checkpoint(0) => {
+            _ = context.cluster.wait_for_map(is_obsolete) => {}
+            // The local files may be the only copy of the purged entries, and the error that kept
+            // them from opening may be transient. An older checkpoint must not replace them (G1).
+            manifest = self.installer.stage_checkpoint(purged_index.unwrap_or(0)) => {
                 return Ok(self.staging.commit_manifest(manifest?.to_bytes()).await?);
             }
         }
@@ -241,6 +237,7 @@ impl Supervisor {
     async fn stage_when_behind(&mut self, group: &Group) -> Manifest {
         let mut statuses = group.subscribe_status();
         let mut may_have_staged_files = true;
+        let mut has_counted_failure = false;
         loop {
             let status = statuses.borrow_and_update().clone();
             let Some(min_log_index) = status.required_checkpoint_index else {
@@ -251,7 +248,8 @@ impl Supervisor {
                 continue;
             };
             may_have_staged_files = true;
-            if self.installer.is_transfer_target() {
+            if !has_counted_failure && self.installer.is_transfer_target() {
+                has_counted_failure = true;
                 let error = Error::Overloaded(format!(
                     "the log was purged through index {min_log_index} before the learner caught up"
                 ));
