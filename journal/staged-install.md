@@ -40,7 +40,8 @@ their latest checkpoint, or report that they lack the file.
 | 3 | 320, 366, 207 | 903 | 89 | 15.0 s |
 
 Counts come from `/proc/<pid>/io` and include the WAL. No request failed. The slowest write and
-read pair took 1.06 s, 0.05 s and 0.16 s; the cause of the first was not identified. When the lease
+read pair took 0.05 s in move 2 and 0.16 s in move 3; it was not measured separately for move 1. In a
+second run the moves took 3.6, 3.6 and 6.3 s, with similar byte counts. When the lease
 holder was killed at 24 MB of 70 MB, the target had a manifest from another replica 0.3 s after it
 reached a file that only the dead node had, and kept its staged files.
 
