@@ -1,0 +1,7 @@
+//! Snapshots, backups and restores of simulated clusters.
+
+mod backups;
+mod fixture;
+mod restores;
+mod seeding;
+mod snapshots;

@@ -1,0 +1,8 @@
+//! Snapshots, backups and restores of real server processes, through their REST interface.
+
+#![allow(clippy::disallowed_methods, reason = "never simulated")]
+
+mod harness;
+mod locations;
+mod snapshots;
+mod stores;
