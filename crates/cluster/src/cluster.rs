@@ -54,6 +54,7 @@ impl Cluster {
         runtime
             .spawn_task(cluster.clone().maintain_location())
             .detach();
+        cluster.register_recovery_handlers();
         let server = cluster.clone();
         membership
             .transport
@@ -110,6 +111,8 @@ impl Cluster {
                 | Command::SetNodeLocation { .. }
                 | Command::SetNodeDraining { .. }
                 | Command::RemoveNode { .. }
+                | Command::RemoveLostNodes(_)
+                | Command::RecoverShard { .. }
         );
         if !is_membership_command {
             self.require_node_majority().await?;

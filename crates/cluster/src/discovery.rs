@@ -128,6 +128,8 @@ impl Discovery {
             )
         });
         self.transport.set_peers(addresses.collect());
+        self.transport
+            .set_last_node_id(state.map.get_last_node_id());
     }
 
     fn create_announcement(&self) -> Announcement {
@@ -171,7 +173,14 @@ impl Discovery {
     pub fn answer_probe(&self, Probe(sender): Probe) -> ProbeResponse {
         let map_update = sender
             .filter(|sender| self.record_announcement(sender))
-            .and_then(|sender| self.store.create_update(sender.map_version));
+            .and_then(|sender| {
+                // After a metadata recovery, the versions of a removed node may have other content.
+                let map = self.store.load_received_map();
+                match map.is_node_removed(sender.node_id) {
+                    true => Some(MapUpdate::Snapshot(map)),
+                    false => self.store.create_update(sender.map_version),
+                }
+            });
         let state = self.state.lock();
         ProbeResponse::Member {
             announcement: self.create_announcement(),
@@ -244,6 +253,10 @@ impl Discovery {
             changed_addresses,
             map_update,
         }) = probe_address(&self.transport, &address, &probe).await
+            && !self
+                .store
+                .load_received_map()
+                .is_node_removed(announcement.node_id)
             && self.record_announcement(&announcement)
         {
             self.state

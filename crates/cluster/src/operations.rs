@@ -178,7 +178,7 @@ impl Cluster {
     }
 
     /// Returns the current map once the reachability of its nodes is known.
-    async fn prepare_planning(&self) -> Result<Arc<ShardMap>> {
+    pub async fn prepare_planning(&self) -> Result<Arc<ShardMap>> {
         let map = self.read_linearizable_map().await?;
         let is_status_known = |node_id: &NodeId| {
             let status = self.membership.transport.get_peer_status(*node_id);

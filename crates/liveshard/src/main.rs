@@ -3,6 +3,8 @@
 mod backup_store;
 mod demo;
 mod dev;
+mod recover;
+mod rest_client;
 mod serve;
 
 use clap::Parser;
@@ -17,6 +19,8 @@ enum Command {
     Serve(serve::ServeOptions),
     /// Run a local cluster in the foreground, for development
     Dev(dev::DevOptions),
+    /// Continue a shard or the metadata group that has permanently lost its majority
+    Recover(recover::RecoverOptions),
     /// Kill a node of a temporary local cluster under load, and measure its rebuild
     Demo,
 }
@@ -24,6 +28,7 @@ enum Command {
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Serve(options) => serve::run_server(options),
+        Command::Recover(options) => recover::run_recovery(options),
         Command::Dev(options) => dev::run_dev_cluster(options),
         Command::Demo => demo::run_demo(),
     }

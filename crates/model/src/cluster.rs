@@ -87,3 +87,12 @@ pub enum ShardOperation {
         node_id: NodeId,
     },
 }
+
+/// The result of recovering a shard or the metadata group without its majority.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryOutcome {
+    /// The most up-to-date survivor. `None` if a shard was recreated empty.
+    pub source_node_id: Option<NodeId>,
+    /// The lost nodes. They can never be members again.
+    pub removed_node_ids: Vec<NodeId>,
+}

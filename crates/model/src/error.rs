@@ -35,6 +35,13 @@ pub enum Error {
 }
 
 impl Error {
+    pub fn from_unaccepted_data_loss(effects: &str) -> Self {
+        Self::InvalidInput(format!(
+            "Nothing has changed. The recovery {effects}. To proceed, pass --accept-data-loss \
+             (REST: accept_data_loss=true)"
+        ))
+    }
+
     pub fn from_unknown_point(id: crate::PointId) -> Self {
         Self::NotFound(format!("No point with id {id} found"))
     }

@@ -64,4 +64,16 @@ pub trait Service: SnapshotService + Send + Sync + 'static {
     async fn set_node_draining(&self, node_id: NodeId, is_draining: bool) -> Result<()>;
     /// Without `force`, fails while the node holds replicas.
     async fn remove_node(&self, node_id: NodeId, force: bool) -> Result<()>;
+
+    /// Continues a shard that has lost its majority from its surviving replicas, or empty if it
+    /// has none. Without `accepts_data_loss`, it fails with a description of the effects.
+    async fn recover_shard(
+        &self,
+        name: &str,
+        shard_id: ShardId,
+        accepts_data_loss: bool,
+    ) -> Result<RecoveryOutcome>;
+
+    /// Like `recover_shard`, for the metadata group. It removes every unreachable node.
+    async fn recover_metadata(&self, accepts_data_loss: bool) -> Result<RecoveryOutcome>;
 }

@@ -170,6 +170,32 @@ impl Service for Node {
             .await
     }
 
+    async fn recover_shard(
+        &self,
+        name: &str,
+        shard_id: ShardId,
+        accepts_data_loss: bool,
+    ) -> Result<RecoveryOutcome> {
+        let name = name.to_owned();
+        self.run_to_completion(|context| async move {
+            let collection_id = require_collection(&*context.read_recent_map().await, &name)?.id;
+            let shard_key = ShardKey {
+                collection_id,
+                shard_id,
+            };
+            context
+                .reconciler
+                .recover_shard(shard_key, accepts_data_loss)
+                .await
+        })
+        .await
+    }
+
+    async fn recover_metadata(&self, accepts_data_loss: bool) -> Result<RecoveryOutcome> {
+        let (context, _permit) = self.admit_request()?;
+        context.cluster.recover_metadata(accepts_data_loss).await
+    }
+
     async fn remove_node(&self, node_id: NodeId, force: bool) -> Result<()> {
         let (context, _permit) = self.admit_request()?;
         context.cluster.remove_node(node_id, force).await

@@ -83,6 +83,7 @@ impl Group {
             commit_index: log.get_commit_index(),
             durable_index: log.get_durable_index(),
             last_index: log.get_last_index(),
+            last_term: log.get_last_id().term,
             match_indexes: driver.raft.list_match_indexes().collect(),
         }
     }

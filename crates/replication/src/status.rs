@@ -35,6 +35,8 @@ pub struct GroupProgress {
     pub commit_index: u64,
     pub durable_index: u64,
     pub last_index: u64,
+    /// The term of the entry at `last_index`.
+    pub last_term: u64,
     /// On the leader, the index through which each other member has the log durably.
     pub match_indexes: Vec<(Member, u64)>,
 }

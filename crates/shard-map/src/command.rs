@@ -1,5 +1,7 @@
 //! The entries of the metadata log.
 
+use std::sync::Arc;
+
 use liveshard_model::{
     AliasOperation, CollectionConfig, CollectionId, ContentHash, FieldSchema, JsonPath, MapVersion,
     NodeId, ShardKey, TransferId, UpdateCollection, VectorName,
@@ -7,7 +9,8 @@ use liveshard_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CodebookInfo, JoinToken, NodeLocation, SnapshotCommand, TransferEvent, TransferRequest,
+    CodebookInfo, JoinToken, NodeLocation, Replica, Shard, SnapshotCommand, TransferEvent,
+    TransferRequest,
 };
 
 /// A change of the shard map. Decisions that depend on liveness or on a heuristic are made before
@@ -109,6 +112,15 @@ pub enum Command {
     },
 
     Snapshot(SnapshotCommand),
+
+    /// Removes lost nodes at once, even if they hold replicas or are metadata voters.
+    RemoveLostNodes(Vec<NodeId>),
+    /// Replaces the voters of a shard without their quorum, which can lose acknowledged writes.
+    /// Fails if the shard differs from `expected_shard`.
+    RecoverShard {
+        expected_shard: Arc<Shard>,
+        source: RecoverySource,
+    },
 }
 
 impl Command {
@@ -137,4 +149,13 @@ pub struct JoinNode {
     /// A version that existed while the joining process held its address. The command fails if
     /// another node took the address later, so a delayed join cannot remove its own successor.
     pub observed_version: MapVersion,
+}
+
+/// The state from which a shard continues after `Command::RecoverShard`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoverySource {
+    /// These members become the only voters. The most up-to-date one is first.
+    Survivors(Vec<Replica>),
+    /// A new, empty replica on this node founds a new group.
+    Empty(NodeId),
 }

@@ -112,7 +112,11 @@ fn check_shard(map: &ShardMap, shard: &Shard) -> Result<(), String> {
     let new_replicas = &transfer.compute_new_replicas();
     require!(shard.key, transfer.shard_key == shard.key);
     require!(shard.key, transfer.id.0 <= map.last_ids.transfer);
-    require!(shard.key, old_replicas != new_replicas);
+    // A recovery is a finishing transfer that neither adds nor removes a replica.
+    require!(
+        shard.key,
+        old_replicas != new_replicas || !transfer.is_running()
+    );
     require!(shard.key, is_valid_set(map, new_replicas));
     require!(
         shard.key,

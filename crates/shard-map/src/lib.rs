@@ -12,7 +12,7 @@ mod planner;
 mod snapshot;
 mod transfer;
 
-pub use apply::apply_command;
+pub use apply::{apply_command, create_recovered_map};
 pub use collection::*;
 pub use command::*;
 pub use invariants::check_invariants;

@@ -180,6 +180,11 @@ impl ShardMap {
         node_id.0 <= self.last_ids.node && !self.nodes.contains_key(&node_id)
     }
 
+    /// Each id up to this one belongs to a member or to a removed node.
+    pub fn get_last_node_id(&self) -> NodeId {
+        NodeId(self.last_ids.node)
+    }
+
     pub fn find_node_by_token(&self, join_token: JoinToken) -> Option<&Arc<Node>> {
         self.nodes
             .values()
@@ -214,7 +219,7 @@ impl ShardMap {
             .ok_or_else(|| Error::InvalidInput(format!("Peer {node_id} does not exist")))
     }
 
-    pub(crate) fn require_shard(&self, key: ShardKey) -> Result<&Arc<Shard>> {
+    pub fn require_shard(&self, key: ShardKey) -> Result<&Arc<Shard>> {
         let collection = self.require_collection(key.collection_id)?;
         collection.get_shard(key.shard_id).ok_or_else(|| {
             Error::InvalidInput(format!(

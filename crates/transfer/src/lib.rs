@@ -17,6 +17,7 @@ mod reconciler;
 mod repair;
 mod restore;
 mod scrub;
+mod shard_recovery;
 mod snapshot_sources;
 mod staging;
 mod supervisor;

@@ -9,7 +9,9 @@ use std::{
 use arc_swap::{ArcSwap, Guard};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use liveshard_cluster::Cluster;
-use liveshard_model::{ContentHash, NodeId, ReplicaId, Result, TransferId, TransferProgress};
+use liveshard_model::{
+    ContentHash, NodeId, RecoveryOutcome, ReplicaId, Result, ShardKey, TransferId, TransferProgress,
+};
 use liveshard_replica::ShardTable;
 use liveshard_replication::Replication;
 use liveshard_runtime::{Executor, Runtime, Task};
@@ -28,6 +30,7 @@ use crate::{
     peer::{PeerSource, fetch_codebook_descriptor, start_server},
     restore::RestoreInstaller,
     scrub::scrub_files,
+    shard_recovery,
     staging::Staging,
     supervisor::Supervisor,
 };
@@ -62,6 +65,7 @@ impl Reconciler {
             codebook_permit: Semaphore::new(1),
         });
         start_server(&context);
+        shard_recovery::register_handler(&context);
         let reporter = context.clone();
         context.cluster.set_report_source(move || {
             let table = reporter.table.load();
@@ -84,6 +88,15 @@ impl Reconciler {
     pub fn start_scrub(&self, interval: Duration) {
         let scrub = scrub_files(self.0.clone(), interval);
         self.0.runtime.spawn_task_on(Executor::Bulk, scrub).detach();
+    }
+
+    /// Continues a shard that has lost its majority, and removes the nodes of its lost replicas.
+    pub async fn recover_shard(
+        &self,
+        shard_key: ShardKey,
+        accepts_data_loss: bool,
+    ) -> Result<RecoveryOutcome> {
+        shard_recovery::recover_shard(&self.0, shard_key, accepts_data_loss).await
     }
 
     /// Returns all running replicas, including learners. Drop the guard before any `.await`.

@@ -68,6 +68,9 @@ async fn admit_connection(
             "this is not node {} of cluster {}",
             to.node_id, to.cluster_id
         )),
+        Hello::Member { from, .. } if shared.is_node_removed(*from) => {
+            Err(format!("node {from} has been removed from the cluster"))
+        }
         _ => Ok(()),
     };
     write_handshake(&mut connection, &reply).await?;
@@ -88,6 +91,11 @@ async fn admit_connection(
         .lock()
         .insert((from, class), task);
     drop(predecessor);
+    // A removal during the handshake did not find this connection.
+    if shared.is_node_removed(from) {
+        let task = shared.inbound_connections.lock().remove(&(from, class));
+        drop(task);
+    }
     Ok(())
 }
 

@@ -39,12 +39,17 @@ pub(crate) struct Shared {
     peers: ArcSwap<BTreeMap<NodeId, Arc<Peer>>>,
     /// Has the keys of `peers`. Its lock serializes `set_peers`.
     monitors: Mutex<BTreeMap<NodeId, Task<()>>>,
+    last_node_id: Mutex<NodeId>,
     local_address: String,
 }
 
 impl Shared {
     pub(crate) fn get_peer(&self, node_id: NodeId) -> Option<Arc<Peer>> {
         self.peers.load().get(&node_id).cloned()
+    }
+
+    pub(crate) fn is_node_removed(&self, node_id: NodeId) -> bool {
+        node_id <= *self.last_node_id.lock() && self.get_peer(node_id).is_none()
     }
 
     pub(crate) fn get_identity(&self) -> Identity {
@@ -72,6 +77,7 @@ impl Transport {
             inbound_connections: Mutex::default(),
             peers: ArcSwap::default(),
             monitors: Mutex::default(),
+            last_node_id: Mutex::default(),
             local_address: listener.get_local_address(),
         });
         let transport = Self(shared.clone());
@@ -281,6 +287,12 @@ impl Transport {
     /// Signals each change of a peer's `is_reachable`, `is_down` or `connection_generation`.
     pub fn subscribe_peer_changes(&self) -> watch::Receiver<()> {
         self.0.peer_changes.subscribe()
+    }
+
+    /// From now on, refuses connections from ids up to `node_id` that are not peers, because they
+    /// belong to removed nodes. Call it after `set_peers`.
+    pub fn set_last_node_id(&self, node_id: NodeId) {
+        *self.0.last_node_id.lock() = node_id;
     }
 
     pub fn set_map_version(&self, map_version: MapVersion) {

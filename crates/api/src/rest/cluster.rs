@@ -2,7 +2,9 @@
 
 use std::time::SystemTime;
 
-use liveshard_model::{NodeId, NodeInfo, ReplicaState, Result, TransferInfo};
+use liveshard_model::{
+    NodeId, NodeInfo, RecoveryOutcome, ReplicaState, Result, ShardId, TransferInfo,
+};
 use serde_json::{Value, json};
 
 use super::call::Call;
@@ -135,4 +137,27 @@ pub async fn change_shard(mut call: Call) -> Result<bool> {
     let operation = JsonForm::from_json(&body, "body")?;
     shards::change_shard(&*call.service, call.get_collection_name(), operation).await?;
     Ok(true)
+}
+
+pub async fn recover_shard(call: Call) -> Result<Value> {
+    let (name, shard_id) = (
+        call.get_collection_name(),
+        ShardId(call.parse_path_param("id")?),
+    );
+    let accepts_data_loss = call.parse_flag("accept_data_loss")?;
+    let outcome = call
+        .service
+        .recover_shard(name, shard_id, accepts_data_loss)
+        .await?;
+    Ok(describe_recovery(&outcome))
+}
+
+pub async fn recover_metadata(call: Call) -> Result<Value> {
+    let accepts_data_loss = call.parse_flag("accept_data_loss")?;
+    let outcome = call.service.recover_metadata(accepts_data_loss).await?;
+    Ok(describe_recovery(&outcome))
+}
+
+fn describe_recovery(outcome: &RecoveryOutcome) -> Value {
+    json!({"source_peer_id": outcome.source_node_id, "removed_peer_ids": outcome.removed_node_ids})
 }

@@ -70,6 +70,8 @@ pub fn build_router() -> Router<Arc<dyn Service>> {
         DELETE "/cluster/peer/{peer_id}/drain" => |call| cluster::set_draining(call, false);
         GET "/collections/{name}/cluster" => cluster::list_replicas;
         POST "/collections/{name}/cluster" => cluster::change_shard;
+        POST "/collections/{name}/shards/{id}/recover" => cluster::recover_shard;
+        POST "/cluster/metadata/recover" => cluster::recover_metadata;
 
         GET "/collections" => collections::list_collections;
         GET "/collections/{name}" => collections::get_collection;

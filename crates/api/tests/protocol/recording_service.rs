@@ -22,6 +22,8 @@ pub enum Call {
     ChangeShard(ShardId, ShardOperation),
     SetDraining(NodeId, bool),
     RemoveNode(NodeId, bool),
+    RecoverShard(ShardId, bool),
+    RecoverMetadata(bool),
 }
 
 #[derive(Default)]
@@ -288,6 +290,23 @@ impl Service for RecordingService {
     async fn set_node_draining(&self, node_id: NodeId, is_draining: bool) -> Result<()> {
         self.record_call(Call::SetDraining(node_id, is_draining))
             .await
+    }
+
+    async fn recover_shard(
+        &self,
+        name: &str,
+        shard_id: ShardId,
+        accepts_data_loss: bool,
+    ) -> Result<RecoveryOutcome> {
+        self.record_collection_call(name, Call::RecoverShard(shard_id, accepts_data_loss))
+            .await?;
+        Ok(RecoveryOutcome::default())
+    }
+
+    async fn recover_metadata(&self, accepts_data_loss: bool) -> Result<RecoveryOutcome> {
+        self.record_call(Call::RecoverMetadata(accepts_data_loss))
+            .await?;
+        Ok(RecoveryOutcome::default())
     }
 
     async fn remove_node(&self, node_id: NodeId, force: bool) -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod client;
 mod leader;
+mod recovery;
 mod replica;
 mod state_machine;
 mod voter_change;

@@ -55,6 +55,10 @@ impl ReplicaHost {
             ..
         } = &*self.membership;
         let mut maps = store.subscribe_received_map();
+        // A crash may have interrupted a recovery of the group.
+        if let Some(recovered) = Checkpoint::read_recovered_file(runtime).await? {
+            store.receive_snapshot(recovered.map);
+        }
         // The log and the vote are in the WAL, so a damaged checkpoint can be fetched again.
         let mut checkpoint = (Checkpoint::read_file(runtime).await)
             .inspect_err(|error| tracing::error!(%error, "cannot read the metadata checkpoint"))
@@ -76,6 +80,9 @@ impl ReplicaHost {
             }
         };
 
+        if checkpoint.is_none() {
+            checkpoint = Checkpoint::install_recovered_file(runtime, replica).await?;
+        }
         // The received map is at least as new as one that contained `replica`.
         let wait_for_retirement = async || {
             let mut maps = store.subscribe_received_map();

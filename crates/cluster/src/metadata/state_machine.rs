@@ -15,6 +15,8 @@ use crate::map_store::{MapStore, MapUpdate};
 
 const DIRECTORY: &str = "metadata";
 const PATH: &str = "metadata/checkpoint";
+/// The founding checkpoint of a recovered group, until the previous replica has been destroyed.
+const RECOVERED_PATH: &str = "metadata/recovered";
 const FORMAT: FileFormat = FileFormat {
     magic: *b"LSHDMETA",
     version: 1,
@@ -45,11 +47,39 @@ impl Checkpoint {
     }
 
     pub async fn write_file(&self, runtime: &Runtime) -> io::Result<()> {
+        self.write_to_path(runtime, PATH).await
+    }
+
+    pub async fn read_recovered_file(runtime: &Runtime) -> io::Result<Option<Self>> {
+        FORMAT.read_file(runtime, Path::new(RECOVERED_PATH)).await
+    }
+
+    pub async fn write_recovered_file(&self, runtime: &Runtime) -> io::Result<()> {
+        self.write_to_path(runtime, RECOVERED_PATH).await
+    }
+
+    /// Makes the recovered file the checkpoint if it belongs to `replica`, and returns it.
+    pub async fn install_recovered_file(
+        runtime: &Runtime,
+        replica: Replica,
+    ) -> io::Result<Option<Self>> {
+        let checkpoint = Self::read_recovered_file(runtime).await?;
+        let checkpoint = checkpoint.filter(|checkpoint| checkpoint.replica == replica);
+        if checkpoint.is_some() {
+            let disk = runtime.get_disk();
+            disk.rename_path(Path::new(RECOVERED_PATH), Path::new(PATH))
+                .await?;
+            disk.sync_directory(Path::new(DIRECTORY)).await?;
+        }
+        Ok(checkpoint)
+    }
+
+    async fn write_to_path(&self, runtime: &Runtime, path: &str) -> io::Result<()> {
         runtime
             .get_disk()
             .create_directory(Path::new(DIRECTORY))
             .await?;
-        FORMAT.write_file(runtime, Path::new(PATH), self).await
+        FORMAT.write_file(runtime, Path::new(path), self).await
     }
 
     pub async fn remove_file(runtime: &Runtime) -> io::Result<()> {

@@ -186,9 +186,11 @@ impl Raft {
             .map(|(term, _)| *term)
             .fold(self.get_term(), u64::max);
 
+        // A lost leader that a decision has removed can never supply the entries that it reported.
         let commit_ids = reports
-            .values()
-            .filter_map(|(_, report)| report.leader_commit_id);
+            .iter()
+            .filter(|(member, _)| self.is_live(**member) || configuration.has_voter(**member))
+            .filter_map(|(_, (_, report))| report.leader_commit_id);
         if let Some(commit_id) = commit_ids.max().filter(|commit_id| commit_id.term == term) {
             // The leader is current unless this replica and missing voters elected a later one.
             let may_have_elected = |voters: &[Member]| {

@@ -3,12 +3,15 @@
 mod collections;
 mod names;
 mod nodes;
+mod recovery;
 mod snapshots;
 mod transfers;
 
 use std::sync::Arc;
 
 use liveshard_model::{CollectionId, NodeId, Result, ShardKey};
+
+pub use recovery::create_recovered_map;
 
 pub(crate) use self::{
     collections::check_config, names::compute_aliases, transfers::check_request,
@@ -95,6 +98,12 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
             rebind_version,
         } => names::update_aliases(map, operations, *rebind_version),
         Command::Snapshot(command) => snapshots::apply_snapshot_command(map, command),
+        Command::RemoveLostNodes(node_ids) => recovery::remove_lost_nodes(map, node_ids),
+        Command::RecoverShard {
+            expected_shard,
+            source,
+        } => recovery::recover_shard(map, expected_shard, source),
+
         Command::QueueTransfer(request) => transfers::queue_transfer(map, request),
         Command::StartTransfer {
             request,

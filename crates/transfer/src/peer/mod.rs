@@ -103,7 +103,7 @@ pub(crate) async fn fetch_codebook_descriptor(
 }
 
 /// Fails with `Error::Unavailable` if no response arrives within `max_duration`.
-async fn call_peer<R: Rpc>(
+pub(crate) async fn call_peer<R: Rpc>(
     transport: &Transport,
     node_id: NodeId,
     request: &R,

@@ -1,0 +1,209 @@
+//! Founds a new metadata group from the newest surviving map. See `journal/majority-loss.md`.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::future::try_join_all;
+use itertools::Itertools;
+use liveshard_model::{Error, NodeId, RecoveryOutcome, Result};
+use liveshard_shard_map::{ShardMap, create_recovered_map};
+use liveshard_transport::{Rpc, TrafficClass};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{Semaphore, oneshot},
+    time::{sleep, timeout},
+};
+
+use super::{Checkpoint, METADATA_TIMEOUT};
+use crate::Cluster;
+
+/// Lets a node that has just started connect to its peers, and lets the survivors exchange maps.
+const CONNECT_DELAY: Duration = Duration::from_secs(1);
+const CALL_TIMEOUT: Duration = METADATA_TIMEOUT.saturating_mul(3);
+
+#[derive(Serialize, Deserialize)]
+struct RecoverMetadata {
+    accepts_data_loss: bool,
+}
+
+impl Rpc for RecoverMetadata {
+    const NAME: &'static str = "cluster.recover_metadata";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = Result<RecoveryOutcome>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct InspectSurvivor;
+
+#[derive(Serialize, Deserialize)]
+struct Survivor {
+    node_id: NodeId,
+    map: Arc<ShardMap>,
+    reachable_ids: BTreeSet<NodeId>,
+}
+
+impl Rpc for InspectSurvivor {
+    const NAME: &'static str = "cluster.inspect_survivor";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = Survivor;
+}
+
+impl Cluster {
+    /// Replaces a metadata group that has lost its majority, and removes all unreachable nodes.
+    pub async fn recover_metadata(&self, accepts_data_loss: bool) -> Result<RecoveryOutcome> {
+        // Concurrent requests through different nodes reach the same founder.
+        let founder_id = self
+            .inspect_survivor()
+            .reachable_ids
+            .pop_first()
+            .unwrap_or(self.get_node_id());
+        self.call_survivor(founder_id, &RecoverMetadata { accepts_data_loss })
+            .await?
+    }
+
+    pub(crate) fn register_recovery_handlers(&self) {
+        let (transport, cluster) = (&self.membership.transport, self.clone());
+        transport.register_handler(move |_, InspectSurvivor| {
+            std::future::ready(cluster.inspect_survivor())
+        });
+        let (cluster, permits) = (self.clone(), Arc::new(Semaphore::new(1)));
+        transport.register_handler(move |_, request| {
+            cluster.clone().serve_recovery(permits.clone(), request)
+        });
+    }
+
+    async fn serve_recovery(
+        self,
+        permits: Arc<Semaphore>,
+        request: RecoverMetadata,
+    ) -> Result<RecoveryOutcome> {
+        let permit = permits
+            .try_acquire_owned()
+            .map_err(|_| Error::Unavailable("Another metadata recovery is in progress".into()))?;
+        // A stored map must be published even if the caller disconnects.
+        let (runtime, (sender, receiver)) = (self.membership.runtime.clone(), oneshot::channel());
+        let task = runtime.spawn_task(async move {
+            let _ = sender.send(self.found_group(request.accepts_data_loss).await);
+            drop(permit);
+        });
+        task.detach();
+        receiver
+            .await
+            .map_err(|_| Error::UnknownOutcome("The peer stopped during the recovery".into()))?
+    }
+
+    async fn found_group(&self, accepts_data_loss: bool) -> Result<RecoveryOutcome> {
+        sleep(CONNECT_DELAY).await;
+        let Survivor {
+            node_id,
+            map,
+            reachable_ids,
+        } = self.find_newest_survivor().await?;
+        let voters = &map.metadata_group.voters;
+        let reachable_count = voters
+            .iter()
+            .filter(|voter| reachable_ids.contains(&voter.node_id))
+            .count();
+        if 2 * reachable_count > voters.len() {
+            return Err(Error::InvalidInput(format!(
+                "The metadata group has a majority: {reachable_count} of its {} voters are reachable",
+                voters.len()
+            )));
+        }
+        let lost_ids = map
+            .nodes
+            .keys()
+            .copied()
+            .filter(|id| !reachable_ids.contains(id))
+            .collect_vec();
+        let effects = format!(
+            "continues from map version {} of peer {node_id}, loses all later metadata changes, and \
+             permanently removes the peers [{}]",
+            map.version,
+            lost_ids.iter().join(", ")
+        );
+        if !accepts_data_loss {
+            return Err(Error::from_unaccepted_data_loss(&effects));
+        }
+
+        tracing::warn!("the metadata recovery {effects}");
+        let (runtime, store) = (&self.membership.runtime, &self.membership.store);
+        let map = Arc::new(create_recovered_map(&map, self.get_node_id(), &lost_ids)?);
+        // After an error the file may exist. Only a restart determines whether it does.
+        if let Err(error) = Checkpoint::from_founding_map(map.clone())
+            .write_recovered_file(runtime)
+            .await
+        {
+            runtime.stop_node(format!("cannot store the recovered shard map: {error}"));
+        }
+        runtime
+            .pass_failpoint("cluster.publish_recovered_map")
+            .await;
+        store.receive_snapshot(map);
+        self.read_linearizable_map().await?;
+        Ok(RecoveryOutcome {
+            source_node_id: Some(node_id),
+            removed_node_ids: lost_ids,
+        })
+    }
+
+    /// Fails unless all survivors agree on who the survivors are, and so on one founder.
+    async fn find_newest_survivor(&self) -> Result<Survivor> {
+        let (own_id, expected_ids) = (self.get_node_id(), self.inspect_survivor().reachable_ids);
+        let calls = expected_ids
+            .iter()
+            .map(|&node_id| self.call_survivor(node_id, &InspectSurvivor));
+        let survivors = try_join_all(calls).await?;
+        if expected_ids.first() != Some(&own_id)
+            || survivors
+                .iter()
+                .any(|survivor| survivor.reachable_ids != expected_ids)
+        {
+            let mut descriptions = survivors.iter().map(|survivor| {
+                format!(
+                    "peer {} reaches [{}]",
+                    survivor.node_id,
+                    survivor.reachable_ids.iter().join(", ")
+                )
+            });
+            return Err(Error::Unavailable(format!(
+                "The survivors do not agree on the reachable peers, or these have just changed: {}",
+                descriptions.join("; ")
+            )));
+        }
+        let newest = survivors
+            .into_iter()
+            .max_by_key(|survivor| survivor.map.version);
+        Ok(newest.expect("this node is a survivor"))
+    }
+
+    fn inspect_survivor(&self) -> Survivor {
+        let map = self.membership.store.load_received_map();
+        let reachable_ids = map
+            .nodes
+            .keys()
+            .copied()
+            .filter(|&id| self.membership.is_reachable(id))
+            .collect();
+        Survivor {
+            node_id: self.get_node_id(),
+            map,
+            reachable_ids,
+        }
+    }
+
+    async fn call_survivor<R: Rpc>(&self, node_id: NodeId, request: &R) -> Result<R::Response> {
+        let create_error = |cause| {
+            Error::Unavailable(format!(
+                "Peer {node_id} did not answer during the recovery: {cause}"
+            ))
+        };
+        let response = timeout(
+            CALL_TIMEOUT,
+            self.membership.transport.call(node_id, request),
+        )
+        .await;
+        response
+            .map_err(|error| create_error(error.to_string()))?
+            .map_err(|error| create_error(error.to_string()))
+    }
+}

@@ -1,0 +1,303 @@
+//! The explicit recovery of shards and of the metadata group.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use liveshard_fault_tests::{
+    GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT, create_collection_request, create_point,
+};
+use liveshard_history::Write;
+use liveshard_model::{
+    Filter, RecoveryOutcome, Result, Service, ShardId, ShardOperation, WriteRequest,
+};
+use liveshard_node::Exit;
+use liveshard_simulator::wait_until;
+use tokio::time::sleep;
+
+use super::*;
+
+async fn recover_shard(host: &Host, accepts_data_loss: bool) -> Result<RecoveryOutcome> {
+    host.run_request(|node| async move {
+        node.recover_shard(NAME, ShardId(0), accepts_data_loss)
+            .await
+    })
+    .await
+}
+
+async fn recover_metadata(host: &Host, accepts_data_loss: bool) -> Result<RecoveryOutcome> {
+    host.run_request(|node| async move { node.recover_metadata(accepts_data_loss).await })
+        .await
+}
+
+/// The write is not part of a workload's history, so it may be lost.
+async fn write_unrecorded_point(host: &Host, key: u64) -> Result<u64> {
+    let request = WriteRequest::Upsert(vec![create_point(key, 1)]);
+    host.run_request(|node| async move { node.write_points(NAME, request).await })
+        .await
+}
+
+async fn count_points(cluster: &TestCluster) -> u64 {
+    cluster
+        .retry_request(|node| async move { node.count_points(NAME, Filter::default()).await })
+        .await
+}
+
+async fn stop_hosts(hosts: &[Host]) {
+    hosts.iter().for_each(|host| host.machine.cut_power());
+    sleep(GUARANTEE_TIMEOUT).await;
+}
+
+async fn wait_for_removal(hosts: &[Host]) {
+    wait_until(GUARANTEE_TIMEOUT, || {
+        hosts
+            .iter()
+            .all(|host| matches!(host.get_exit(), Some(Ok(Exit::Removed(_)))))
+    })
+    .await;
+}
+
+#[test]
+fn recovery_is_refused_with_a_majority_or_without_the_flag() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        stop_hosts(&hosts[2..]).await;
+        assert_error_contains(recover_shard(&hosts[0], true).await, "has a majority");
+        assert_error_contains(recover_metadata(&hosts[0], true).await, "has a majority");
+        stop_hosts(&hosts[1..2]).await;
+        let version = cluster.load_latest_map().version;
+        assert_error_contains(recover_shard(&hosts[0], true).await, "recover it first");
+        assert_error_contains(
+            recover_metadata(&hosts[0], false).await,
+            "--accept-data-loss",
+        );
+        assert_eq!(cluster.load_latest_map().version, version);
+        hosts[1..].iter().for_each(Host::restart_process);
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn restarted_sole_survivor_recovers_everything_and_the_cluster_regrows() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, mut hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        sleep(GUARANTEE_TIMEOUT).await;
+        stop_hosts(&hosts).await;
+        let survivor = hosts.remove(simulation.generate_in_range(0..3));
+        survivor.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+
+        assert_eq!(
+            recover_metadata(&survivor, true)
+                .await
+                .unwrap()
+                .removed_node_ids
+                .len(),
+            2
+        );
+        assert_error_contains(recover_shard(&survivor, false).await, "--accept-data-loss");
+        recover_shard(&survivor, true).await.unwrap();
+        workload.start_clients(3);
+        hosts.iter().for_each(Host::restart_process);
+        wait_for_removal(&hosts).await;
+        hosts.iter().for_each(Host::restart_with_empty_disk);
+        cluster.wait_for_convergence().await;
+        workload.finish_and_check().await;
+        assert_eq!(list_replica_hosts(&cluster).len(), 3);
+        assert_eq!(cluster.load_latest_map().metadata_group.voters.len(), 3);
+    });
+}
+
+#[test]
+fn shard_continues_from_the_most_up_to_date_survivor() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        let workload = load_collection(&cluster, 5).await;
+        let hosts = list_replica_hosts(&cluster);
+        let (lagging, current) = (&hosts[3], &hosts[4]);
+        simulation.get_network().isolate_nodes([&lagging.machine]);
+        for key in 100..simulation.generate_in_range(101..300) {
+            workload
+                .write_keys(current, &[key], Write::Upsert(workload.allocate_write_id()))
+                .await
+                .unwrap();
+        }
+        sleep(GUARANTEE_TIMEOUT).await;
+        stop_hosts(&hosts[..3]).await;
+        simulation.get_network().heal_partitions();
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+
+        let (first, second) = tokio::join!(
+            recover_metadata(lagging, true),
+            recover_metadata(current, true)
+        );
+        assert_ne!(first.is_ok(), second.is_ok(), "{first:?}, {second:?}");
+        let outcome = recover_shard(lagging, true).await.unwrap();
+        assert_eq!(outcome.source_node_id, Some(current.get_node_id()));
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn lost_majority_that_kept_running_cannot_change_the_recovered_cluster() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, mut hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        let survivor = hosts.remove(simulation.generate_in_range(0..3));
+        simulation.get_network().isolate_nodes([&survivor.machine]);
+        sleep(GUARANTEE_TIMEOUT).await;
+        let create_collection = async |host: &Host| {
+            let request = create_collection_request(1, 1);
+            host.run_request(|node| async move { node.create_collection("other", request).await })
+                .await
+                .unwrap();
+            host.load_map()
+                .unwrap()
+                .resolve_name("other")
+                .unwrap()
+                .clone()
+        };
+        let lost_collection = create_collection(&hosts[0]).await;
+        // The restarts raise the terms of the old groups above those of the recovered ones.
+        for key in 100..104 {
+            hosts.iter().for_each(Host::restart_process);
+            wait_until(RECOVERY_TIMEOUT, || hosts.iter().all(Host::is_ready)).await;
+            write_unrecorded_point(&hosts[0], key).await.unwrap();
+        }
+
+        recover_metadata(&survivor, true).await.unwrap();
+        recover_shard(&survivor, true).await.unwrap();
+        let new_collection = create_collection(&survivor).await;
+        assert!(new_collection.id > lost_collection.id);
+        assert!(
+            new_collection.shards[0].replicas[0].replica_id
+                > lost_collection.shards[0].replicas[0].replica_id
+        );
+
+        // The lost nodes keep sending to the survivor until they learn of their removal.
+        let publications = hosts
+            .iter()
+            .map(|host| {
+                host.machine
+                    .get_failpoints()
+                    .hold_failpoint("cluster.publish_map")
+            })
+            .collect_vec();
+        simulation.get_network().heal_partitions();
+        for key in 200..210 {
+            sleep(Duration::from_millis(500)).await;
+            workload
+                .write_keys(
+                    &survivor,
+                    &[key],
+                    Write::Upsert(workload.allocate_write_id()),
+                )
+                .await
+                .unwrap();
+        }
+        drop(publications);
+        wait_for_removal(&hosts).await;
+        workload.finish_and_check().await;
+        assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT + 10);
+    });
+}
+
+#[test]
+fn metadata_recovery_resumes_after_a_crash_of_its_founder() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        stop_hosts(&hosts[1..]).await;
+        let publication = hosts[0]
+            .machine
+            .get_failpoints()
+            .hold_failpoint("cluster.publish_recovered_map");
+        let crash = async {
+            publication.wait_for_hits(1).await;
+            stop_hosts(&hosts[..1]).await;
+        };
+        tokio::join!(recover_metadata(&hosts[0], true), crash)
+            .0
+            .unwrap_err();
+        hosts[0].restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        recover_shard(&hosts[0], true).await.unwrap();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn target_of_an_unfinished_transfer_is_a_survivor() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 1).await;
+        let sources = list_replica_hosts(&cluster);
+        let target = cluster.get_host((sources[0].index + 1) % 3);
+        let _joint = sources[0]
+            .machine
+            .get_failpoints()
+            .hold_failpoint("transfer.enter_joint");
+        let operation = ShardOperation::Move {
+            from_node_id: sources[0].get_node_id(),
+            to_node_id: target.get_node_id(),
+        };
+        cluster
+            .retry_request(
+                |node| async move { node.change_shard(NAME, ShardId(0), operation).await },
+            )
+            .await;
+        wait_until(RECOVERY_TIMEOUT, || {
+            target.find_replica(get_shard_key(&cluster)).is_some()
+        })
+        .await;
+        stop_hosts(&sources).await;
+        let outcome = recover_shard(&target, true).await.unwrap();
+        assert_eq!(outcome.source_node_id, Some(target.get_node_id()));
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn shard_without_a_survivor_is_recreated_empty() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        load_collection(&cluster, 2).await;
+        let lost_hosts = list_replica_hosts(&cluster);
+        stop_hosts(&lost_hosts).await;
+        let host = cluster.choose_host();
+        assert_error_contains(recover_shard(&host, false).await, "loses all its points");
+        let expected = RecoveryOutcome {
+            source_node_id: None,
+            removed_node_ids: lost_hosts.iter().map(Host::get_node_id).collect(),
+        };
+        assert_eq!(recover_shard(&host, true).await, Ok(expected));
+        write_unrecorded_point(&host, 1).await.unwrap();
+        lost_hosts.iter().for_each(Host::restart_process);
+        wait_for_removal(&lost_hosts).await;
+        cluster.wait_for_convergence().await;
+        assert_eq!(
+            (
+                count_points(&cluster).await,
+                list_replica_hosts(&cluster).len()
+            ),
+            (1, 2)
+        );
+    });
+}
+
+#[test]
+fn corrupt_only_copy_is_not_replaced_by_an_empty_shard() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        load_collection(&cluster, 1).await;
+        let host = &list_replica_hosts(&cluster)[0];
+        let replica_id = cluster.get_collection(NAME).shards[0].replicas[0].replica_id;
+        host.machine
+            .get_disk()
+            .flip_bit(format!("replicas/{replica_id}/manifest"), 20);
+        host.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        assert_error_contains(recover_shard(host, true).await, "are corrupt");
+    });
+}

@@ -1,0 +1,53 @@
+//! `liveshard recover`: continues a group that has lost its majority.
+
+use anyhow::Result;
+use reqwest::Method;
+use serde_json::Value;
+
+use crate::rest_client::ClientOptions;
+
+#[derive(clap::Args)]
+pub struct RecoverOptions {
+    #[command(subcommand)]
+    group: Group,
+    /// Perform the recovery. Without this flag, the command only describes its effects
+    #[arg(long, global = true)]
+    accept_data_loss: bool,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(clap::Subcommand)]
+enum Group {
+    /// Continue a shard from its most up-to-date survivor, or empty if it has none
+    Shard { collection: String, shard_id: u32 },
+    /// Continue the metadata group from the newest surviving map, and remove all unreachable peers
+    Metadata,
+}
+
+pub fn run_recovery(options: RecoverOptions) -> Result<()> {
+    options.client.run_command(async |client| {
+        let path_segments: &[&str] = match &options.group {
+            Group::Shard {
+                collection,
+                shard_id,
+            } => &[
+                "collections",
+                collection,
+                "shards",
+                &shard_id.to_string(),
+                "recover",
+            ],
+            Group::Metadata => &["cluster", "metadata", "recover"],
+        };
+        let query_pairs = [("accept_data_loss", options.accept_data_loss.to_string())];
+        let request = client.build_request(Method::POST, path_segments, &query_pairs)?;
+        let outcome = client.send_request(request).await?;
+        match &outcome["source_peer_id"] {
+            Value::Null => println!("Recreated the shard empty."),
+            peer_id => println!("Recovered from peer {peer_id}."),
+        }
+        println!("Removed peers: {}", outcome["removed_peer_ids"]);
+        Ok(())
+    })
+}

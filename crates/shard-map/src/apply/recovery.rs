@@ -1,0 +1,106 @@
+//! Changes that continue a group without its majority. See `journal/majority-loss.md`.
+
+use std::sync::Arc;
+
+use liveshard_model::{Error, NodeId, Result, TransferId};
+
+use super::{edit_shard, remove_entries};
+use crate::{
+    NodeState, RecoverySource, Shard, ShardMap, Transfer, TransferCause, TransferOutcome,
+    TransferStage, check_invariants, map::allocate_id,
+};
+
+/// Exceeds the number of versions, and of ids of one kind, that only lost nodes can have seen.
+const RECOVERY_ID_GAP: u64 = 1_000_000_000;
+
+/// Returns the first map of a new metadata group whose only voter is on `founder_id`. It supersedes
+/// every version of the old group, and reuses none of that group's ids.
+pub fn create_recovered_map(
+    map: &ShardMap,
+    founder_id: NodeId,
+    lost_node_ids: &[NodeId],
+) -> Result<ShardMap> {
+    let mut map = map.clone();
+    remove_lost_nodes(&mut map, lost_node_ids)?;
+    map.require_node(founder_id)?;
+    let ids = &mut map.last_ids;
+    for counter in [
+        &mut map.version.0,
+        &mut ids.node,
+        &mut ids.collection,
+        &mut ids.replica,
+        &mut ids.transfer,
+    ] {
+        *counter += RECOVERY_ID_GAP;
+    }
+    for node_id in map.nodes.clone().keys() {
+        let node = Arc::make_mut(&mut map.nodes[node_id]);
+        node.is_counted_in_majority = true;
+        // No voter change remains that would end the removal.
+        if node.state == NodeState::Leaving {
+            node.state = NodeState::Draining;
+        }
+    }
+    map.metadata_group.voters = vec![map.allocate_replica(founder_id)];
+    map.metadata_group.change = None;
+    check_invariants(&map).expect("a recovery preserves the invariants");
+    Ok(map)
+}
+
+pub(super) fn remove_lost_nodes(map: &mut ShardMap, node_ids: &[NodeId]) -> Result<()> {
+    remove_entries(&mut map.nodes, |node| node_ids.contains(&node.id));
+    if map.nodes.is_empty() {
+        return Err(Error::InvalidInput(
+            "Cannot remove all members of the cluster".into(),
+        ));
+    }
+    Ok(())
+}
+
+pub(super) fn recover_shard(
+    map: &mut ShardMap,
+    expected_shard: &Shard,
+    source: &RecoverySource,
+) -> Result<()> {
+    let shard_key = expected_shard.key;
+    if **map.require_shard(shard_key)? != *expected_shard {
+        return Err(Error::Unavailable(format!(
+            "Shard {shard_key} changed during its recovery. Repeat the request"
+        )));
+    }
+    remove_entries(&mut map.queued_transfers, |request| {
+        request.shard_key == shard_key
+    });
+    match source {
+        // The decision of a transfer already lets its voters act without any earlier quorum.
+        RecoverySource::Survivors(replicas) => {
+            let transfer = Transfer {
+                id: TransferId(allocate_id(&mut map.last_ids.transfer)),
+                shard_key,
+                started_version: map.version,
+                old_replicas: replicas.clone(),
+                added: None,
+                removed: None,
+                source_node_id: None,
+                cause: TransferCause::Rebuild,
+                stage: TransferStage::Finishing {
+                    outcome: TransferOutcome::Completed,
+                    decided_version: map.version,
+                },
+            };
+            let shard = edit_shard(map, shard_key)?;
+            shard.replicas.clone_from(replicas);
+            shard.transfer = Some(transfer);
+        }
+        RecoverySource::Empty(node_id) => {
+            map.require_node(*node_id)?;
+            let founder = map.allocate_replica(*node_id);
+            let shard = edit_shard(map, shard_key)?;
+            shard.replicas = vec![founder];
+            shard.founding_replicas = vec![founder];
+            shard.restored_version = None;
+            shard.transfer = None;
+        }
+    }
+    Ok(())
+}
