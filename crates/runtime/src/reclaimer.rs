@@ -1,13 +1,17 @@
 //! Deletes files and frees large values away from the request path.
 
 use std::{
+    collections::BTreeSet,
     io,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep_until},
+};
 
 use crate::{
     BulkClass, Disk, Executor, IoPriority, OpenMode, OpenOptions, Platform, Pool, Task,
@@ -20,9 +24,8 @@ const TRASH_DIRECTORY: &str = "trash";
 /// A larger file is truncated in paced steps, because freeing its blocks at once stalls the device.
 const MAX_UNPACED_BYTES: u64 = 8 << 20;
 
-/// Bounds the retries of a failed removal. The file then remains until the next restart.
-const MAX_ATTEMPT_COUNT: u32 = 3;
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The interval at which failed removals are repeated.
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The deletion queue of a node. Other hard links and open handles of a removed file keep their
 /// content.
@@ -61,8 +64,17 @@ impl Reclaimer {
     /// Durably moves a file or a directory tree into `trash/`, where it is deleted later. `path`
     /// can be reused on return. A missing path is ignored.
     pub async fn move_to_trash(&self, path: &Path) -> io::Result<()> {
-        let result = self.trash.insert_path(path).await;
-        ignore_not_found(result.map(|trash_path| self.enqueue_removal(trash_path)))
+        // The rename may have happened when this call fails or is cancelled.
+        let mut trash_path = scopeguard::guard(Some(TRASH_DIRECTORY.into()), |trash_path| {
+            trash_path
+                .into_iter()
+                .for_each(|path| self.enqueue_removal(path));
+        });
+        *trash_path = match self.trash.insert_path(path).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            result => Some(result?),
+        };
+        Ok(())
     }
 
     /// Drops `value` on a low-priority thread.
@@ -72,7 +84,7 @@ impl Reclaimer {
             .submit_job(Pool::Background, Box::new(|| drop(value)));
     }
 
-    /// Waits until all earlier removals are complete.
+    /// Waits until all earlier removals have completed or failed.
     pub async fn wait_until_idle(&self) {
         let (sender, receiver) = oneshot::channel();
         drop(self.requests.send(Request::Notify(sender)));
@@ -88,31 +100,56 @@ struct Trash {
 
 impl Trash {
     async fn serve_requests(self, mut requests: mpsc::UnboundedReceiver<Request>) {
-        let directory = Path::new(TRASH_DIRECTORY);
-        for entry in self
-            .disk
-            .list_directory(directory)
-            .await
-            .unwrap_or_default()
-        {
-            self.remove_with_retries(&directory.join(entry.name)).await;
-        }
-        while let Some(request) = requests.recv().await {
-            match request {
-                Request::Remove(path) => self.remove_with_retries(&path).await,
-                Request::Notify(sender) => drop(sender),
+        let mut failed_paths = BTreeSet::new();
+        self.attempt_removal(TRASH_DIRECTORY.into(), &mut failed_paths)
+            .await;
+        let mut retry_time = Instant::now() + RETRY_INTERVAL;
+        loop {
+            tokio::select! {
+                biased;
+                () = sleep_until(retry_time), if !failed_paths.is_empty() => {
+                    for path in std::mem::take(&mut failed_paths) {
+                        self.attempt_removal(path, &mut failed_paths).await;
+                    }
+                    retry_time = Instant::now() + RETRY_INTERVAL;
+                }
+                request = requests.recv() => match request {
+                    Some(Request::Remove(path)) => {
+                        self.attempt_removal(path, &mut failed_paths).await;
+                    }
+                    Some(Request::Notify(sender)) => drop(sender),
+                    None => return,
+                },
             }
         }
     }
 
-    async fn remove_with_retries(&self, path: &Path) {
-        for attempt in 1..=MAX_ATTEMPT_COUNT {
-            let Err(error) = ignore_not_found(self.remove_path(path).await) else {
-                return;
-            };
-            tracing::warn!(path = %path.display(), attempt, %error, "removal failed");
-            tokio::time::sleep(RETRY_DELAY).await;
+    /// Removes `path`, or the content of `path` if it is `TRASH_DIRECTORY`.
+    async fn attempt_removal(&self, path: PathBuf, failed_paths: &mut BTreeSet<PathBuf>) {
+        let result = if path == Path::new(TRASH_DIRECTORY) {
+            self.remove_content().await
+        } else {
+            self.remove_path(&path).await
+        };
+        if let Err(error) = ignore_not_found(result) {
+            tracing::warn!(path = %path.display(), %error, "removal failed");
+            // The failed attempt may have renamed `path`.
+            failed_paths.extend([path, TRASH_DIRECTORY.into()]);
         }
+    }
+
+    async fn remove_content(&self) -> io::Result<()> {
+        let directory = Path::new(TRASH_DIRECTORY);
+        let entries = self.disk.list_directory(directory).await?;
+        // The rename of an entry may not be durable yet.
+        self.disk.sync_directory(directory).await?;
+        let mut result = Ok(());
+        for entry in entries {
+            result = result.and(ignore_not_found(
+                self.remove_path(&directory.join(entry.name)).await,
+            ));
+        }
+        result
     }
 
     async fn remove_path(&self, path: &Path) -> io::Result<()> {
