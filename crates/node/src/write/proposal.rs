@@ -44,7 +44,18 @@ pub(crate) async fn propose_to_shard(
     let (mut hint, mut backoff, mut may_take_effect) = (cached_hint, Backoff::default(), false);
     let mut attempt_count = 0;
     let failure = loop {
-        let shard = context.get_placement(target)?.shards[shard_id.0 as usize].clone();
+        let shard = match context.get_placement(target) {
+            Ok(collection) => collection.shards[shard_id.0 as usize].clone(),
+            // A retry would apply the write again, in the next collection of this name (G1).
+            Err(_) if may_take_effect => {
+                return Err(Error::UnknownOutcome(format!(
+                    "Collection `{}` was deleted before shard {shard_id} confirmed the write",
+                    target.collection.name
+                ))
+                .into());
+            }
+            Err(error) => return Err(error),
+        };
         let node_id = choose_node(context, &shard, hint, attempt_count);
         let failure = match send_proposal(context, node_id, &proposal).await {
             Ok((index, response)) => {
