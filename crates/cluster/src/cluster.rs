@@ -175,15 +175,19 @@ impl Cluster {
         let node_id = self.get_node_id();
         tokio::select! {
             biased;
-            _ = self.wait_for_map(|map| map.is_node_removed(node_id)) => Exit::Removed(format!(
-                "Peer {node_id} has been removed from its cluster, or replaced by a node with the \
-                 same address. To join as a new peer, start with an empty data directory"
-            )),
-            () = self.client.replication.wait_until_found_behind() => {
-                self.membership.prepare_rejoin().await;
-                Exit::Rejoin
+            _ = self.wait_for_map(|map| map.is_node_removed(node_id)) => {
+                if !self.membership.has_displaced_successor().await {
+                    return Exit::Removed(format!(
+                        "Peer {node_id} has been removed from its cluster, or replaced by a node \
+                         with the same address. To join as a new peer, start with an empty data \
+                         directory"
+                    ));
+                }
             }
+            () = self.client.replication.wait_until_found_behind() => {}
         }
+        self.membership.prepare_rejoin().await;
+        Exit::Rejoin
     }
 
     async fn admit_node(self, request: JoinRequest) -> Result<Arc<ShardMap>> {

@@ -5,6 +5,7 @@ use liveshard_shard_map::{Replica, ShardMap};
 
 use crate::{
     Membership,
+    discovery::{Probe, ProbeResponse, probe_address},
     identity::{Identity, Predecessor},
 };
 
@@ -45,6 +46,18 @@ impl Membership {
             )),
             None => (map.nodes.len() == 1).then(|| "the shard map".into()),
         }
+    }
+
+    /// Whether the map has a member whose address leads to this removed node. That member's disk
+    /// has then been rolled back to an earlier incarnation.
+    pub(crate) async fn has_displaced_successor(&self) -> bool {
+        let address = &self.options.location.peer_address;
+        (self.load_map().nodes.values()).any(|node| node.location.peer_address == *address)
+            && matches!(
+                probe_address(&self.transport, address, &Probe(None)).await,
+                Some(ProbeResponse::Member { announcement, .. })
+                    if announcement.node_id == self.node_id
+            )
     }
 
     /// Makes the next start join as a new incarnation.
