@@ -145,7 +145,7 @@ impl TestCluster {
         (shard.replicas.iter())
             .map(|replica| {
                 find_replica(replica.node_id)
-                    .ok_or_else(|| format!("{replica:?} of shard {} is not running", shard.key))
+                    .ok_or_else(|| format!("{replica:?} is not running in {shard:?}"))
             })
             .collect()
     }

@@ -49,6 +49,15 @@ pub enum Write {
     },
 }
 
+impl Write {
+    pub(crate) fn get_id(self) -> Option<WriteId> {
+        match self {
+            Self::Upsert(id) | Self::Update(id) | Self::UpdateIf { update_id: id, .. } => Some(id),
+            Self::Delete | Self::DeleteIf { .. } => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     Acknowledged,

@@ -5,13 +5,16 @@
 //! bounded step. If a read returned its id, it took effect before that read returned. Otherwise it
 //! can only have changed whether the key exists: it becomes pending at its call time, and takes
 //! effect when a later step cannot be explained without it.
+//!
+//! Values never recur, so the search also rejects a write at once if reads of the value that it
+//! overwrites remain.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use itertools::Itertools;
 use porcupine_rs::Model;
 
-use crate::{Action, Key, Operation, Outcome, Value, Violation, Write, WriteId};
+use crate::{Action, Key, Observation, Operation, Outcome, Value, Violation, Write, WriteId};
 
 const MAX_REPORTED_OPERATIONS: usize = 30;
 
@@ -27,47 +30,87 @@ enum Content {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Register {
     content: Content,
+    /// The reads of `content` that are not linearized yet, and those of any value of its upsert.
+    remaining_value_read_count: u32,
+    remaining_upsert_read_count: u32,
     pending_upsert_count: u32,
     pending_delete_count: u32,
     /// The `upsert_id` of each pending `Write::DeleteIf`, sorted.
     pending_delete_ids: Vec<WriteId>,
 }
 
+#[derive(Clone, Debug)]
+struct Step {
+    action: Action,
+    /// The result of an update, if a read returned it.
+    observed_value: Option<Value>,
+    /// The number of steps that read each value.
+    read_counts: Arc<BTreeMap<Value, u32>>,
+}
+
 impl Register {
-    /// Returns `None` if `action` is impossible in this state.
-    fn apply_action(&mut self, action: Action) -> Option<()> {
-        match action {
+    /// Returns `None` if `step` is impossible in this state.
+    fn apply_step(&mut self, step: &Step) -> Option<()> {
+        match step.action {
             Action::Read(Some(point)) => {
-                (self.content == Content::Present(point.value)).then_some(())?
+                self.require_value(point.value)?;
+                self.remaining_value_read_count -= 1;
+                self.remaining_upsert_read_count -= 1;
             }
             Action::Read(None) => self.require_absence()?,
             Action::ReadPresence => self.require_presence()?,
-            Action::Write(write, Outcome::Acknowledged) => self.apply_write(write)?,
+            Action::Write(write, Outcome::Acknowledged) => {
+                self.apply_write(write, &step.read_counts)?
+            }
             Action::Write(write, Outcome::Unknown) => self.add_pending_write(write),
             Action::Write(_, Outcome::Refused) => {}
         }
-        Some(())
+        step.observed_value
+            .map_or(Some(()), |value| self.require_value(value))
     }
 
-    fn apply_write(&mut self, write: Write) -> Option<()> {
+    fn apply_write(&mut self, write: Write, read_counts: &BTreeMap<Value, u32>) -> Option<()> {
+        let get_read_count = |value| read_counts.get(&value).copied().unwrap_or(0);
         match write {
             Write::Upsert(upsert_id) => {
-                self.content = Content::Present(Value {
+                self.clear_content()?;
+                let value = Value {
                     upsert_id,
                     update_id: None,
-                })
+                };
+                let upsert_values = value..=Value {
+                    upsert_id,
+                    update_id: Some(WriteId::MAX),
+                };
+                self.content = Content::Present(value);
+                self.remaining_value_read_count = get_read_count(value);
+                self.remaining_upsert_read_count = read_counts
+                    .range(upsert_values)
+                    .map(|(_, count)| count)
+                    .sum();
             }
             Write::UpdateIf { upsert_id, .. } | Write::DeleteIf { upsert_id }
                 if !self.has_upsert_id(upsert_id) => {}
             Write::Update(update_id) | Write::UpdateIf { update_id, .. } => {
                 self.require_presence()?;
                 if let Content::Present(value) = &mut self.content {
+                    (self.remaining_value_read_count == 0).then_some(())?;
                     value.update_id = Some(update_id);
+                    self.remaining_value_read_count = get_read_count(*value);
                 }
             }
-            Write::Delete | Write::DeleteIf { .. } => self.content = Content::Absent,
+            Write::Delete | Write::DeleteIf { .. } => self.clear_content()?,
         }
         Some(())
+    }
+
+    fn clear_content(&mut self) -> Option<()> {
+        self.content = Content::Absent;
+        (self.remaining_upsert_read_count == 0).then_some(())
+    }
+
+    fn require_value(&self, value: Value) -> Option<()> {
+        (self.content == Content::Present(value)).then_some(())
     }
 
     fn add_pending_write(&mut self, write: Write) {
@@ -104,23 +147,22 @@ impl Register {
         {
             self.pending_delete_count = self.pending_delete_count.checked_sub(1)?;
         }
-        self.content = Content::Absent;
-        Some(())
+        self.clear_content()
     }
 }
 
 impl Model for Register {
     type State = Self;
-    type Op = Action;
+    type Op = Step;
     type Metadata = ();
 
     fn init() -> Self {
         Self::default()
     }
 
-    fn step(state: &Self, action: &Action) -> (bool, Self) {
+    fn step(state: &Self, step: &Step) -> (bool, Self) {
         let mut state = state.clone();
-        (state.apply_action(*action).is_some(), state)
+        (state.apply_step(step).is_some(), state)
     }
 }
 
@@ -155,45 +197,85 @@ fn truncate_history(operations: &[Operation], end_time: u64) -> Vec<Operation> {
 }
 
 fn is_linearizable(operations: &[Operation]) -> bool {
-    let observation_times = find_first_observation_times(operations);
-    let bound_operation = |&Operation {
-                               interval,
-                               mut action,
-                           }| {
-        let mut return_time = interval.return_time;
-        if let Action::Write(write, Outcome::Unknown) = action {
-            return_time = interval.call_time;
-            if let Write::Upsert(id) | Write::Update(id) | Write::UpdateIf { update_id: id, .. } =
-                write
-                && let Some(&observation_time) = observation_times.get(&id)
-            {
-                action = Action::Write(write, Outcome::Acknowledged);
-                return_time = return_time.max(observation_time);
-            }
-        }
-        porcupine_rs::Operation::<Register> {
-            client_id: None,
-            call_time: interval.call_time as i64,
-            return_time: return_time as i64,
-            op: action,
-            metadata: None,
-        }
-    };
-    porcupine_rs::check_operations(&operations.iter().map(bound_operation).collect_vec())
-}
-
-fn find_first_observation_times(operations: &[Operation]) -> BTreeMap<WriteId, u64> {
-    let mut times = BTreeMap::new();
-    for operation in operations {
-        if let Action::Read(Some(point)) = operation.action {
-            for id in [Some(point.value.upsert_id), point.value.update_id]
-                .into_iter()
-                .flatten()
-            {
-                let time = times.entry(id).or_insert(u64::MAX);
-                *time = operation.interval.return_time.min(*time);
+    let operations = remove_implied_reads(operations);
+    let (mut read_counts, mut first_observations) = (BTreeMap::new(), BTreeMap::new());
+    for operation in &operations {
+        if let Action::Read(Some(Observation { value, .. })) = operation.action {
+            *read_counts.entry(value).or_default() += 1;
+            for id in value.update_id.into_iter().chain([value.upsert_id]) {
+                first_observations
+                    .entry(id)
+                    .or_insert((operation.interval.return_time, value));
             }
         }
     }
-    times
+    let read_counts = Arc::new(read_counts);
+    let is_deletion_condition = |upsert_id| {
+        operations.iter().any(|operation| match operation.action {
+            Action::Write(write, _) => write == Write::DeleteIf { upsert_id },
+            _ => false,
+        })
+    };
+    let to_step = |&Operation {
+                       interval,
+                       mut action,
+                   }| {
+        let (mut return_time, mut observed_value) = (interval.return_time, None);
+        if let Action::Write(write, outcome) = &mut action {
+            let observation = write.get_id().and_then(|id| first_observations.get(&id));
+            (*outcome, return_time) = match (*outcome, observation, *write) {
+                (Outcome::Refused, ..)
+                | (Outcome::Unknown, None, Write::Update(_) | Write::UpdateIf { .. }) => {
+                    return None;
+                }
+                (Outcome::Acknowledged, ..) => (Outcome::Acknowledged, return_time),
+                (Outcome::Unknown, Some(&(time, _)), _) => {
+                    (Outcome::Acknowledged, time.max(interval.call_time))
+                }
+                // Its id matters although no read returned it, so it stays unbounded.
+                (Outcome::Unknown, None, Write::Upsert(id)) if is_deletion_condition(id) => {
+                    (Outcome::Acknowledged, i64::MAX as u64)
+                }
+                (Outcome::Unknown, None, _) => (Outcome::Unknown, interval.call_time),
+            };
+            observed_value = observation
+                .map(|&(_, value)| value)
+                .filter(|value| value.update_id == write.get_id());
+        }
+        Some(porcupine_rs::Operation::<Register> {
+            client_id: None,
+            call_time: interval.call_time as i64,
+            return_time: return_time as i64,
+            op: Step {
+                action,
+                observed_value,
+                read_counts: read_counts.clone(),
+            },
+            metadata: None,
+        })
+    };
+    porcupine_rs::check_operations(&operations.iter().filter_map(to_step).collect_vec())
+}
+
+/// Sorts by return time, and omits each read whose interval contains that of an equal read.
+fn remove_implied_reads(operations: &[Operation]) -> Vec<Operation> {
+    let mut retained: Vec<Operation> = Vec::new();
+    for operation in operations
+        .iter()
+        .sorted_by_key(|operation| operation.interval.return_time)
+    {
+        let call_time = operation.interval.call_time;
+        let mut overlapping = retained
+            .iter()
+            .rev()
+            .take_while(|other| other.interval.return_time >= call_time);
+        if matches!(operation.action, Action::Write(..))
+            || !overlapping.any(|other| {
+                other.action == operation.action && other.interval.call_time >= call_time
+            })
+        {
+            retained.push(*operation);
+        }
+    }
+    retained
 }

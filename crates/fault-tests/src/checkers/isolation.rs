@@ -8,16 +8,20 @@ use tokio::time::sleep;
 
 use crate::{GUARANTEE_TIMEOUT, TestCluster, Workload};
 
-/// Moves every shard at once, holds the transfers on `failpoint`, and panics if a request fails,
-/// the maximum read latency doubles, or a metadata change takes longer than G4 allows.
+/// Moves every shard of `workload` at once and holds the transfers on `failpoint`. Panics if a
+/// request fails, if the maximum read latency of another collection doubles, or if a metadata
+/// change takes longer than G4 allows.
 ///
-/// The workload's clients must be running, the network latency must be constant, no fault may be
-/// active, and every shard needs a node that holds none of its replicas.
+/// The clients of `workload` must be running, no fault may be active, and every shard needs a node
+/// that holds none of its replicas.
 pub async fn check_transfer_isolation(cluster: &TestCluster, workload: &Workload, failpoint: &str) {
     let (name, hosts) = (workload.get_collection_name(), cluster.list_hosts());
+    let unaffected = Workload::create_collection(cluster, "unaffected", 4, 3).await;
+    unaffected.load_static_points(32).await;
+    unaffected.start_clients(4);
     workload.take_statistics();
     sleep(GUARANTEE_TIMEOUT).await;
-    let baseline = workload.take_statistics();
+    let baseline = unaffected.take_statistics();
 
     let _failpoints = hosts
         .iter()
@@ -68,11 +72,18 @@ pub async fn check_transfer_isolation(cluster: &TestCluster, workload: &Workload
         );
     }
 
-    let statistics = workload.take_statistics();
+    assert_eq!(
+        workload.take_statistics().errors,
+        [],
+        "G6: requests failed with {failpoint} held"
+    );
+    let statistics = unaffected.take_statistics();
     assert!(
         statistics.errors.is_empty()
             && statistics.max_read_latency < 2 * baseline.max_read_latency
             && 2 * statistics.read_count > baseline.read_count,
         "G3: with {failpoint} held, the clients had {statistics:?}, against the baseline {baseline:?}"
     );
+    unaffected.stop_clients().await;
+    unaffected.check_history();
 }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::{NodeId, ReplicaId, ShardKey};
+use liveshard_model::{NodeId, ReplicaId};
 use liveshard_shard_map::Shard;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -52,10 +52,16 @@ impl LogMonitor {
     }
 
     async fn sample_logs(self) {
-        let mut records = BTreeMap::<ShardKey, ShardRecord>::new();
+        // A restore founds a new group for its shard, so a founding replica identifies a log.
+        let mut records = BTreeMap::<ReplicaId, ShardRecord>::new();
         loop {
             for shard in self.cluster.load_latest_map().iter_shards() {
-                self.check_shard(shard, records.entry(shard.key).or_default());
+                self.check_shard(
+                    shard,
+                    records
+                        .entry(shard.founding_replicas[0].replica_id)
+                        .or_default(),
+                );
             }
             sleep(SAMPLE_INTERVAL).await;
         }

@@ -1,10 +1,10 @@
 //! Old and empty disks. They are injected only where every Raft group keeps a majority of intact
 //! voters; any other loss needs an operator who accepts it.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use liveshard_model::NodeId;
-use liveshard_shard_map::Replica;
+use liveshard_model::{NodeId, Service};
+use liveshard_shard_map::{Replica, Shard};
 use liveshard_simulator::DiskImage;
 use tokio::time::sleep;
 
@@ -82,14 +82,41 @@ impl Run {
                 transfer.compute_new_replicas(),
             ]
         }));
-        let is_lost = |voter: &&Replica| {
-            voter.node_id == node_id
-                || self.monitor.has_lost_disk(voter.node_id)
-                || map.is_node_removed(voter.node_id)
-        };
         map.nodes.len() >= 3
             && voter_sets
                 .iter()
-                .all(|voters| 2 * voters.iter().filter(is_lost).count() < voters.len())
+                .all(|voters| self.has_intact_majority(voters, Some(node_id)))
+    }
+
+    fn has_intact_majority(&self, voters: &[Replica], next_lost_id: Option<NodeId>) -> bool {
+        let map = self.cluster.load_latest_map();
+        let is_lost = |&id: &NodeId| {
+            Some(id) == next_lost_id || self.monitor.has_lost_disk(id) || map.is_node_removed(id)
+        };
+        2 * voters
+            .iter()
+            .map(|voter| voter.node_id)
+            .filter(is_lost)
+            .count()
+            < voters.len()
+    }
+
+    /// A collection that is created on fewer than three nodes, after one of them has lost its disk
+    /// and before the cluster knows, never has a majority. The operator deletes it.
+    pub(super) async fn delete_collections_founded_on_lost_disks(&self) {
+        for collection in self.cluster.load_latest_map().collections.values() {
+            let lacks_majority = |shard: &Arc<Shard>| {
+                shard.replicas == shard.founding_replicas
+                    && !self.has_intact_majority(&shard.replicas, None)
+            };
+            if collection.name != COLLECTION_NAME && collection.shards.iter().any(lacks_majority) {
+                self.cluster
+                    .retry_request(|node| {
+                        let name = collection.name.clone();
+                        async move { node.delete_collection(&name, true).await }
+                    })
+                    .await;
+            }
+        }
     }
 }

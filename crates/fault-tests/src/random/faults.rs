@@ -27,7 +27,12 @@ const DISK_OPERATIONS: [DiskOperation; 4] = [
     DiskOperation::Metadata,
 ];
 const FAILPOINTS: &[&str] = &[
+    "cluster.fetch_checkpoint",
     "cluster.publish_map",
+    "restore.begin",
+    "restore.decide",
+    "snapshot.link_checkpoint",
+    "snapshot.read_range",
     "storage.compaction",
     "storage.flush",
     "storage.index_fields",
@@ -44,6 +49,7 @@ const FAILPOINTS: &[&str] = &[
     "transfer.enter_joint",
     "transfer.fetch_manifest",
     "transfer.publish",
+    "transfer.read_chunk",
     "transfer.rename",
     "transfer.replace",
     "transfer.retire",

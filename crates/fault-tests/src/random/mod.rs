@@ -6,6 +6,7 @@ mod faults;
 mod names;
 mod operator;
 mod partitions;
+mod snapshots;
 mod supervisor;
 
 use std::{
@@ -63,6 +64,7 @@ struct Scenario {
     checks_isolation: bool,
     swaps_aliases: bool,
     recreates_collection: bool,
+    restores_snapshots: bool,
     trains_codebook: bool,
 }
 
@@ -80,6 +82,7 @@ impl Scenario {
             checks_isolation: host_count > 3 && simulation.generate_bool(0.1),
             swaps_aliases: simulation.generate_bool(0.25),
             recreates_collection: simulation.generate_bool(0.25),
+            restores_snapshots: simulation.generate_bool(0.25),
             trains_codebook: simulation.generate_bool(0.05),
         }
     }
@@ -152,8 +155,9 @@ impl Run {
             .load_static_points(simulation.generate_in_range(8..100))
             .await;
         if scenario.checks_isolation {
-            simulation.get_network().set_latency_ms(1..=1);
-            workload.start_clients(4);
+            // Far above the clock resolution of 1 ms, so that latencies have meaningful ratios.
+            simulation.get_network().set_latency_ms(4..=6);
+            workload.start_clients(1);
             let failpoint = cluster
                 .choose_item(SLOW_TRANSFER_FAILPOINTS)
                 .expect("the list is not empty");
@@ -198,11 +202,13 @@ impl Run {
             self.send_operator_requests(),
             self.check_alias_swaps(),
             self.check_recreated_collection(),
+            self.check_snapshots(),
             load_training_points,
         );
         tracing::info!("all faults have ended");
         self.workload.stop_clients().await;
         self.wait_for_all_processes().await;
+        self.delete_collections_founded_on_lost_disks().await;
         self.workload.finish_and_check().await;
     }
 }

@@ -36,18 +36,28 @@ impl Run {
         }
     }
 
-    /// Sends `request` to a random host, and disconnects after a timeout.
     pub(super) async fn send_request<T, F>(&self, request: impl FnOnce(Arc<Node>) -> F) -> Result<T>
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        timeout(
-            REQUEST_TIMEOUT,
-            self.cluster.choose_host().run_request(request),
-        )
-        .await
-        .map_err(|_| Error::UnknownOutcome(format!("no response within {REQUEST_TIMEOUT:?}")))?
+        self.send_request_with_timeout(REQUEST_TIMEOUT, request)
+            .await
+    }
+
+    /// Sends `request` to a random host, and disconnects after `duration`.
+    pub(super) async fn send_request_with_timeout<T, F>(
+        &self,
+        duration: Duration,
+        request: impl FnOnce(Arc<Node>) -> F,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        timeout(duration, self.cluster.choose_host().run_request(request))
+            .await
+            .map_err(|_| Error::UnknownOutcome(format!("no response within {duration:?}")))?
     }
 
     async fn run_operation(&self, operation: Operation) -> Result<()> {

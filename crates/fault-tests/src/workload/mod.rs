@@ -32,7 +32,7 @@ pub struct Workload {
 struct State {
     history: History,
     last_write_id: WriteId,
-    /// Every key that an upsert was sent for, with the id of the last such upsert.
+    /// Every key that an upsert was sent for, with the id of the last acknowledged one, or 0.
     last_upsert_ids: BTreeMap<Key, WriteId>,
     static_point_count: u64,
     in_flight_write_count: usize,
@@ -135,7 +135,7 @@ impl Workload {
     }
 
     /// Returns the keys in `range` that may exist.
-    fn list_keys(&self, range: impl std::ops::RangeBounds<Key>) -> Vec<Key> {
+    pub fn list_keys(&self, range: impl std::ops::RangeBounds<Key>) -> Vec<Key> {
         self.state
             .lock()
             .last_upsert_ids

@@ -23,11 +23,10 @@ impl Workload {
     /// Applies `write` to the distinct `keys` in one request, and returns its highest log index.
     /// The future must not be dropped, or the history lacks the write.
     pub async fn write_keys(&self, host: &Host, keys: &[Key], write: Write) -> Result<u64> {
-        if let Write::Upsert(id) = write {
-            self.state
-                .lock()
-                .last_upsert_ids
-                .extend(keys.iter().map(|&key| (key, id)));
+        if let Write::Upsert(_) = write {
+            for &key in keys {
+                self.state.lock().last_upsert_ids.entry(key).or_default();
+            }
         }
         let (name, request) = (self.collection_name, create_write_request(keys, write));
         self.state.lock().in_flight_write_count += 1;
@@ -37,6 +36,12 @@ impl Workload {
             .await;
         tracing::debug!(host = host.index, name, ?keys, ?write, ?interval, ?result);
         self.state.lock().in_flight_write_count -= 1;
+        if let (Write::Upsert(id), Ok(_)) = (write, &result) {
+            self.state
+                .lock()
+                .last_upsert_ids
+                .extend(keys.iter().map(|&key| (key, id)));
+        }
         let outcome = match (&result, keys) {
             (Ok(_), _) => Outcome::Acknowledged,
             (Err(Error::Unavailable(_)), _)
@@ -136,6 +141,24 @@ impl Workload {
             .history
             .record_count(interval, keys, count);
         Ok(count)
+    }
+
+    /// Records that a snapshot, created during `interval`, was restored as `records`.
+    pub fn record_snapshot(&self, interval: Interval, records: &[Record]) {
+        let keys = self.list_keys(..);
+        let points = records.iter().map(parse_record).map(|(key, point)| {
+            (
+                key,
+                Observation {
+                    version: None,
+                    ..point
+                },
+            )
+        });
+        self.state
+            .lock()
+            .history
+            .record_read(interval, keys, points);
     }
 
     /// The target is the last vector of a random mutable key, so that results include such keys.

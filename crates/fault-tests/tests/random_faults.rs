@@ -1,0 +1,40 @@
+//! Fixed seeds of the random fault test. The `liveshard-fault-tests` binary runs any others.
+
+use liveshard_fault_tests::run_random_faults;
+
+const SEEDS_PER_TEST: u64 = 25;
+
+fn run_seed_batch(batch_index: u64) {
+    let seeds = batch_index * SEEDS_PER_TEST..(batch_index + 1) * SEEDS_PER_TEST;
+    let summaries = seeds.map(run_random_faults);
+    let request_count: u64 = summaries
+        .map(|summary| summary.read_count.min(summary.write_count))
+        .sum();
+    assert!(
+        request_count > 50 * SEEDS_PER_TEST,
+        "only {request_count} reads or writes succeeded"
+    );
+}
+
+#[test]
+fn guarantees_hold_for_seed_batch_0() {
+    run_seed_batch(0);
+}
+
+#[test]
+fn guarantees_hold_for_seed_batch_1() {
+    run_seed_batch(1);
+}
+
+#[test]
+fn guarantees_hold_for_seed_batch_2() {
+    run_seed_batch(2);
+}
+
+#[test]
+fn same_seed_gives_same_trace() {
+    let run_seeds = || (100..108).map(run_random_faults).collect::<Vec<_>>();
+    let summaries = run_seeds();
+    assert_eq!(summaries, run_seeds());
+    assert_ne!(summaries[0].trace_hash, summaries[1].trace_hash);
+}
