@@ -7,6 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Duration,
 };
 
 use futures::{FutureExt, future::Shared};
@@ -255,6 +256,15 @@ impl Replication {
     /// the data directory and join as a new node.
     pub async fn wait_until_found_behind(&self) {
         self.0.context.stamps.found_behind.cancelled().await;
+    }
+
+    /// Resolves `wait_until_found_behind`, for a caller that has its own proof.
+    pub fn mark_as_behind(&self) {
+        self.0.context.stamps.mark_as_behind();
+    }
+
+    pub fn get_rebuild_delay(&self) -> Duration {
+        self.0.context.options.rebuild_delay
     }
 
     pub(crate) fn find_group(&self, replica_id: ReplicaId) -> Option<Group> {

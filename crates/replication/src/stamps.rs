@@ -209,6 +209,11 @@ impl Stamps {
         }
     }
 
+    pub fn mark_as_behind(&self) {
+        self.file.lock().is_behind = true;
+        self.found_behind.cancel();
+    }
+
     fn handle_announcement(&self, from: NodeId, announcement: Announcement) {
         if !self.accept_stamp(from, announcement.stamp) {
             return;
@@ -234,8 +239,7 @@ impl Stamps {
         }
         if verdict.is_behind {
             tracing::error!(peer = %from, self.start_sequence, "the WAL is older than one that this node used before");
-            self.file.lock().is_behind = true;
-            self.found_behind.cancel();
+            self.mark_as_behind();
         } else {
             let mut verification = self.verification.lock();
             verification.witnesses.insert(from);

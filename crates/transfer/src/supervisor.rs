@@ -1,13 +1,14 @@
 //! The task that owns one replica, from its creation or install until it is retired.
 
-use std::{convert::Infallible, future::pending, sync::Arc};
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use liveshard_model::{Error, Result};
-use liveshard_replica::{ShardReplica, ShardTable};
+use liveshard_replica::{ShardReplica, ShardTable, to_member};
 use liveshard_replication::Group;
 use liveshard_shard_map::{Collection, Replica, Shard, ShardMap};
 use liveshard_storage::{Manifest, ReplicaStore};
 use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     context::Context,
@@ -21,6 +22,7 @@ use crate::{
 
 /// Bounds the delay of a cutover whose target has restarted.
 const MAX_WARMED_BYTES: u64 = 4 << 30;
+const MAP_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Supervisor {
     context: Arc<Context>,
@@ -76,6 +78,7 @@ impl Supervisor {
     async fn maintain_replica(&mut self) -> Infallible {
         // The files of an earlier process may have left the page cache.
         let is_cache_cold = self.staging.has_directory().await.unwrap_or(true);
+        self.refresh_map_if_sole_voter().await;
         loop {
             let result = match self.start_replica(is_cache_cold).await {
                 Ok(replica) => self.run_until_reinstall(&replica).await,
@@ -87,6 +90,33 @@ impl Supervisor {
             };
             if let Err(error) = result {
                 self.installer.handle_failure(error).await;
+            }
+        }
+    }
+
+    /// A restarted sole voter has no other voter to ask whether its disk is old, and it may have
+    /// forgotten the voters that were added since. Only the current map shows them (G8).
+    async fn refresh_map_if_sole_voter(&self) {
+        let Context {
+            cluster,
+            replication,
+            ..
+        } = &*self.context;
+        if self.shard.replicas == [self.member]
+            && replication
+                .list_stored_groups()
+                .contains(&self.member.replica_id)
+        {
+            let read_map = async {
+                while cluster.read_linearizable_map().await.is_err() {
+                    sleep(MAP_RETRY_DELAY).await;
+                }
+            };
+            if timeout(replication.get_rebuild_delay(), read_map)
+                .await
+                .is_err()
+            {
+                tracing::warn!("starting the sole voter without a current map");
             }
         }
     }
@@ -192,6 +222,7 @@ impl Supervisor {
         let (target, needs_checkpoint) = (self.installer.get_target(), watch::Sender::new(false));
         let manifest = tokio::select! {
             biased;
+            never = detect_forgotten_voters(&context, replica) => match never {},
             never = follow_map(&context, replica) => match never {},
             never = repair_files(&context, target, replica.get_store(), &needs_checkpoint) => match never {},
             manifest = self.stage_replacement(replica.get_group(), needs_checkpoint.subscribe()) => manifest,
@@ -286,6 +317,28 @@ impl Supervisor {
         );
         self.running_replica = None;
     }
+}
+
+/// The map adds a voter to a sole voter only after that one has stored the joint configuration.
+/// If the map has such a voter and the log does not, the node's disk has been rolled back.
+async fn detect_forgotten_voters(context: &Context, replica: &ShardReplica) -> Infallible {
+    let member = replica.get_group().get_member();
+    let contradicts_log = |map: &ShardMap| {
+        let configuration = replica.get_group().get_status().effective_configuration;
+        configuration.list_voters().eq([member])
+            && configuration
+                .origin
+                .iter()
+                .all(|origin| origin.map_version <= map.version)
+            && map.get_shard(replica.get_key()).is_some_and(|shard| {
+                shard.find_member(member.node_id).map(to_member) == Some(member)
+                    && shard.list_node_ids() != [member.node_id]
+            })
+    };
+    context.cluster.wait_for_map(contradicts_log).await;
+    tracing::error!("the log lacks voters that the map has added");
+    context.replication.mark_as_behind();
+    pending().await
 }
 
 fn is_authoritative(map: &ShardMap, target: Target) -> bool {
