@@ -67,6 +67,14 @@ impl TestCluster {
             "pending {:?}",
             map.pending_rebinds
         );
+        require!(
+            map.restores.is_empty(),
+            "unfinished restores {:?}",
+            Vec::from_iter(map.restores.keys())
+        );
+        for (id, snapshot) in &map.snapshots {
+            require!(snapshot.publication.is_some(), "unfinished snapshot {id}");
+        }
         for host in &hosts {
             let (name, version) = (
                 host.machine.get_name(),
@@ -188,14 +196,19 @@ async fn poll_condition(check_condition: impl AsyncFn() -> Result<(), String>) {
 }
 
 fn check_files(host: &Host, map: &ShardMap) -> Result<(), String> {
-    let replica_directories: Vec<PathBuf> = map
+    let live_directories: Vec<PathBuf> = map
         .iter_node_members(host.get_node_id())
         .map(|(_, _, replica)| Path::new("replicas").join(replica.replica_id.to_string()))
+        .chain(
+            map.snapshots
+                .keys()
+                .map(|id| Path::new("snapshots").join(id.to_string())),
+        )
         .collect();
-    for directory in ["outdated", "replicas", "staging", "trash"] {
+    for directory in ["outdated", "replicas", "snapshots", "staging", "trash"] {
         for path in host.machine.get_disk().list_files(directory) {
             require!(
-                replica_directories
+                live_directories
                     .iter()
                     .any(|directory| path.starts_with(directory)),
                 "{} has leaked {}",

@@ -1,5 +1,5 @@
-//! Old and empty disks. They are injected only where every Raft group keeps a majority of intact
-//! voters; any other loss needs an operator who accepts it.
+//! Old and empty disks. They are injected only where the cluster and every Raft group keep an intact
+//! majority; any other loss needs an operator who accepts it.
 
 use std::{sync::Arc, time::Duration};
 
@@ -82,7 +82,12 @@ impl Run {
                 transfer.compute_new_replicas(),
             ]
         }));
-        map.nodes.len() >= 3
+        let lost_count = map
+            .nodes
+            .keys()
+            .filter(|&&id| id == node_id || self.monitor.has_lost_disk(id))
+            .count();
+        2 * lost_count < map.nodes.len()
             && voter_sets
                 .iter()
                 .all(|voters| self.has_intact_majority(voters, Some(node_id)))
