@@ -214,7 +214,7 @@ impl BackupStore {
     pub(crate) async fn open_backup(&self, name: &str) -> Result<Arc<dyn ChunkSource>> {
         let plan = self.read_complete_plan(name).await?;
         Ok(Arc::new(BackupSource {
-            objects: self.objects.clone(),
+            store: self.clone(),
             plan,
         }))
     }
@@ -414,7 +414,7 @@ impl BackupStore {
 }
 
 struct BackupSource {
-    objects: Arc<dyn ObjectStore>,
+    store: BackupStore,
     plan: BackupPlan,
 }
 
@@ -431,11 +431,18 @@ impl ChunkSource for BackupSource {
             get_file_path(uploader, file.hash),
             file.get_chunk_range(chunk_index),
         );
-        let chunk = self
-            .objects
-            .get_range(&path, range)
-            .await
-            .map_err(convert_error)?;
+        let result = self.store.objects.get_range(&path, range).await;
+        // A range past the end of a truncated object would otherwise count as an outage.
+        if result.is_err()
+            && let Some(size_bytes) = self.store.find_object_size(&path).await?
+            && size_bytes != file.size_bytes
+        {
+            return Err(Error::Internal(format!(
+                "Object {path} has {size_bytes} bytes, expected {}",
+                file.size_bytes
+            )));
+        }
+        let chunk = result.map_err(convert_error)?;
         file.verify_chunk(chunk_index, &chunk)?;
         Ok(chunk)
     }

@@ -216,22 +216,26 @@ fn damaged_backup_fails_verification_and_aborts_its_restore() {
         let host = fixture.cluster.get_host(0);
         let backup = create_backup(host.clone()).await.unwrap();
         let object = fixture.list_objects("files").await.remove(0);
-        fixture.objects.delete(&object.location).await.unwrap();
-        let messages = verify_backup(&host, &backup).await.unwrap();
-        assert!(
-            messages.len() == 1 && messages[0].contains("has no object"),
-            "{messages:?}"
-        );
-        fixture
-            .objects
-            .put(&object.location, vec![0; object.size as usize].into())
-            .await
-            .unwrap();
-        let messages = verify_backup(&host, &backup).await.unwrap();
-        assert!(
-            messages.len() == 1 && messages[0].contains("is corrupt"),
-            "{messages:?}"
-        );
+        for (size_bytes, expected_text) in [
+            (None, "has no object"),
+            (Some(0), "has 0 bytes"),
+            (Some(object.size as usize), "is corrupt"),
+        ] {
+            fixture.objects.delete(&object.location).await.unwrap();
+            if let Some(size_bytes) = size_bytes {
+                let content = vec![0; size_bytes].into();
+                fixture
+                    .objects
+                    .put(&object.location, content)
+                    .await
+                    .unwrap();
+            }
+            let messages = verify_backup(&host, &backup).await.unwrap();
+            assert!(
+                messages.len() == 1 && messages[0].contains(expected_text),
+                "{messages:?}"
+            );
+        }
 
         let error = restore_target(host, RestoreInput::Backup { name: backup.name })
             .await

@@ -344,3 +344,41 @@ fn deleting_the_target_aborts_its_restore() {
         cluster.wait_for_convergence().await;
     });
 }
+
+#[test]
+fn replaced_group_with_a_stale_map_serves_no_read() {
+    run_simulation(7, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 100).await;
+        let cluster = &fixture.cluster;
+        let snapshot = Snapshot::create(cluster.get_host(0), None).await.unwrap();
+        Workload::create_collection(cluster, TARGET, SHARD_COUNT, 1).await;
+        let decision_failpoints = fixture.hold_failpoints("restore.decide");
+        let id = begin_restore(&cluster.get_host(0), snapshot.to_location()).await;
+        wait_for_hit(&decision_failpoints).await;
+
+        let shards = &cluster.get_collection(TARGET).shards;
+        let (stale_hosts, current_hosts): (Vec<_>, Vec<_>) = (cluster.list_hosts().into_iter())
+            .partition(|host| {
+                shards
+                    .iter()
+                    .any(|shard| host.find_replica(shard.key).is_some())
+            });
+        let map_failpoints: Vec<_> = (stale_hosts.iter())
+            .map(|host| {
+                host.machine
+                    .get_failpoints()
+                    .hold_failpoint("cluster.publish_map")
+            })
+            .collect();
+        drop(decision_failpoints);
+        wait_for_outcome(&fixture, id).await.unwrap();
+        let result = current_hosts[0]
+            .run_request(async |node| node.count_points(TARGET, Filter::default()).await)
+            .await;
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        drop(map_failpoints);
+        fixture
+            .check_target(&fixture.read_points(SOURCE).await)
+            .await;
+    });
+}
