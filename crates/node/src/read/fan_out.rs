@@ -163,14 +163,20 @@ impl<O: ReadOperation> FanOut<'_, O> {
     ) -> StepResult<O::Output> {
         let router = &self.context.read_router;
         let mut primary = pin!(self.read_with_failover(assignment, exclusions));
-        if !self.operation.is_hedged() {
-            return primary.await;
+        let mut is_hedge_allowed = false;
+        if self.operation.is_hedged() {
+            if let Ok(result) = timeout(router.get_hedge_delay(), &mut primary).await {
+                return result;
+            }
+            is_hedge_allowed = router.try_spend_hedge_tokens();
         }
-        if let Ok(result) = timeout(router.get_hedge_delay(), &mut primary).await {
-            return result;
-        }
-        if !router.try_spend_hedge_tokens() {
-            return primary.await;
+        // A node with a stalled disk still sends heartbeats, so nothing else ends the attempt.
+        if !is_hedge_allowed {
+            let slow_nodes = exclusions.iter().filter(|node| node.cause.is_none());
+            let stall_delay = router.get_stall_delay(slow_nodes.count());
+            if let Ok(result) = timeout(stall_delay, &mut primary).await {
+                return result;
+            }
         }
         let exclusions = [
             exclusions,

@@ -19,6 +19,9 @@ const LATENCY_WINDOW_READ_COUNT: u32 = 256;
 /// Each completed read earns one token, so hedges add at most 5% to the load.
 const HEDGE_COST_TOKENS: u32 = 20;
 const MAX_HEDGE_TOKENS: u32 = 64 * HEDGE_COST_TOKENS;
+const MIN_STALL_DELAY: Duration = Duration::from_secs(1);
+/// The stall delay as a multiple of the hedge delay, and its growth per slow node.
+const STALL_DELAY_FACTOR: u32 = 8;
 
 /// The shards that one node serves for a read.
 pub(super) struct Assignment {
@@ -149,6 +152,14 @@ impl ReadRouter {
 
     pub(super) fn get_hedge_delay(&self) -> Duration {
         MIN_HEDGE_DELAY.max(self.state.lock().mean_latency * HEDGE_DELAY_FACTOR)
+    }
+
+    /// After this delay any read is hedged, regardless of the budget. It grows with the mean
+    /// latency, so that overload adds no hedges, and with the `slow_node_count` of the read, so
+    /// that a long scan rarely runs on a third replica.
+    pub(super) fn get_stall_delay(&self, slow_node_count: usize) -> Duration {
+        let delay = MIN_STALL_DELAY.max(self.get_hedge_delay() * STALL_DELAY_FACTOR);
+        delay * (1 + STALL_DELAY_FACTOR * slow_node_count as u32)
     }
 
     /// Returns whether the budget allows one more hedge.
