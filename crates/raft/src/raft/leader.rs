@@ -1,5 +1,7 @@
 //! Appending, replicating and committing entries.
 
+use liveshard_model::TransferId;
+
 use super::{Effect, MAX_SILENT_AUDIT_COUNT, Raft, Rejection, handover::Handover};
 use crate::{Body, Entry, LogId, MAX_APPEND_BYTES, Member, Message, Payload, progress::Progress};
 
@@ -14,6 +16,8 @@ pub(super) struct Leadership {
     /// thus learns that its removal has committed.
     pub progress: Vec<Progress>,
     pub handover: Option<Handover>,
+    /// A transfer, and the entry that its new voters must acknowledge before its joint stage.
+    pub joint_probe: Option<(TransferId, u64)>,
 }
 
 impl Raft {

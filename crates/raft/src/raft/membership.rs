@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use liveshard_model::TransferId;
+
 use super::{Raft, Rejection};
 use crate::{Change, Configuration, Decision, Payload, configuration::is_majority};
 
@@ -21,7 +23,7 @@ impl Raft {
         let is_settled = self.has_committed_in_term()
             && *current == self.log.get_committed_configuration().configuration
             && !current.is_joint();
-        if !is_settled || (next.is_joint() && !self.can_enter_joint(&next)) {
+        if !is_settled || (next.is_joint() && !self.probe_voters(change.transfer_id, &next)) {
             return Err(Rejection::NotReady);
         }
         self.append_configuration(&next);
@@ -69,13 +71,33 @@ impl Raft {
         }
     }
 
-    /// Returns whether `joint` could commit without waiting for a catch-up or for a dead voter.
-    fn can_enter_joint(&self, joint: &Configuration) -> bool {
+    /// Returns whether `joint` could commit without waiting for a catch-up or for a dead voter. A
+    /// voter that has just died, or whose disk has stalled, still appears to be caught up, so the
+    /// new voters must first make an empty entry durable (F20).
+    fn probe_voters(&mut self, transfer_id: TransferId, joint: &Configuration) -> bool {
+        let leadership = self.leadership.as_mut().expect("the replica leads");
+        let probe = leadership.joint_probe.take();
+        if !self.have_voters_caught_up(joint, 0) {
+            return false;
+        }
+        let index = match probe {
+            Some((probed_id, index)) if probed_id == transfer_id => index,
+            _ => self.append_entry(Payload::default()).index,
+        };
+        let leadership = self.leadership.as_mut().expect("the replica leads");
+        leadership.joint_probe = Some((transfer_id, index));
+        self.have_voters_caught_up(joint, index)
+    }
+
+    /// Considers every added voter and a majority of the new voters.
+    fn have_voters_caught_up(&self, joint: &Configuration, min_durable_index: u64) -> bool {
         let is_caught_up = |voter| {
-            voter == self.member
-                || self
-                    .list_progress()
-                    .any(|progress| progress.member == voter && progress.is_caught_up(&self.log))
+            (voter == self.member && self.log.durable_index >= min_durable_index)
+                || self.list_progress().any(|progress| {
+                    progress.member == voter
+                        && progress.is_caught_up(&self.log)
+                        && progress.match_index >= min_durable_index
+                })
         };
         let mut added_voters = joint
             .incoming_voters
