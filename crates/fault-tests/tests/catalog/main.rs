@@ -2,6 +2,11 @@
 //! catalog. `SCENARIO_SEED` selects another schedule.
 
 mod blocking;
+mod corruption;
 mod crashes;
+mod membership;
+mod operations;
+mod resources;
+mod routing;
 mod scenario;
 mod writes;

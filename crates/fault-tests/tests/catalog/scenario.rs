@@ -1,16 +1,17 @@
 //! A cluster with one loaded collection and running clients, and the steps that tests share.
 
-use std::{ops::Deref, sync::Arc, time::Duration};
+use std::{fmt::Debug, ops::Deref, sync::Arc, time::Duration};
 
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, Host, RECOVERY_TIMEOUT, TestCluster, Workload};
 use liveshard_history::{Key, Write};
 use liveshard_model::{
-    JsonObject, Payload, Result, Service, ShardId, ShardOperation, UpdateCollection,
+    CollectionStatus, Error, JsonObject, Payload, Result, Service, ShardId, ShardOperation,
+    UpdateCollection,
 };
 use liveshard_node::NodeOptions;
 use liveshard_replica::ShardReplica;
 use liveshard_runtime::Failpoint;
-use liveshard_shard_map::Shard;
+use liveshard_shard_map::{Shard, TransferOutcome, TransferStage};
 use liveshard_simulator::{SimulatedNetwork, run_simulation, wait_until};
 use tokio::time::{sleep, timeout};
 
@@ -178,13 +179,6 @@ impl Scenario {
         hosts
     }
 
-    /// Returns the running hosts other than `excluded_hosts`.
-    pub fn list_other_hosts(&self, excluded_hosts: &[&Host]) -> Vec<Host> {
-        let mut hosts = self.list_running_hosts();
-        hosts.retain(|host| excluded_hosts.iter().all(|other| other.index != host.index));
-        hosts
-    }
-
     pub async fn find_metadata_leader(&self) -> Host {
         loop {
             let info = self
@@ -235,6 +229,21 @@ impl Scenario {
                 |node| async move { node.change_shard(COLLECTION, shard_id, operation).await },
             )
             .await
+    }
+
+    pub async fn drop_replica(&self, host: &Host) -> Result<()> {
+        let node_id = host.get_node_id();
+        self.change_shard(0, ShardOperation::DropReplica { node_id })
+            .await
+    }
+
+    /// Returns at the instant at which `leader` appends a joint configuration.
+    pub async fn wait_for_joint_entry(&self, leader: &Host) {
+        let mut statuses = self.get_replica(leader).get_group().subscribe_status();
+        statuses
+            .wait_for(|status| status.effective_configuration.is_joint())
+            .await
+            .unwrap();
     }
 
     /// Also changes the tuning parameters, so that every call changes the configuration.
@@ -292,10 +301,6 @@ impl Scenario {
         self.get_network().heal_partitions();
         sleep(GUARANTEE_TIMEOUT).await;
         self.wait_for_convergence().await;
-        self.discard_errors().await;
-    }
-
-    pub async fn discard_errors(&self) {
         self.restart_clients().await;
         self.workload.take_statistics();
     }
@@ -321,6 +326,63 @@ impl Scenario {
             self.workload.search_keys(host, &SCRIPTED_KEYS),
         );
         retrieved.and(scrolled).and(counted).and(found).map(drop)
+    }
+
+    /// Waits until the running replicas have purged their logs beyond the current last entry.
+    pub async fn wait_for_log_purge(&self) {
+        let key = self.get_shard(0).key;
+        let replicas = Vec::from_iter(
+            self.list_hosts()
+                .iter()
+                .filter_map(|host| host.find_replica(key)),
+        );
+        let iterate_progress = || {
+            replicas
+                .iter()
+                .map(|replica| replica.get_group().get_progress())
+        };
+        let last_index = iterate_progress()
+            .map(|progress| progress.last_index)
+            .max()
+            .unwrap();
+        wait_for_condition(|| {
+            iterate_progress().all(|progress| progress.purged_index > last_index + 10)
+        })
+        .await;
+    }
+
+    pub async fn wait_for_indexing(&self) {
+        self.retry_request(|node| async move {
+            let info = node.get_collection_info(COLLECTION).await?;
+            match info.status {
+                CollectionStatus::Green => Ok(()),
+                _ => Err(Error::Unavailable(format!("{info:?}"))),
+            }
+        })
+        .await;
+    }
+
+    pub async fn wait_until_empty(&self, host: &Host) {
+        let node_id = host.get_node_id();
+        wait_for_condition(|| self.load_latest_map().iter_node_members(node_id).count() == 0).await;
+    }
+
+    pub async fn drain_host(&self, host: &Host) {
+        let node_id = host.get_node_id();
+        self.choose_operator_host()
+            .run_request(|node| async move { node.set_node_draining(node_id, true).await })
+            .await
+            .unwrap();
+        self.wait_until_empty(host).await;
+    }
+
+    /// Sends the request to another host, because a removed node exits.
+    pub async fn remove_host(&self, host: &Host, force: bool) {
+        let node_id = host.get_node_id();
+        self.get_host((host.index + 1) % self.list_hosts().len())
+            .run_request(|node| async move { node.remove_node(node_id, force).await })
+            .await
+            .unwrap();
     }
 
     pub fn hold_on_all_hosts(&self, name: &'static str) -> Probe {
@@ -358,6 +420,18 @@ impl Move<'_> {
         self.start_transfer().await;
         probe.wait_for_hits(1).await;
         probe
+    }
+
+    pub async fn start_and_await_abort_reason(&self) -> String {
+        let _probe = self.start_and_hold("transfer.retire").await;
+        let transfer = self.scenario.get_shard(self.shard_index).transfer.clone();
+        match transfer.unwrap().stage {
+            TransferStage::Finishing {
+                outcome: TransferOutcome::Aborted { reason },
+                ..
+            } => reason,
+            stage => panic!("the transfer is in stage {stage:?}, expected an abort"),
+        }
     }
 
     pub async fn abort_transfer(&self) {
@@ -451,4 +525,15 @@ pub fn wait_for_condition(condition: impl FnMut() -> bool) -> impl Future<Output
 
 pub async fn sleep_seconds(seconds: f64) {
     sleep(Duration::from_secs_f64(seconds)).await;
+}
+
+#[track_caller]
+pub fn assert_error_contains(result: Result<impl Debug>, expected_text: &str) {
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains(expected_text), "{message}");
+}
+
+#[track_caller]
+pub fn assert_unavailable(result: Result<impl Debug>) {
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
 }

@@ -1,0 +1,91 @@
+//! Routine operations and single failures fail no request.
+
+use crate::scenario::*;
+
+#[test]
+fn dead_node_is_rebuilt() {
+    Layout::new(6, 8)
+        .with_rebuilds()
+        .run_scenario(async |scenario| {
+            let host = scenario.find_metadata_leader().await;
+            host.machine.cut_power();
+            scenario.wait_until_empty(&host).await;
+        });
+}
+
+#[test]
+fn node_is_drained_and_removed() {
+    for replication_factor in 1..=3 {
+        Layout::new(5, 6)
+            .with_replication_factor(replication_factor)
+            .run_scenario(async |scenario| {
+                let host = scenario.find_metadata_leader().await;
+                scenario.drain_host(&host).await;
+                scenario.remove_host(&host, false).await;
+                wait_for_condition(|| host.get_exit().is_some()).await;
+            });
+    }
+}
+
+#[test]
+fn dead_node_is_removed_by_force() {
+    Layout::new(4, 4).run_scenario(async |scenario| {
+        let host = scenario.find_metadata_leader().await;
+        host.machine.kill_process();
+        scenario.remove_host(&host, true).await;
+        scenario.wait_until_empty(&host).await;
+    });
+}
+
+#[test]
+fn replication_factor_rises_and_falls() {
+    Layout::new(5, 3).run_scenario(async |scenario| {
+        for replication_factor in [5, 1, 2] {
+            scenario.update_collection(Some(replication_factor)).await;
+            scenario.wait_for_convergence().await;
+            assert_eq!(
+                scenario.get_shard(0).replicas.len() as u32,
+                replication_factor
+            );
+        }
+    });
+}
+
+#[test]
+fn leader_replicas_are_dropped_until_one_remains() {
+    Layout::new(3, 1).run_scenario(async |scenario| {
+        let drop_leader = async || {
+            scenario
+                .drop_replica(&scenario.list_replica_hosts(0)[0])
+                .await
+        };
+        drop_leader().await.unwrap();
+        drop_leader().await.unwrap();
+        assert_error_contains(drop_leader().await, "only replica");
+    });
+}
+
+#[test]
+fn rolling_restart_hands_over_every_leadership() {
+    Layout::new(3, 6).run_scenario(async |scenario| {
+        for host in scenario.list_hosts() {
+            let node = host.get_node();
+            host.machine
+                .run_task(async move { node.prepare_shutdown().await })
+                .await;
+            let table = host
+                .get_node()
+                .get_reconciler()
+                .unwrap()
+                .load_table()
+                .clone();
+            assert!(
+                table
+                    .values()
+                    .all(|replica| !replica.get_group().get_status().is_leader)
+            );
+            host.restart_process();
+            wait_for_condition(|| host.is_ready()).await;
+        }
+    });
+}
