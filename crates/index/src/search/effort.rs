@@ -23,7 +23,7 @@ impl Effort {
     /// The lowest default effort. Calibration only raises it.
     pub fn new(params: VectorParams) -> Self {
         Self {
-            late_fraction: 0.03,
+            late_fraction: 0.026,
             confidence: 1.35,
             metric_deviation: match params.distance {
                 // The value for Gaussian coordinate differences.
