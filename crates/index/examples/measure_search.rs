@@ -2,6 +2,11 @@
 //!
 //! `cargo run --release -p liveshard-index --example measure_search -- --help`
 
+#![allow(
+    clippy::disallowed_methods,
+    reason = "a benchmark uses real threads and clocks"
+)]
+
 #[path = "../tests/index/dataset.rs"]
 mod dataset;
 #[path = "../tests/index/sharded_index.rs"]

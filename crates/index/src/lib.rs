@@ -26,8 +26,8 @@ pub use encoding::EncodedVector;
 pub use kernels::{compute_score, normalize_vector};
 pub use ranking::ProbePlan;
 pub use search::{
-    Candidate, CandidateRequest, LazyFilter, Postings, ShardPostings, find_candidates,
-    find_candidates_lazily,
+    AbandonReason, Candidate, CandidateRequest, LazyFilter, Postings, ShardPostings,
+    find_candidates, try_find_candidates,
 };
 pub use segment::PostingSegment;
 pub use training::{

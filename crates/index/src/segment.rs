@@ -164,6 +164,12 @@ impl<'a> Sections<'a> {
     }
 
     #[inline]
+    pub fn prefetch_primary_location(&self, ordinal: usize) {
+        prefetch_address(self.primary_lists.as_ptr().wrapping_add(ordinal));
+        prefetch_address(self.primary_entries.as_ptr().wrapping_add(ordinal));
+    }
+
+    #[inline]
     pub fn get_primary_entry(&self, ordinal: usize) -> &'a [u8] {
         self.get_entry(self.primary_entries[ordinal] as usize)
     }

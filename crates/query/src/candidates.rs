@@ -4,14 +4,18 @@ use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 use itertools::Itertools;
 use liveshard_index::{
-    Candidate, CandidateRequest, LazyFilter, ShardPostings, find_candidates, find_candidates_lazily,
+    AbandonReason, Candidate, CandidateRequest, LazyFilter, ShardPostings, try_find_candidates,
 };
 use liveshard_model::SearchEffort;
 use liveshard_payload_index::ROW_TEST_COST_NS;
 use liveshard_rows::RowSet;
 use liveshard_storage::{PostingGroup, VectorColumn};
 
-use crate::{SearchRequest, batch_reader::iterate_shard_rows, selection::Selection};
+use crate::{
+    SearchRequest,
+    batch_reader::iterate_shard_rows,
+    selection::{MAX_INLINE_COST_NS, Selection},
+};
 
 /// Approximate costs: of reading and scoring one vector, of scoring one code, and of an unfiltered
 /// index search per requested result at the default effort.
@@ -60,22 +64,35 @@ pub(crate) async fn collect_candidates(
         cost_ns += rows.iter().map(RowSet::len).sum::<usize>() as f64 * CODE_COST_NS;
     }
     let request = request.clone();
-    let job = move |selection: &Selection| {
+    let job = move |selection: &Selection, max_cost_ns| {
         let planner = Planner {
             selection,
             request: &request,
             limit,
+            max_cost_ns,
             columns: iterate_columns(selection, &request).collect(),
         };
-        match matching_rows {
-            Some(rows) => planner.search_rows(&rows),
-            None => planner.search_lazily().unwrap_or_else(|| {
-                let matches = selection.find_possible_matches().into_iter();
-                planner.search_rows(&matches.map(|matches| matches.possible_rows).collect_vec())
-            }),
+        match &matching_rows {
+            Some(rows) => planner.search_rows(rows),
+            None => match planner.search_lazily() {
+                Err(AbandonReason::FilterTooSelective) => {
+                    let matches = selection.find_possible_matches().into_iter();
+                    planner.search_rows(&matches.map(|matches| matches.possible_rows).collect_vec())
+                }
+                result => result,
+            },
         }
     };
-    selection.run_job(cost_ns, job).await
+    // `cost_ns` is that of a typical query. A much harder one restarts on the pool.
+    if cost_ns <= MAX_INLINE_COST_NS
+        && let Ok(candidates) = job(selection, 2 * MAX_INLINE_COST_NS as u64)
+    {
+        return candidates;
+    }
+    let result = selection.run_job(f64::INFINITY, move |selection| job(selection, u64::MAX));
+    result
+        .await
+        .expect("a search of known matches without a cost limit completes")
 }
 
 /// The cost of `collect_candidates` and of rescoring its result.
@@ -124,6 +141,7 @@ struct Planner<'a> {
     selection: &'a Selection,
     request: &'a SearchRequest,
     limit: usize,
+    max_cost_ns: u64,
     columns: Vec<(usize, &'a VectorColumn)>,
 }
 
@@ -135,9 +153,8 @@ struct GroupRows<'a> {
 }
 
 impl Planner<'_> {
-    /// Tests the filter only on rows whose codes score well. Returns `None` if it is cheaper to
-    /// materialize all matches.
-    fn search_lazily(&self) -> Option<CandidateSet> {
+    /// Tests the filter only on rows whose codes score well.
+    fn search_lazily(&self) -> Result<CandidateSet, AbandonReason> {
         let is_filtered = !self.selection.filter.is_empty();
         let materialization_cost_ns = self.selection.estimate.materialization_cost_ns;
         let lazy_cost_ns = LAZY_FILTER_COST_NS * scale_limit(self.request.effort, self.limit)
@@ -152,7 +169,7 @@ impl Planner<'_> {
                 && lazy_cost_ns + (unindexed_count * ROW_TEST_COST_NS) as f64
                     > materialization_cost_ns)
         {
-            return None;
+            return Err(AbandonReason::FilterTooSelective);
         }
         let filters = is_filtered.then(|| self.selection.bind_lazily());
         let is_match = |shard_index, row| {
@@ -183,13 +200,13 @@ impl Planner<'_> {
             };
             (shard_index, rows)
         });
-        Some(CandidateSet {
+        Ok(CandidateSet {
             indexed,
             scanned: scanned.collect(),
         })
     }
 
-    fn search_rows(&self, allowed_rows: &[RowSet]) -> CandidateSet {
+    fn search_rows(&self, allowed_rows: &[RowSet]) -> Result<CandidateSet, AbandonReason> {
         let restrict_rows =
             |shard_index: usize, rows| intersect_rows(&allowed_rows[shard_index], rows);
         let allowed_count: usize = allowed_rows.iter().map(RowSet::len).sum();
@@ -199,10 +216,10 @@ impl Planner<'_> {
             let scanned = self.columns.iter().map(|&(shard_index, column)| {
                 (shard_index, restrict_rows(shard_index, column.get_rows()))
             });
-            return CandidateSet {
+            return Ok(CandidateSet {
                 indexed: Vec::new(),
                 scanned: scanned.collect(),
-            };
+            });
         }
         let groups = self.columns.iter().flat_map(|&(shard_index, column)| {
             let groups = column.get_posting_groups();
@@ -217,15 +234,13 @@ impl Planner<'_> {
                 },
             })
         });
-        CandidateSet {
-            indexed: self
-                .search_groups(groups, None)
-                .expect("only a lazy search is abandoned"),
+        Ok(CandidateSet {
+            indexed: self.search_groups(groups, None)?,
             scanned: self
                 .iterate_unindexed_rows()
                 .map(|(shard_index, rows)| (shard_index, restrict_rows(shard_index, rows)))
                 .collect(),
-        }
+        })
     }
 
     /// Runs one index search per codebook version, since their estimates are not comparable.
@@ -233,7 +248,7 @@ impl Planner<'_> {
         &self,
         groups: impl Iterator<Item = GroupRows<'a>>,
         lazy_filter: Option<LazyFilter>,
-    ) -> Option<Vec<Candidate>> {
+    ) -> Result<Vec<Candidate>, AbandonReason> {
         let mut groups_by_codebook = BTreeMap::<_, Vec<_>>::new();
         for entry in groups {
             groups_by_codebook
@@ -261,30 +276,22 @@ impl Planner<'_> {
                     allowed_rows: &entry.rows,
                 })
                 .collect_vec();
-            let found = match lazy_filter {
-                Some(filter) => {
-                    let is_match = |entry_index: usize, row| {
-                        (filter.is_match)(entries[entry_index].shard_index, row)
-                    };
-                    find_candidates_lazily(
-                        codebook,
-                        &request,
-                        &shards,
-                        LazyFilter {
-                            is_match: &is_match,
-                            ..filter
-                        },
-                    )?
-                }
-                None => find_candidates(codebook, &request, &shards),
+            let is_match = |entry_index: usize, row| {
+                lazy_filter
+                    .is_none_or(|filter| (filter.is_match)(entries[entry_index].shard_index, row))
             };
+            let filter = lazy_filter.map(|filter| LazyFilter {
+                is_match: &is_match,
+                ..filter
+            });
+            let found = try_find_candidates(codebook, &request, &shards, filter, self.max_cost_ns)?;
             candidates.extend(found.into_iter().map(|candidate| Candidate {
                 shard_index: entries[candidate.shard_index].shard_index,
                 row: candidate.row,
             }));
         }
         candidates.sort_unstable();
-        Some(candidates)
+        Ok(candidates)
     }
 
     fn iterate_unindexed_rows(&self) -> impl Iterator<Item = (usize, &RowSet)> {

@@ -62,19 +62,36 @@ pub fn find_candidates(
     request: &CandidateRequest,
     shards: &[ShardPostings],
 ) -> Vec<Candidate> {
-    search_postings(codebook, codebook.effort, request, shards, None)
-        .expect("only a lazy filter abandons a search")
+    try_find_candidates(codebook, request, shards, None, u64::MAX)
+        .expect("only a lazy filter or a cost limit abandons a search")
 }
 
-/// Like `find_candidates`, for the allowed rows that also match `filter`. Returns `None` once it
-/// would be cheaper to compute all matches and pass them to `find_candidates`.
-pub fn find_candidates_lazily(
+/// Why `try_find_candidates` stopped without a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AbandonReason {
+    /// It is cheaper to compute all matches of the filter and to search with those.
+    FilterTooSelective,
+    CostLimitExceeded,
+}
+
+/// Like `find_candidates`, for the allowed rows that also match `filter`, and only while the
+/// estimated cost stays below `max_cost_ns`. No caller can know the cost beforehand: a query that
+/// is unrelated to the data scans every code.
+pub fn try_find_candidates(
     codebook: &Codebook,
     request: &CandidateRequest,
     shards: &[ShardPostings],
-    filter: LazyFilter,
-) -> Option<Vec<Candidate>> {
-    search_postings(codebook, codebook.effort, request, shards, Some(filter))
+    filter: Option<LazyFilter>,
+    max_cost_ns: u64,
+) -> Result<Vec<Candidate>, AbandonReason> {
+    search_postings(
+        codebook,
+        codebook.effort,
+        request,
+        shards,
+        filter,
+        max_cost_ns,
+    )
 }
 
 pub fn search_postings(
@@ -83,9 +100,10 @@ pub fn search_postings(
     request: &CandidateRequest,
     shards: &[ShardPostings],
     filter: Option<LazyFilter>,
-) -> Option<Vec<Candidate>> {
+    max_cost_ns: u64,
+) -> Result<Vec<Candidate>, AbandonReason> {
     if request.limit == 0 {
-        return Some(Vec::new());
+        return Ok(Vec::new());
     }
     let effort = match request.effort {
         SearchEffort::Scaled(percent) => default_effort.scale_by_percent(percent),
@@ -94,15 +112,15 @@ pub fn search_postings(
     let query = codebook.space.prepare_query(request.query);
     let sources = sources::Sources::new(shards);
     if request.effort == SearchEffort::Exact || sources.match_count <= request.limit {
-        return filter.is_none().then(|| sources.list_allowed_rows());
+        return match filter {
+            None => Ok(sources.list_allowed_rows()),
+            Some(_) => Err(AbandonReason::FilterTooSelective),
+        };
     }
     let mut scanner = Scanner::new(codebook, &query, &sources, effort, request.limit, filter);
-    if !Prober::new(&mut scanner, request.probe_plan).probe_until_converged() {
-        if filter.is_some() {
-            return None;
-        }
-        scanner = Scanner::new(codebook, &query, &sources, effort, request.limit, None);
+    if !Prober::new(&mut scanner, request.probe_plan).probe_until_converged(max_cost_ns)? {
+        scanner = Scanner::new(codebook, &query, &sources, effort, request.limit, filter);
         scanner.scan_allowed_rows();
     }
-    Some(scanner.select_candidates())
+    Ok(scanner.select_candidates())
 }

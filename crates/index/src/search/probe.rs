@@ -1,5 +1,6 @@
 //! Probes lists in growing rounds, until further lists stop contributing good rows.
 
+use super::AbandonReason;
 use super::scanner::{EntryOrigin, NO_PROBE, Scanner};
 use super::sources::FlatRowSet;
 use crate::ProbePlan;
@@ -62,14 +63,14 @@ impl<'a, 'b> Prober<'a, 'b> {
     }
 
     /// Returns false if scanning all matches is cheaper than continuing.
-    pub fn probe_until_converged(mut self) -> bool {
+    pub fn probe_until_converged(mut self, max_cost_ns: u64) -> Result<bool, AbandonReason> {
         let list_count = self.scanner.codebook.get_list_count();
         let first_count = self.choose_first_probe_count().min(list_count);
         let mut probe_count = first_count;
         // The expected final probe count, as a multiple of `probe_count`.
         let mut expected_growth = 2.0;
         let mut previous_ratio = 0.0;
-        while self.is_probing_cheaper(expected_growth * probe_count as f32) {
+        while self.is_probing_cheaper(expected_growth * probe_count as f32, max_cost_ns)? {
             let lists = self.add_probes(probe_count);
             self.scan_lists(&lists);
             let late_ratio = self
@@ -83,13 +84,13 @@ impl<'a, 'b> Prober<'a, 'b> {
             // A sudden fall of the ratio is more often sampling noise than convergence.
             let is_converged = late_ratio <= tolerance && previous_ratio <= 1.5 * MAX_LATE_RATIO;
             if is_converged || probe_count == list_count {
-                return true;
+                return Ok(true);
             }
             previous_ratio = late_ratio;
             expected_growth = (late_ratio / MAX_LATE_RATIO).powi(2).clamp(1.0, 3.0);
             probe_count = list_count.min(probe_count + probe_count / 2);
         }
-        false
+        Ok(false)
     }
 
     /// Neighbors spread over more lists when lists are numerous or have few matches. The constants
@@ -110,7 +111,11 @@ impl<'a, 'b> Prober<'a, 'b> {
 
     /// Compares the cost of `probe_count` probes with that of scanning all matches. The constants
     /// are approximate nanoseconds. They affect only speed.
-    fn is_probing_cheaper(&self, probe_count: f32) -> bool {
+    fn is_probing_cheaper(
+        &self,
+        probe_count: f32,
+        max_cost_ns: u64,
+    ) -> Result<bool, AbandonReason> {
         let Scanner {
             sources, codebook, ..
         } = *self.scanner;
@@ -127,17 +132,20 @@ impl<'a, 'b> Prober<'a, 'b> {
         let scan_ns =
             match_count * (5.0 + entry_ns) + centroid_ns * list_count.min(2.0 * match_count);
         let probing_ns = probe_count * list_ns;
-        match self.scanner.filter {
-            None => probing_ns < scan_ns,
-            Some(filter) => {
-                // Knowing the matches would avoid the work that was spent on rejected rows.
-                let call_count = self.scanner.filter_call_count as f32;
-                let rejected_fraction =
-                    self.scanner.filter_rejection_count as f32 / call_count.max(1.0);
-                let avoidable_ns = rejected_fraction * (probing_ns + 30.0 * call_count);
-                avoidable_ns.max(probing_ns - scan_ns) <= filter.materialization_cost_ns as f32
+        if let Some(filter) = self.scanner.filter {
+            // Knowing the matches would avoid the work that was spent on rejected rows.
+            let call_count = self.scanner.filter_call_count as f32;
+            let rejected_fraction =
+                self.scanner.filter_rejection_count as f32 / call_count.max(1.0);
+            let avoidable_ns = rejected_fraction * (probing_ns + 30.0 * call_count);
+            if avoidable_ns.max(probing_ns - scan_ns) > filter.materialization_cost_ns as f32 {
+                return Err(AbandonReason::FilterTooSelective);
             }
         }
+        if probing_ns.min(scan_ns) > max_cost_ns as f32 {
+            return Err(AbandonReason::CostLimitExceeded);
+        }
+        Ok(probing_ns < scan_ns || self.scanner.filter.is_some())
     }
 
     /// Extends the scanner's probes to `probe_count`, and returns the added lists.

@@ -222,19 +222,34 @@ impl<'a> Scanner<'a> {
                 self.reserve_probe(list as ListId);
             }
         }
+        let mut rows = Vec::with_capacity(BATCH_LEN);
         for (source, source_index) in self.sources.segments.iter().zip(0..) {
             source.visit_allowed_rows(|_, ordinal| {
-                let probe_index = self.reserve_probe(source.sections.primary_lists[ordinal]);
-                self.queue_entry(
-                    source.sections.get_primary_entry(ordinal),
-                    EntryOrigin {
-                        source_index,
-                        probe_index,
-                    },
-                );
+                source.sections.prefetch_primary_location(ordinal);
+                rows.push((source_index, ordinal));
+                if rows.len() == BATCH_LEN {
+                    self.queue_primary_entries(&rows);
+                    rows.clear();
+                }
             });
         }
+        self.queue_primary_entries(&rows);
         self.scan_queued_entries();
+    }
+
+    /// `rows` holds source indexes and ordinals.
+    fn queue_primary_entries(&mut self, rows: &[(u32, usize)]) {
+        for &(source_index, ordinal) in rows {
+            let sections = &self.sources.segments[source_index as usize].sections;
+            let probe_index = self.reserve_probe(sections.primary_lists[ordinal]);
+            self.queue_entry(
+                sections.get_primary_entry(ordinal),
+                EntryOrigin {
+                    source_index,
+                    probe_index,
+                },
+            );
+        }
     }
 
     pub fn select_candidates(mut self) -> Vec<Candidate> {

@@ -180,7 +180,7 @@ impl Benchmark {
             postings: vec![Postings::Segment(&self.segment)],
             allowed_rows: &self.rows,
         };
-        search_postings(&self.codebook, effort, &request, &[shard], None)
+        search_postings(&self.codebook, effort, &request, &[shard], None, u64::MAX)
             .into_iter()
             .flatten()
             .map(|candidate| self.set.load_vector(candidate.row as usize))

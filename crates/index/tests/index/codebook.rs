@@ -1,3 +1,8 @@
+#![allow(
+    clippy::disallowed_methods,
+    reason = "determinism is tested on real threads"
+)]
+
 use liveshard_index::{DRIFT_SAMPLE_SIZE, JobRunner, TrainingSample, is_training_due};
 use liveshard_model::VectorParams;
 

@@ -1,5 +1,7 @@
 use clap::ValueEnum;
-use liveshard_index::{CandidateRequest, LazyFilter, find_candidates, find_candidates_lazily};
+use liveshard_index::{
+    AbandonReason, CandidateRequest, LazyFilter, find_candidates, try_find_candidates,
+};
 use liveshard_model::SearchEffort;
 
 use super::sharded_index::ShardedIndex;
@@ -233,11 +235,12 @@ fn lazy_filter_finds_common_matches_and_gives_up_on_rare_ones() {
             is_match: &|_, row| row % modulus == 0,
             materialization_cost_ns,
         };
-        find_candidates_lazily(
+        try_find_candidates(
             &fixture.codebook,
             &create_request(query, 10),
             &shards,
-            filter,
+            Some(filter),
+            u64::MAX,
         )
         .map(|candidates| fixture.index.to_ids(&candidates))
     };
@@ -250,7 +253,10 @@ fn lazy_filter_finds_common_matches_and_gives_up_on_rare_ones() {
     assert!(results.iter().flatten().all(is_match));
     let matching_ids: Vec<usize> = fixture.all_ids.iter().copied().filter(is_match).collect();
     assert!(fixture.compute_recall(&results, &matching_ids, 10) >= 0.95);
-    assert_eq!(search_lazily(&queries[0], 10_000, 200_000), None);
+    assert_eq!(
+        search_lazily(&queries[0], 10_000, 200_000),
+        Err(AbandonReason::FilterTooSelective)
+    );
     assert!(search_lazily(&queries[0], 10_000, u64::MAX).unwrap().len() >= 10);
 }
 
@@ -316,4 +322,23 @@ fn zero_vectors_and_an_outlier_do_not_displace_neighbors() {
         let fixture = Fixture::new(Dataset::new(distance, vectors, QUERY_COUNT), 4000);
         fixture.assert_default_recall(&fixture.all_ids, 10);
     }
+}
+
+#[test]
+fn cost_limit_abandons_only_an_expensive_search() {
+    let fixture = Fixture::from_clusters();
+    let row_sets = fixture.index.to_row_sets(&fixture.all_ids);
+    let shards = fixture.index.list_postings(&row_sets);
+    let try_search =
+        |request| try_find_candidates(&fixture.codebook, &request, &shards, None, 400_000);
+    let request = create_request(&fixture.dataset.queries[0], 10);
+    assert_eq!(
+        try_search(request),
+        Ok(find_candidates(&fixture.codebook, &request, &shards))
+    );
+    let request = CandidateRequest {
+        limit: 5000,
+        ..request
+    };
+    assert_eq!(try_search(request), Err(AbandonReason::CostLimitExceeded));
 }

@@ -121,11 +121,16 @@ fn plan_search(
     request: QueryRequest,
 ) -> TargetResult<SearchRequest> {
     let collection = &target.collection;
-    // Ranking the centroids here saves work only if several nodes would otherwise each do it.
+    // Ranking the centroids here saves work only if three or more nodes would each do it.
     let is_local = |shard: &Arc<Shard>| shard.find_replica(context.cluster.get_node_id()).is_some();
     let is_plan_shared = request.effort != SearchEffort::Exact
-        && collection.shards.len() > 1
-        && !collection.shards.iter().all(is_local);
+        && collection.shards.len() > 2
+        && 2 * collection
+            .shards
+            .iter()
+            .filter(|shard| is_local(shard))
+            .count()
+            < collection.shards.len();
     let codebook = is_plan_shared
         .then(|| context.get_codebook(collection, &request.vector_name))
         .flatten();
