@@ -1,0 +1,70 @@
+"""Runs `liveshard dev` as a child process."""
+
+import contextlib
+import os
+import random
+import re
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+from qdrant_client import QdrantClient
+
+NODE_COUNT = 3
+PORTS_PER_NODE = 10
+TIMEOUT_SECONDS = 120
+DEFAULT_BINARY_PATH = Path(__file__).parents[2] / "target/debug/liveshard"
+
+
+def find_base_port() -> int:
+    """Returns the start of a free port range below the ephemeral ports."""
+    for base_port in random.sample(range(10_000, 11_970, NODE_COUNT * PORTS_PER_NODE), 50):
+        with contextlib.suppress(OSError):
+            for port in range(base_port, base_port + NODE_COUNT * PORTS_PER_NODE):
+                socket.create_server(("127.0.0.1", port)).close()
+            return base_port
+    raise RuntimeError("no free port range from 10000 to 12000")
+
+
+class DevCluster:
+    def __init__(self, data_directory: Path) -> None:
+        self.data_directory = data_directory
+        self.base_port = find_base_port()
+
+    def start_nodes(self) -> None:
+        command = [
+            os.environ.get("LIVESHARD_BINARY", DEFAULT_BINARY_PATH),
+            "dev",
+            f"--nodes={NODE_COUNT}",
+            f"--data-dir={self.data_directory}",
+            f"--base-port={self.base_port}",
+        ]
+        self.process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+        self.node_pids: list[int] = []
+        for line in self.process.stdout:
+            self.node_pids += map(int, re.findall(r" pid (\d+) ", line))
+            if len(self.node_pids) == NODE_COUNT:
+                return
+        raise RuntimeError(f"liveshard dev exited with status {self.process.wait()}")
+
+    def stop_nodes(self) -> None:
+        self.process.terminate()
+        self.process.communicate(timeout=TIMEOUT_SECONDS)
+
+    def kill_nodes(self) -> None:
+        for pid in self.node_pids:
+            os.kill(pid, signal.SIGKILL)
+        self.process.communicate(timeout=TIMEOUT_SECONDS)
+
+    def connect_client(self, node_index: int, protocol: str) -> QdrantClient:
+        port = self.base_port + node_index * PORTS_PER_NODE
+        return QdrantClient(
+            host="127.0.0.1",
+            port=port,
+            grpc_port=port + 1,
+            prefer_grpc=protocol == "grpc",
+            timeout=TIMEOUT_SECONDS,
+            # A shared subchannel would keep its reconnection delay from before a restart.
+            grpc_options={"grpc.use_local_subchannel_pool": 1},
+        )
