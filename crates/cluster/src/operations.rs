@@ -55,11 +55,26 @@ impl Cluster {
         })?;
         self.submit_command(command).await?;
         if let ShardOperation::DropReplica { node_id } = operation {
-            let dropped = self.wait_for_map(|map| {
-                (map.get_shard(shard_key)).is_none_or(|shard| shard.find_member(node_id).is_none())
-            });
-            // After the timeout, the drop is still queued behind another transfer of the shard.
-            let _ = timeout(METADATA_TIMEOUT / 4, dropped).await;
+            let has_member = |map: &ShardMap| {
+                (map.get_shard(shard_key)).is_some_and(|shard| shard.find_member(node_id).is_some())
+            };
+            let is_aborted = |map: &ShardMap| {
+                (map.get_shard(shard_key))
+                    .is_some_and(|shard| shard.find_replica(node_id).is_some())
+                    && (map.iter_undecided_transfers(shard_key))
+                        .all(|(_, request)| request.removed_node_id != Some(node_id))
+            };
+            let ended = self.wait_for_map(|map| !has_member(map) || is_aborted(map));
+            // After the timeout, the drop still waits for another transfer or for a slow replica.
+            if timeout(METADATA_TIMEOUT / 4, ended)
+                .await
+                .is_ok_and(|map| is_aborted(&map))
+            {
+                return Err(Error::Unavailable(format!(
+                    "The drop of the replica of shard {} on peer {node_id} was aborted, because the remaining replicas would have no live majority",
+                    shard_key.shard_id
+                )));
+            }
         }
         Ok(())
     }

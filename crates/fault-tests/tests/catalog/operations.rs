@@ -66,6 +66,22 @@ fn leader_replicas_are_dropped_until_one_remains() {
 }
 
 #[test]
+fn one_of_two_concurrent_drops_of_the_last_replicas_fails() {
+    Layout::new(3, 1)
+        .with_replication_factor(2)
+        .run_scenario(async |scenario| {
+            let [first, second] = scenario.get_replica_hosts();
+            let results = futures::join!(
+                scenario.drop_replica(&first),
+                scenario.drop_replica(&second)
+            );
+            assert_eq!(results.0.is_err(), scenario.has_replica(&first));
+            assert_eq!(results.1.is_err(), scenario.has_replica(&second));
+            assert_error_contains(results.0.and(results.1), "was aborted");
+        });
+}
+
+#[test]
 fn rolling_restart_hands_over_every_leadership() {
     Layout::new(3, 6).run_scenario(async |scenario| {
         for host in scenario.list_hosts() {
