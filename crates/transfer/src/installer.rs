@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use liveshard_model::{Error, NodeId, Result};
-use liveshard_shard_map::{Command, ShardMap, Transfer};
+use liveshard_shard_map::{ShardMap, Transfer};
 use liveshard_storage::{Manifest, StoredCodebook};
 use tokio::time::{Instant, sleep};
 
@@ -13,6 +13,7 @@ use crate::{
     peer::{PeerCheckpoint, Target},
     snapshot_sources::prepend_seed,
     staging::Staging,
+    stalls::request_abort,
 };
 
 /// A transfer is aborted after this many errors other than `Error::Unavailable`.
@@ -142,9 +143,7 @@ impl Installer {
                 cluster.get_node_id(),
                 self.attempt_count
             );
-            let command = Command::abort_transfer(self.target.shard_key, transfer_id, &reason);
-            let result = cluster.submit_command(command).await;
-            tracing::warn!(%transfer_id, reason, ?result, "requested the abort of the transfer");
+            request_abort(&self.context, self.target.shard_key, transfer_id, &reason).await;
         }
         let backoff = MIN_RETRY_DELAY * 2u32.saturating_pow(self.failure_count.saturating_sub(1));
         sleep(backoff.max(outage_duration / 10).min(MAX_RETRY_DELAY)).await;

@@ -20,6 +20,7 @@ mod scrub;
 mod shard_recovery;
 mod snapshot_sources;
 mod staging;
+mod stalls;
 mod supervisor;
 #[cfg(test)]
 mod test_files;

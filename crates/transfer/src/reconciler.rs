@@ -32,6 +32,7 @@ use crate::{
     scrub::scrub_files,
     shard_recovery,
     staging::Staging,
+    stalls::abort_stalled_installs,
     supervisor::Supervisor,
 };
 
@@ -80,6 +81,9 @@ impl Reconciler {
             .detach();
         runtime
             .spawn_task(delete_unused_codebooks(context.clone()))
+            .detach();
+        runtime
+            .spawn_task(abort_stalled_installs(context.clone()))
             .detach();
         Self(context)
     }

@@ -166,6 +166,25 @@ fn f04_slow_transfer_outlasts_every_timeout() {
 }
 
 #[test]
+fn f04_transfer_to_a_reachable_target_with_a_stalled_disk_is_aborted() {
+    Layout::new(3, 1)
+        .with_replication_factor(2)
+        .run_scenario(async |scenario| {
+            let transfer = scenario.plan_move(0);
+            let probe = transfer.start_and_hold("transfer.write_chunk").await;
+            transfer.target.machine.get_disk().hold_all_operations();
+            drop(probe);
+            scenario.assert_service().await;
+            // Without writes, the log retention limit never ends the transfer.
+            scenario.workload.stop_clients().await;
+            sleep_seconds(900.0).await;
+            scenario.workload.start_clients(1);
+            transfer.assert_abort().await;
+            transfer.target.machine.get_disk().release_operations();
+        });
+}
+
+#[test]
 fn shard_map_advances_on_each_node_whose_disk_and_bulk_reads_are_held() {
     for host_index in 0..4 {
         Layout::new(4, 4).run_scenario(async |scenario| {

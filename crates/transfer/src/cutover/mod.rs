@@ -8,11 +8,9 @@ use liveshard_replication::{Change, ChangeStep, Decision, GroupStatus, Member, S
 use liveshard_shard_map::{Command, NodeState, Replica, Shard, TransferEvent, TransferStage};
 use tokio::time::sleep;
 
-use crate::context::Context;
+use crate::{context::Context, stalls::abort_stalled_cutovers};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// A joint configuration that commits nothing for one to two times this long is aborted.
-const JOINT_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The preferred leader must stay connected for one to two times this long before it takes over.
 const HANDOVER_DELAY_MS: u64 = 10_000;
 
@@ -30,7 +28,7 @@ pub(crate) async fn follow_map(context: &Context, replica: &ShardReplica) -> Inf
     let mut statuses = replica.get_group().subscribe_status();
     let mut current_step = None;
     let mut execution = pin!(repeat_step(context, replica, None));
-    let mut stall_detection = pin!(abort_stalled_transfers(context, replica));
+    let mut stall_detection = pin!(abort_stalled_cutovers(context, replica));
     loop {
         let step = apply_map(context, replica);
         if step != current_step {
@@ -43,35 +41,6 @@ pub(crate) async fn follow_map(context: &Context, replica: &ShardReplica) -> Inf
             _ = statuses.changed() => {}
             never = &mut execution => match never {},
             never = &mut stall_detection => match never {},
-        }
-    }
-}
-
-/// Returns the shard to its old voters if the new ones block it (G5). The controller sees only
-/// unreachable nodes, not a stalled disk or a broken link between two replicas. Every replica
-/// checks, because the blocked shard may have no leader.
-async fn abort_stalled_transfers(context: &Context, replica: &ShardReplica) -> Infallible {
-    let (key, group) = (replica.get_key(), replica.get_group());
-    let mut statuses = group.subscribe_status();
-    let find_stall = || {
-        let (map, status) = (context.cluster.load_map(), group.get_status());
-        let (transfer, progress) = (map.get_shard(key)?.transfer.as_ref()?, group.get_progress());
-        (transfer.is_running()
-            && status.effective_configuration.get_stage(transfer.id) == Some(Stage::Joint)
-            && (status.leader.is_none() || progress.commit_index < progress.last_index))
-            .then_some((transfer.id, progress.commit_index))
-    };
-    loop {
-        let joint = statuses.wait_for(|status| status.effective_configuration.is_joint());
-        drop(joint.await.expect("the group owns the sender"));
-        let previous_stall = find_stall();
-        sleep(JOINT_STALL_TIMEOUT).await;
-        if let Some((transfer_id, _)) = previous_stall.filter(|_| previous_stall == find_stall()) {
-            let reason =
-                format!("The joint configuration committed no entry for {JOINT_STALL_TIMEOUT:?}");
-            let command = Command::abort_transfer(key, transfer_id, &reason);
-            let result = context.cluster.submit_command(command).await;
-            tracing::warn!(%transfer_id, reason, ?result, "requested the abort of the transfer");
         }
     }
 }
