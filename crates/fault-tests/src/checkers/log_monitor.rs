@@ -8,6 +8,7 @@ use std::{
 };
 
 use liveshard_model::{NodeId, ReplicaId};
+use liveshard_replica::to_member;
 use liveshard_shard_map::Shard;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -28,7 +29,7 @@ struct ShardRecord {
     /// The highest commit index that a replica has reported, and that replica's term at the time.
     commit_index: u64,
     commit_term: u64,
-    /// For each member, `commit_index` before the member was added to the map.
+    /// For the target of each transfer, the last commit index before it became a voter.
     required_indexes: BTreeMap<ReplicaId, u64>,
 }
 
@@ -68,12 +69,8 @@ impl LogMonitor {
     }
 
     fn check_shard(&self, shard: &Shard, record: &mut ShardRecord) {
-        for member in shard.iter_members() {
-            record
-                .required_indexes
-                .entry(member.replica_id)
-                .or_insert(record.commit_index);
-        }
+        let target = (shard.transfer.as_ref())
+            .and_then(|transfer| transfer.added.filter(|_| transfer.is_running()));
         let key = shard.key;
         // A replica that is not running, or whose disk was lost, counts as having every entry.
         let mut durable_indexes = Vec::new();
@@ -102,8 +99,21 @@ impl LogMonitor {
             if progress.commit_index > record.commit_index {
                 (record.commit_index, record.commit_term) = (progress.commit_index, status.term);
             }
+            if let Some(target) = target
+                && !status.effective_configuration.has_voter(to_member(target))
+            {
+                let required_index = record
+                    .required_indexes
+                    .entry(target.replica_id)
+                    .or_default();
+                *required_index = progress.commit_index.max(*required_index);
+            }
             if shard.replicas.contains(&member) && !self.has_lost_disk(member.node_id) {
-                let required_index = record.required_indexes[&member.replica_id];
+                let required_index = record
+                    .required_indexes
+                    .get(&member.replica_id)
+                    .copied()
+                    .unwrap_or(0);
                 assert!(
                     progress.durable_index >= required_index,
                     "G5: {member:?} of shard {key} was published before it had the index {required_index}: {progress:?}"

@@ -82,6 +82,11 @@ impl Run {
                 transfer.compute_new_replicas(),
             ]
         }));
+        voter_sets.extend(
+            map.restores
+                .values()
+                .flat_map(|restore| restore.replicas.values().cloned()),
+        );
         let lost_count = map
             .nodes
             .keys()
