@@ -5,11 +5,13 @@ use std::{
     num::{NonZeroU64, NonZeroUsize},
     os::unix::process::CommandExt,
     path::PathBuf,
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use liveshard_node::{BackupOptions, BackupStore, ClusterOptions, Exit, Node, NodeOptions};
+use liveshard_peer_tls::TlsNetwork;
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::{ControllerPolicy, NodeLocation};
 use tokio::{
@@ -72,6 +74,14 @@ pub struct ServeOptions {
     /// If the write-ahead log is corrupt, join as a new peer and rebuild the replicas from other peers
     #[arg(long)]
     rejoin_if_wal_corrupt: bool,
+    /// Secret of at least 32 bytes, the same on all nodes, that authenticates and encrypts peer traffic
+    #[arg(
+        long,
+        value_name = "SECRET",
+        env = "LIVESHARD_CLUSTER_SECRET",
+        hide_env_values = true
+    )]
+    cluster_secret: Option<String>,
     /// Allow addresses other than loopback, although no traffic is authenticated or encrypted
     #[arg(long)]
     insecure: bool,
@@ -177,8 +187,12 @@ async fn serve_until_exit(options: &ServeOptions) -> Result<Option<Exit>> {
         signal(SignalKind::terminate())?,
         signal(SignalKind::interrupt())?,
     );
-    let runtime = Runtime::from_host(&options.data_dir)
+    let mut runtime = Runtime::from_host(&options.data_dir)
         .with_context(|| format!("cannot open --data-dir {}", options.data_dir.display()))?;
+    if let Some(secret) = &options.cluster_secret {
+        let network = TlsNetwork::new(runtime.get_network().clone(), secret)?;
+        runtime = runtime.with_network(Arc::new(network));
+    }
     runtime
         .get_bulk_io()
         .set_transfer_limit(options.max_transfer_rate);

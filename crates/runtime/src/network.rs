@@ -26,8 +26,8 @@ pub trait Listener: Send + Sync {
     fn get_local_address(&self) -> String;
 }
 
-/// An unbuffered stream. Run the handshake on it, send it to a task on its final executor, and
-/// split it there.
+/// A stream that may hold written bytes until a flush. Run the handshake on it, send it to a task
+/// on its final executor, and split it there.
 pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin {
     /// Splits the stream and registers it with the calling task's executor, so that its readiness
     /// events no longer depend on the executor that accepted or connected it.

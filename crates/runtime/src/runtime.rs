@@ -41,6 +41,7 @@ pub trait Platform: Send + Sync {
 #[derive(Clone)]
 pub struct Runtime(Arc<Services>);
 
+#[derive(Clone)]
 struct Services {
     platform: Arc<dyn Platform>,
     disk: Arc<dyn Disk>,
@@ -67,6 +68,12 @@ impl Runtime {
             bulk_io,
             reclaimer,
         }))
+    }
+
+    /// Returns a runtime that uses `network` and shares everything else with this one.
+    pub fn with_network(mut self, network: Arc<dyn Network>) -> Self {
+        Arc::make_mut(&mut self.0).network = network;
+        self
     }
 
     /// Spawns `future` on [`Executor::Foreground`].

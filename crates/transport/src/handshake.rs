@@ -3,18 +3,19 @@
 use std::{io, time::Duration};
 
 use liveshard_model::{ClusterId, NodeId};
-use liveshard_runtime::{Connection, Runtime};
+use liveshard_runtime::Connection;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
-use crate::{TrafficClass, frame::encode_frame};
+use crate::{TrafficClass, frame::encode_frame, transport::Shared};
 
 const PROTOCOL_VERSION: u32 = 1;
 const MAX_HANDSHAKE_BYTES: u32 = 4096;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const MISMATCH_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Identity {
@@ -38,12 +39,12 @@ pub(crate) type HelloReply = Result<(), String>;
 
 /// Connects and completes the handshake. A refusal has the kind `PermissionDenied`.
 pub(crate) async fn open_connection(
-    runtime: &Runtime,
+    shared: &Shared,
     address: &str,
     hello: Hello,
 ) -> io::Result<Box<dyn Connection>> {
     timeout(HANDSHAKE_TIMEOUT, async {
-        let mut connection = runtime.get_network().connect(address).await?;
+        let mut connection = shared.runtime.get_network().connect(address).await?;
         write_handshake(&mut connection, &hello).await?;
         read_handshake::<HelloReply>(&mut connection)
             .await?
@@ -51,6 +52,19 @@ pub(crate) async fn open_connection(
         Ok(connection)
     })
     .await?
+    .inspect_err(|error| report_mismatch(shared, address, error))
+}
+
+/// Warns if `error` is a mismatch of protocol, version or cluster secret, which only the operator
+/// can fix. Peers retry continuously, so the warnings are rate-limited.
+pub(crate) fn report_mismatch(shared: &Shared, peer_description: &str, error: &io::Error) {
+    let mut last_time = shared.last_mismatch_warning_time.lock();
+    if error.kind() == io::ErrorKind::InvalidData
+        && last_time.is_none_or(|time| time.elapsed() >= MISMATCH_WARNING_INTERVAL)
+    {
+        *last_time = Some(Instant::now());
+        tracing::warn!("the peer handshake with {peer_description} failed: {error}");
+    }
 }
 
 pub(crate) async fn write_handshake(
@@ -58,7 +72,8 @@ pub(crate) async fn write_handshake(
     content: &impl Serialize,
 ) -> io::Result<()> {
     let frame = encode_frame(&(PROTOCOL_VERSION, content)).map_err(io::Error::other)?;
-    connection.write_all(&frame).await
+    connection.write_all(&frame).await?;
+    connection.flush().await
 }
 
 pub(crate) async fn read_handshake<T: DeserializeOwned>(
@@ -67,9 +82,14 @@ pub(crate) async fn read_handshake<T: DeserializeOwned>(
     let create_error = |reason: String| io::Error::new(io::ErrorKind::InvalidData, reason);
     let byte_count = connection.read_u32().await?;
     if byte_count > MAX_HANDSHAKE_BYTES {
-        return Err(create_error(
-            "the other side does not use the liveshard peer protocol".into(),
-        ));
+        let reason = match byte_count.to_be_bytes() {
+            // The start of a TLS alert or handshake record.
+            [0x15 | 0x16, 0x03, ..] => {
+                "the other side has a cluster secret, but this node has none"
+            }
+            _ => "the other side does not use the liveshard peer protocol",
+        };
+        return Err(create_error(reason.into()));
     }
     let mut content = vec![0; byte_count as usize];
     connection.read_exact(&mut content).await?;

@@ -13,7 +13,9 @@ use tokio::{
 use crate::{
     RpcError, TrafficClass,
     frame::{FrameReader, FrameSender, Header, create_send_queue, encode_error_response},
-    handshake::{HANDSHAKE_TIMEOUT, Hello, HelloReply, read_handshake, write_handshake},
+    handshake::{
+        HANDSHAKE_TIMEOUT, Hello, HelloReply, read_handshake, report_mismatch, write_handshake,
+    },
     transport::Shared,
 };
 
@@ -33,7 +35,8 @@ impl Acceptor {
                 Ok(connection) => {
                     let shared = self.shared.clone();
                     let admission = async move {
-                        if let Err(error) = admit_connection(shared, connection).await {
+                        if let Err(error) = admit_connection(shared.clone(), connection).await {
+                            report_mismatch(&shared, "a connecting node", &error);
                             tracing::debug!(%error, "peer handshake failed");
                         }
                     };
@@ -62,7 +65,14 @@ async fn admit_connection(
     shared: Arc<Shared>,
     mut connection: Box<dyn Connection>,
 ) -> io::Result<()> {
-    let hello = timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut connection)).await??;
+    let hello = match timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut connection)).await? {
+        Ok(hello) => hello,
+        Err(error) => {
+            // The format of the reply lets the other side name the mismatch too.
+            let _ = write_handshake(&mut connection, &HelloReply::Err(error.to_string())).await;
+            return Err(error);
+        }
+    };
     let reply: HelloReply = match &hello {
         Hello::Member { to, .. } if shared.identity.get() != Some(to) => Err(format!(
             "this is not node {} of cluster {}",
@@ -113,7 +123,8 @@ async fn serve_join_call(shared: &Shared, connection: Box<dyn Connection>) -> io
         Ok(response) => response.await,
         Err(error) => encode_error_response(call_id, error),
     };
-    write_half.write_all(&frame).await
+    write_half.write_all(&frame).await?;
+    write_half.flush().await
 }
 
 async fn serve_member(

@@ -112,7 +112,7 @@ impl Peer {
             );
             async move {
                 let drive = async {
-                    let socket = open_connection(&shared.runtime, &address, hello).await?;
+                    let socket = open_connection(&shared, &address, hello).await?;
                     connection.drive_socket(socket, writer).await
                 };
                 let result = connection.closed.run_until_cancelled(drive).await;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use liveshard_model::{ClusterId, MapVersion, NodeId};
 use liveshard_runtime::{Executor, Runtime, Task};
 use parking_lot::Mutex;
-use tokio::{io::AsyncWriteExt, sync::watch};
+use tokio::{io::AsyncWriteExt, sync::watch, time::Instant};
 
 use crate::{
     Gauges, Message, PeerStatus, Rpc, RpcError, TrafficClass,
@@ -36,6 +36,7 @@ pub(crate) struct Shared {
     pub gauges: Mutex<Gauges>,
     pub peer_changes: watch::Sender<()>,
     pub inbound_connections: Mutex<BTreeMap<(NodeId, TrafficClass), Task<()>>>,
+    pub last_mismatch_warning_time: Mutex<Option<Instant>>,
     peers: ArcSwap<BTreeMap<NodeId, Arc<Peer>>>,
     /// Has the keys of `peers`. Its lock serializes `set_peers`.
     monitors: Mutex<BTreeMap<NodeId, Task<()>>>,
@@ -75,6 +76,7 @@ impl Transport {
             gauges: Mutex::default(),
             peer_changes: watch::Sender::new(()),
             inbound_connections: Mutex::default(),
+            last_mismatch_warning_time: Mutex::default(),
             peers: ArcSwap::default(),
             monitors: Mutex::default(),
             last_node_id: Mutex::default(),
@@ -224,7 +226,7 @@ impl Transport {
             call_id: 0,
         };
         let frame = encode_frame(&(header, request))?;
-        let connection = open_connection(&self.0.runtime, address, Hello::Join)
+        let connection = open_connection(&self.0, address, Hello::Join)
             .await
             .map_err(|error| match error.kind() {
                 io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidData => {
@@ -235,6 +237,7 @@ impl Transport {
         let exchange = async {
             let (read_half, mut write_half) = connection.into_halves()?;
             write_half.write_all(&frame).await?;
+            write_half.flush().await?;
             FrameReader::new(read_half).read_frame().await
         };
         decode_response(exchange.await.map_err(|_| RpcError::Disconnected)?)
