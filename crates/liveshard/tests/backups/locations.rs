@@ -64,7 +64,7 @@ async fn f24_archive_entries_cannot_name_other_files() {
         ] {
             invalid_archives.push(edit_header(&archive, offset, |header| {
                 header.as_old_mut().name =
-                    std::array::from_fn(|index| name.bytes().nth(index).unwrap_or(0));
+                    std::array::from_fn(|index| *name.as_bytes().get(index).unwrap_or(&0));
             }));
         }
         for entry_type in [EntryType::Symlink, EntryType::Link] {
