@@ -70,10 +70,15 @@ pub struct AdminClient {
 }
 
 impl AdminClient {
-    pub fn new(base_url: &str) -> Result<Self> {
+    pub fn new(base_url: &str, api_key: Option<&str>) -> Result<Self> {
+        let mut headers = reqwest::header::HeaderMap::new();
+        if let Some(key) = api_key {
+            headers.insert("api-key", key.parse().context("invalid --api-key")?);
+        }
         Ok(Self {
             client: reqwest::Client::builder()
                 .no_proxy()
+                .default_headers(headers)
                 .timeout(REQUEST_TIMEOUT)
                 .build()?,
             base_url: base_url.trim_end_matches('/').into(),

@@ -140,7 +140,7 @@ pub struct Benchmark {
 impl Benchmark {
     pub async fn from_options(options: CommonOptions) -> Result<Self> {
         let deployment = Deployment::from_options(options.deployment.clone()).await?;
-        let client = Client::new(&deployment.grpc_urls)?;
+        let client = Client::new(&deployment.grpc_urls, options.deployment.api_key.as_deref())?;
         eprintln!(
             "Computing the exact neighbors of {} queries",
             options.traffic.query_count

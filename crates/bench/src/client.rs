@@ -9,16 +9,32 @@ use anyhow::{Context, Result};
 use qdrant_client::qdrant::HealthCheckRequest;
 use qdrant_client::qdrant::points_client::PointsClient;
 use qdrant_client::qdrant::qdrant_client::QdrantClient;
+use tonic::metadata::AsciiMetadataValue;
+use tonic::service::interceptor::{InterceptedService, Interceptor};
 use tonic::transport::Channel;
-use tonic::{Code, Response, Status};
+use tonic::{Code, Request, Response, Status};
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
 const BULK_REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(200);
 
+type KeyedChannel = InterceptedService<Channel, ApiKeyInterceptor>;
+
+#[derive(Clone)]
+pub struct ApiKeyInterceptor(Option<AsciiMetadataValue>);
+
+impl Interceptor for ApiKeyInterceptor {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        if let Some(key) = &self.0 {
+            request.metadata_mut().insert("api-key", key.clone());
+        }
+        Ok(request)
+    }
+}
+
 struct Connection {
-    channel: Channel,
+    channel: KeyedChannel,
     /// Set from a connection error or a timeout until the node answers a health check.
     is_excluded: AtomicBool,
 }
@@ -37,7 +53,7 @@ impl Connection {
         });
     }
 
-    fn create_points_client(&self) -> PointsClient<Channel> {
+    fn create_points_client(&self) -> PointsClient<KeyedChannel> {
         PointsClient::new(self.channel.clone()).max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
 }
@@ -53,14 +69,16 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(grpc_urls: &[String]) -> Result<Self> {
+    pub fn new(grpc_urls: &[String], api_key: Option<&str>) -> Result<Self> {
+        let api_key = api_key.map(str::parse).transpose();
+        let interceptor = ApiKeyInterceptor(api_key.context("invalid --api-key")?);
         let connections = grpc_urls
             .iter()
             .map(|url| {
                 let endpoint = Channel::from_shared(url.clone())
                     .with_context(|| format!("invalid gRPC URL {url:?}"))?;
                 Ok(Arc::new(Connection {
-                    channel: endpoint.connect_lazy(),
+                    channel: InterceptedService::new(endpoint.connect_lazy(), interceptor.clone()),
                     is_excluded: false.into(),
                 }))
             })
@@ -76,7 +94,7 @@ impl Client {
     pub async fn send_request<T, F>(
         &self,
         timeout: Duration,
-        send: impl Fn(PointsClient<Channel>) -> F,
+        send: impl Fn(PointsClient<KeyedChannel>) -> F,
     ) -> Reply<T>
     where
         F: Future<Output = Result<Response<T>, Status>>,
@@ -116,7 +134,7 @@ impl Client {
     /// Sends an unmeasured request of a closed loop, and repeats it while the server reports overload.
     pub async fn send_bulk_request<T, F>(
         &self,
-        send: impl Fn(PointsClient<Channel>) -> F,
+        send: impl Fn(PointsClient<KeyedChannel>) -> F,
     ) -> Result<T>
     where
         F: Future<Output = Result<Response<T>, Status>>,
@@ -158,7 +176,7 @@ mod tests {
     use super::*;
 
     async fn send_count(address: std::net::SocketAddr, timeout: Duration) -> (Code, bool) {
-        let client = Client::new(&vec![format!("http://{address}"); 2]).unwrap();
+        let client = Client::new(&vec![format!("http://{address}"); 2], None).unwrap();
         let reply = client
             .send_request(timeout, |mut points| async move {
                 points.count(CountPoints::default()).await
@@ -190,7 +208,7 @@ mod tests {
             (Code::DeadlineExceeded, true)
         );
 
-        let client = Client::new(&[format!("http://{address}")]).unwrap();
+        let client = Client::new(&[format!("http://{address}")], None).unwrap();
         let reply: Reply<()> = client
             .send_request(BULK_REQUEST_TIMEOUT, |_| async {
                 Err(Status::unavailable("no quorum"))

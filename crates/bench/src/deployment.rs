@@ -64,7 +64,7 @@ impl Deployment {
                 admins: options
                     .http_urls
                     .iter()
-                    .map(|url| AdminClient::new(url))
+                    .map(|url| AdminClient::new(url, options.api_key.as_deref()))
                     .collect::<Result<_>>()?,
                 cluster: None,
                 _directory: None,
@@ -98,7 +98,7 @@ impl Deployment {
         let cluster = LocalCluster::start_nodes(launcher, cluster_options).await?;
         let mut admins = Vec::new();
         for node in cluster.get_nodes() {
-            let admin = AdminClient::new(&node.get_http_url())?;
+            let admin = AdminClient::new(&node.get_http_url(), options.api_key.as_deref())?;
             wait_until(
                 "all nodes to join",
                 JOIN_TIMEOUT,

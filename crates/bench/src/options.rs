@@ -44,6 +44,10 @@ pub(crate) struct DeploymentOptions {
     /// Use a running cluster: the REST URL of each node
     #[arg(long, value_delimiter = ',', conflicts_with = "binary_path")]
     pub http_urls: Vec<String>,
+    /// Use a running cluster: its API key
+    #[arg(long, env = "LIVESHARD_API_KEY", hide_env_values = true)]
+    #[serde(skip)]
+    pub api_key: Option<String>,
     /// Number of server processes
     #[arg(long = "nodes", default_value = "6")]
     pub node_count: NonZeroUsize,
