@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
-use liveshard_model::{NodeId, ShardKey};
+use liveshard_model::{NodeId, ShardKey, compute_reserve_bytes};
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::Observations;
 use liveshard_transport::{Rpc, TrafficClass, Transport};
@@ -37,7 +37,11 @@ pub(crate) fn register_handler(
         let (disk, replica_byte_counts) = (disk.clone(), get_replica_sizes());
         async move {
             NodeReport {
-                free_byte_count: disk.get_space().await.map_or(0, |space| space.free_bytes),
+                free_byte_count: disk.get_space().await.map_or(0, |space| {
+                    space
+                        .free_bytes
+                        .saturating_sub(compute_reserve_bytes(space.total_bytes))
+                }),
                 replica_byte_counts,
             }
         }

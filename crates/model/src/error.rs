@@ -32,6 +32,9 @@ pub enum Error {
     /// A disk error, a corrupt file or a defect.
     #[error("{0}")]
     Internal(String),
+    /// Too few replicas have free disk space. Delete data or add capacity.
+    #[error("{0}")]
+    DiskFull(String),
 }
 
 impl Error {

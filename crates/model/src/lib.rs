@@ -6,6 +6,7 @@
 mod cluster;
 mod collection;
 mod datetime;
+mod disk_space;
 mod error;
 mod filter;
 mod filter_evaluation;
@@ -25,6 +26,7 @@ mod validation;
 pub use cluster::*;
 pub use collection::*;
 pub use datetime::*;
+pub use disk_space::*;
 pub use error::*;
 pub use filter::*;
 pub use filter_evaluation::*;

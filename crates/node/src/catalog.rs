@@ -175,7 +175,7 @@ async fn rebind_names(
 
 /// Makes every shard reject the requests of coordinators whose map is older than `version`.
 async fn fence_collection(context: &Context, target: Target, version: MapVersion) -> Result<()> {
-    let command = ShardCommand::RaiseMinimumMapVersion(version).to_bytes();
+    let command = ShardCommand::RaiseMinimumMapVersion(version);
     let proposals = target
         .collection
         .shards

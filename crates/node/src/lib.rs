@@ -10,6 +10,7 @@ mod readiness;
 mod retry;
 mod service;
 mod snapshot;
+mod space_monitor;
 mod status;
 mod target;
 mod write;

@@ -15,7 +15,10 @@ use liveshard_wal::{Wal, WalError, WalOptions};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::{codebook, context::Context, read, readiness, snapshot, status, write};
+use crate::{
+    codebook, context::Context, read, readiness, snapshot, space_monitor::SpaceMonitor, status,
+    write,
+};
 
 /// The limit on client requests that one node coordinates at a time.
 const MAX_CONCURRENT_REQUESTS: usize = 16_384;
@@ -174,6 +177,7 @@ async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Opti
                 "cannot listen on the peer address {address}: {error}"
             ))
         })?;
+    let space_monitor = SpaceMonitor::prepare_startup(&runtime, &options.wal).await?;
     let membership = join_cluster(&options.cluster, &runtime, &transport).await?;
     let wal = match Wal::open(&runtime, options.wal).await {
         Err(WalError::Corrupt(cause)) => {
@@ -185,8 +189,13 @@ async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Opti
         result => result.map_err(|error| Error::Internal(error.to_string()))?,
     };
     let storage = StorageContext::open(runtime.clone(), options.storage).await?;
-    let replication =
-        Replication::start(runtime.clone(), transport.clone(), wal, options.replication).await?;
+    let replication = Replication::start(
+        runtime.clone(),
+        transport.clone(),
+        wal.clone(),
+        options.replication,
+    )
+    .await?;
     let cluster = Cluster::start(membership, replication.clone());
     let repository = Repository::start(
         runtime.clone(),
@@ -221,6 +230,10 @@ async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Opti
     write::register_handlers(&context);
     status::register_handlers(&context);
     codebook::start_tasks(&context);
+    context
+        .runtime
+        .spawn_task(space_monitor.monitor_space(context.clone(), wal))
+        .detach();
     snapshot::start_tasks(&context);
     Ok(Some(context))
 }

@@ -3,7 +3,7 @@
 use liveshard_model::{MapVersion, NodeId, ReplicaId, TransferId};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Member {
     pub replica_id: ReplicaId,
     pub node_id: NodeId,
@@ -12,7 +12,7 @@ pub struct Member {
 /// The members of a group. A configuration takes effect when it is appended to the log.
 ///
 /// The order of a voter list is the order of preference for leadership among equal logs.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Configuration {
     /// In a joint configuration, the old voters.
     pub voters: Vec<Member>,
@@ -23,7 +23,7 @@ pub struct Configuration {
     pub origin: Option<Origin>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Origin {
     pub transfer_id: TransferId,
     pub map_version: MapVersion,
@@ -31,7 +31,7 @@ pub struct Origin {
 }
 
 /// The configurations of one transfer, in log order. The first two are optional.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Stage {
     Learner,
     Joint,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use liveshard_model::SpaceLevel;
 use serde::{Deserialize, Serialize};
 
 use crate::{Configuration, Entry, LogId};
@@ -88,6 +89,7 @@ pub struct Condition {
     pub avoids_leadership: bool,
     /// The replica appends no commands.
     pub is_log_full: bool,
+    pub space_level: SpaceLevel,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

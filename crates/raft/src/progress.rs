@@ -26,6 +26,8 @@ pub(crate) struct Progress {
     /// Whether the driver is reading entries for this member from the stored log.
     pub is_loading: bool,
     pub condition: Condition,
+    /// Whether entries are withheld to preserve the member's remaining disk space.
+    pub is_paused: bool,
     /// The audits since the member last responded.
     pub silent_audit_count: u32,
     /// The commit index that the member has after all sent messages.
@@ -46,6 +48,7 @@ impl Progress {
             needs_probe: false,
             is_loading: false,
             condition: Condition::default(),
+            is_paused: false,
             silent_audit_count: 0,
             sent_commit_index: 0,
             in_flight: VecDeque::new(),
@@ -97,6 +100,7 @@ impl Progress {
             && self.next_index <= log.get_last_index()
             && self.in_flight_bytes < self.get_window_bytes(log)
             && !self.is_loading
+            && !self.is_paused
             && !self.condition.is_log_full
     }
 

@@ -1,12 +1,12 @@
 //! The entries of a shard's log.
 
 use bytes::Bytes;
-use liveshard_model::{Error, MapVersion, PointId, RestoreId};
+use liveshard_model::{Error, MapVersion, PointChange, PointId, RestoreId};
 use liveshard_storage::ShardWrite;
 use serde::{Deserialize, Serialize};
 
 /// The variant order is part of the stored format: append new variants.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ShardCommand {
     Write {
         /// The version of the map that resolved the collection name.
@@ -22,6 +22,11 @@ pub enum ShardCommand {
 }
 
 impl ShardCommand {
+    /// Whether the command stores new records, which every write but a deletion of points does.
+    pub fn is_growth(&self) -> bool {
+        matches!(self, Self::Write { write, .. } if !matches!(write, ShardWrite::Change { change: PointChange::Delete, .. }))
+    }
+
     pub fn to_bytes(&self) -> Bytes {
         postcard::to_stdvec(self)
             .expect("a command is serializable")

@@ -146,11 +146,16 @@ impl ShardReplica {
         &self,
         request_id: RequestId,
         command: Bytes,
+        is_growth: bool,
     ) -> Result<(u64, ShardResponse), ProposeError> {
-        let applied = self
-            .group
-            .propose_command(Some(request_id), command)
-            .await?;
+        let applied = match is_growth {
+            true => self.group.propose_growth(Some(request_id), command).await?,
+            false => {
+                self.group
+                    .propose_command(Some(request_id), command)
+                    .await?
+            }
+        };
         let response = postcard::from_bytes(&applied.response)
             .expect("the state machine serialized the response");
         Ok((applied.index, response))

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, fmt, ops::Range, sync::atomic::Ordering};
 
+use liveshard_model::SpaceLevel;
 use liveshard_raft::{Condition, Effect, Entry, LogId, LoggedConfiguration, Member, Raft};
 use liveshard_wal::{WalError, WalSequence};
 use tokio::sync::oneshot;
@@ -61,6 +62,7 @@ pub(crate) struct Tick {
     pub durable_sequence: WalSequence,
     pub is_log_full: bool,
     pub is_shutting_down: bool,
+    pub space_level: SpaceLevel,
 }
 
 impl Driver {
@@ -106,6 +108,13 @@ impl Driver {
 
     pub fn has_full_disk(&self) -> bool {
         self.full_log_tick_count >= STALL_TICKS
+            || self.raft.get_condition().space_level >= SpaceLevel::Low
+    }
+
+    /// Returns whether the entry at `index` may not arrive until disk space is freed.
+    pub fn lacks_space_for(&self, index: u64) -> bool {
+        self.raft.get_condition().space_level == SpaceLevel::Exhausted
+            && self.raft.get_log().get_last_index() < index
     }
 
     fn is_stalled(&self) -> bool {
@@ -184,6 +193,7 @@ impl Group {
         let condition = Condition {
             avoids_leadership: tick.is_shutting_down || driver.is_stalled(),
             is_log_full: tick.is_log_full,
+            space_level: tick.space_level,
         };
         let is_idle = condition == driver.raft.get_condition() && !driver.raft.needs_ticks();
         drop(guard);

@@ -42,6 +42,9 @@ pub enum ProposeError {
     /// or its configuration change is older than the current configuration.
     #[error("the request id or the configuration change is superseded")]
     Superseded,
+    /// Nothing was proposed. A retry fails until space is freed.
+    #[error("the disks of too many replicas are full")]
+    DiskFull,
 }
 
 /// The replica must not serve the read. Another replica may be able to.

@@ -137,6 +137,7 @@ impl Replication {
             let tick = Tick {
                 durable_sequence: context.wal.get_durable_sequence(),
                 is_log_full: context.wal.is_overloaded(),
+                space_level: context.wal.get_space_level(),
                 is_shutting_down: self.0.is_shutting_down.load(Ordering::Relaxed),
             };
             let groups = self.list_groups();

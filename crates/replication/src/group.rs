@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use liveshard_model::ReplicaId;
-use liveshard_raft::{Change, Decision, Member, Rejection};
+use liveshard_raft::{Change, Decision, LogId, Member, Payload, Raft, Rejection};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, oneshot, watch},
@@ -95,10 +95,31 @@ impl Group {
         request_id: Option<RequestId>,
         command: Bytes,
     ) -> Result<Applied, ProposeError> {
+        self.propose_with(Raft::propose_command, request_id, command)
+            .await
+    }
+
+    /// Like [`Self::propose_command`], for a command that adds stored data. It requires a quorum
+    /// with sufficient disk space.
+    pub async fn propose_growth(
+        &self,
+        request_id: Option<RequestId>,
+        command: Bytes,
+    ) -> Result<Applied, ProposeError> {
+        self.propose_with(Raft::propose_growth, request_id, command)
+            .await
+    }
+
+    async fn propose_with(
+        &self,
+        propose: fn(&mut Raft, Payload) -> Result<LogId, Rejection>,
+        request_id: Option<RequestId>,
+        command: Bytes,
+    ) -> Result<Applied, ProposeError> {
         let payload = encode_command(request_id, &command);
         drop(command);
         let submission = self.submit_when_ready(move |driver| {
-            let id = driver.raft.propose_command(payload.clone())?;
+            let id = propose(&mut driver.raft, payload.clone())?;
             let (sender, receiver) = oneshot::channel();
             driver.proposals.push_back((id, sender));
             Ok(receiver)
@@ -172,6 +193,9 @@ impl Group {
             if self.has_applied(index) {
                 return Ok(());
             }
+            if self.0.driver.lock().lacks_space_for(index) {
+                return Err(BarrierError::NotServing);
+            }
             if let Some(error) = self.0.driver.lock().get_read_error(self.0.member) {
                 return Err(error);
             }
@@ -204,6 +228,7 @@ impl Group {
                 Ok(output) => return Ok(output),
                 Err(Rejection::NotLeader) => return Err(ProposeError::NotLeader { leader }),
                 Err(Rejection::Overloaded) => return Err(ProposeError::Overloaded),
+                Err(Rejection::DiskFull) => return Err(ProposeError::DiskFull),
                 Err(Rejection::Superseded) => return Err(ProposeError::Superseded),
                 Err(Rejection::NotReady) => {}
             }

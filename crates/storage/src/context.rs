@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use liveshard_model::Result;
+use liveshard_model::{Result, SpaceLevel};
 use liveshard_runtime::Runtime;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::{CodebookStore, StorageOptions, memtable_budget::MemtableBudget};
@@ -17,6 +18,7 @@ pub struct StorageContext {
     pub(crate) indexing_permits: Semaphore,
     pub(crate) compaction_permits: Semaphore,
     codebook_store: CodebookStore,
+    space_level: Mutex<SpaceLevel>,
 }
 
 impl StorageContext {
@@ -28,6 +30,7 @@ impl StorageContext {
             merge_permits: Semaphore::new(options.max_background_jobs),
             indexing_permits: Semaphore::new(options.max_background_jobs),
             compaction_permits: Semaphore::new(options.max_background_jobs),
+            space_level: Mutex::default(),
             runtime,
             options,
         }))
@@ -35,5 +38,19 @@ impl StorageContext {
 
     pub fn get_codebook_store(&self) -> &CodebookStore {
         &self.codebook_store
+    }
+
+    /// The size of all memtables, which flushes will add to the disk.
+    pub fn get_unflushed_bytes(&self) -> u64 {
+        self.memtable_budget.get_used_bytes()
+    }
+
+    pub fn get_space_level(&self) -> SpaceLevel {
+        *self.space_level.lock()
+    }
+
+    /// From `SpaceLevel::Low` on, each compaction is followed by a checkpoint that frees its inputs.
+    pub fn set_space_level(&self, level: SpaceLevel) {
+        *self.space_level.lock() = level;
     }
 }

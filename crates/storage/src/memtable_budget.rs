@@ -19,6 +19,10 @@ impl MemtableBudget {
             replica_count: AtomicU64::new(0),
         }
     }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.used_bytes.load(Relaxed)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

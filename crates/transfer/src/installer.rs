@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_model::{Error, NodeId, Result};
+use liveshard_model::{Error, NodeId, Result, SpaceLevel};
+use liveshard_replica::ShardReplica;
 use liveshard_shard_map::{ShardMap, Transfer};
 use liveshard_storage::{Manifest, StoredCodebook};
 use tokio::time::{Instant, sleep};
@@ -80,6 +81,22 @@ impl Installer {
         let (checkpoint, manifest) =
             PeerCheckpoint::acquire_lease(context, source_id, self.target, min_log_index).await?;
         let (log_index, size_bytes) = (manifest.get_log_index(), manifest.get_size_bytes());
+        let get_local_bytes = |replica: Arc<ShardReplica>| {
+            replica
+                .get_store()
+                .get_checkpoint()
+                .get_manifest()
+                .get_size_bytes()
+        };
+        if context.storage.get_space_level() == SpaceLevel::Exhausted
+            && context
+                .find_replica(self.target.shard_key)
+                .is_some_and(|replica| get_local_bytes(replica) < size_bytes)
+        {
+            return Err(Error::DiskFull(format!(
+                "the disk is too full for the replica to grow to {size_bytes} bytes"
+            )));
+        }
         tracing::info!(%source_id, log_index, size_bytes, "staging a checkpoint");
 
         let start_time = Instant::now();

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use liveshard_model::ReplicaId;
+use liveshard_model::{ReplicaId, SpaceLevel};
 use liveshard_runtime::{Runtime, Task};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -170,6 +170,15 @@ impl Wal {
     pub fn is_overloaded(&self) -> bool {
         let state = self.shared.state.lock();
         state.pending_bytes >= MAX_PENDING_BYTES || state.is_disk_full()
+    }
+
+    /// Records the measured level of the log's disk, by which callers limit their appends.
+    pub fn set_space_level(&self, level: SpaceLevel) {
+        self.shared.state.lock().space_level = level;
+    }
+
+    pub fn get_space_level(&self) -> SpaceLevel {
+        self.shared.state.lock().space_level
     }
 
     /// Returns the size of all log files, including preallocated space.

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use liveshard_model::ReplicaId;
+use liveshard_model::{ReplicaId, SpaceLevel};
 use liveshard_runtime::{BulkClass, File, IoPriority, OpenMode, OpenOptions, Runtime};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -99,6 +99,7 @@ pub(crate) struct State {
     pub has_large_batches: bool,
     pub is_commit_out_of_space: bool,
     pub is_spare_out_of_space: bool,
+    pub space_level: SpaceLevel,
 }
 
 impl State {

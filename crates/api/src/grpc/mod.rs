@@ -67,7 +67,7 @@ fn encode_error(error: Error) -> Status {
         Error::Unsupported(_) => Code::Unimplemented,
         Error::NotFound(_) => Code::NotFound,
         Error::AlreadyExists(_) => Code::AlreadyExists,
-        Error::Overloaded(_) => Code::ResourceExhausted,
+        Error::Overloaded(_) | Error::DiskFull(_) => Code::ResourceExhausted,
         Error::Unavailable(_) => Code::Unavailable,
         Error::UnknownOutcome(_) => Code::DeadlineExceeded,
         Error::Internal(_) => Code::Internal,

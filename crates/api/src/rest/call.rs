@@ -189,6 +189,7 @@ pub fn encode_error(error: &Error, time: f64) -> Response {
         Error::NotFound(_) => StatusCode::NOT_FOUND,
         Error::AlreadyExists(_) => StatusCode::CONFLICT,
         Error::Overloaded(_) => StatusCode::TOO_MANY_REQUESTS,
+        Error::DiskFull(_) => StatusCode::INSUFFICIENT_STORAGE,
         Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
         Error::UnknownOutcome(_) => StatusCode::GATEWAY_TIMEOUT,
         Error::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,

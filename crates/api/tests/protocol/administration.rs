@@ -287,6 +287,18 @@ async fn cluster_operations_reach_the_service() {
             "DELETE /cluster/peer/2/drain",
             Call::SetDraining(NodeId(2), false),
         ),
+        (
+            "POST /cluster/metadata/recover",
+            Call::RecoverMetadata(false),
+        ),
+        (
+            "POST /cluster/metadata/recover?accept_data_loss=true",
+            Call::RecoverMetadata(true),
+        ),
+        (
+            "POST /collections/products/shards/1/recover?accept_data_loss=true",
+            Call::RecoverShard(ShardId(1), true),
+        ),
         ("DELETE /cluster/peer/2", Call::RemoveNode(NodeId(2), false)),
         (
             "DELETE /cluster/peer/2?force=true",

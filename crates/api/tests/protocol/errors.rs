@@ -22,6 +22,7 @@ async fn service_errors_map_to_status_codes() {
         (Error::Unavailable, 503, Code::Unavailable),
         (Error::UnknownOutcome, 504, Code::DeadlineExceeded),
         (Error::Internal, 500, Code::Internal),
+        (Error::DiskFull, 507, Code::ResourceExhausted),
     ];
     for (build_error, http_status, code) in cases {
         *harness.service.error.lock() = Some(build_error("cause".into()));

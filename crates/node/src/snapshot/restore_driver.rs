@@ -210,7 +210,7 @@ async fn propose_to_old_groups(
     let collection =
         collection.ok_or_else(|| Error::NotFound("The collection has been deleted".into()))?;
     let target = Target::from_collection(collection);
-    let propose = |&shard_id| propose_to_shard(context, &target, shard_id, command.to_bytes());
+    let propose = |&shard_id| propose_to_shard(context, &target, shard_id, command.clone());
     try_join_all(restore.replicas.keys().map(propose))
         .await
         .map(drop)

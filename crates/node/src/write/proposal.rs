@@ -2,9 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bytes::Bytes;
 use liveshard_model::{Error, NodeId, ShardId, ShardKey};
-use liveshard_replica::ShardResponse;
+use liveshard_replica::{ShardCommand, ShardResponse};
 use liveshard_replication::ProposeError;
 use liveshard_shard_map::Shard;
 use parking_lot::Mutex;
@@ -23,12 +22,12 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The node that last accepted a proposal for each shard.
 pub(crate) type LeaderHints = Mutex<BTreeMap<ShardKey, NodeId>>;
 
-/// Commits the serialized `ShardCommand` at most once, and returns its log index.
+/// Commits `command` at most once, and returns its log index.
 pub(crate) async fn propose_to_shard(
     context: &Context,
     target: &Target,
     shard_id: ShardId,
-    command: Bytes,
+    command: ShardCommand,
 ) -> TargetResult<u64> {
     let request_lease = context.replication.allocate_request_id();
     let shard_key = ShardKey {
@@ -38,8 +37,10 @@ pub(crate) async fn propose_to_shard(
     let proposal = Proposal {
         shard_key,
         request_id: request_lease.get_id(),
-        command,
+        is_growth: command.is_growth(),
+        command: command.to_bytes(),
     };
+    drop(command);
     let cached_hint = context.leader_hints.lock().get(&shard_key).copied();
     let (mut hint, mut backoff, mut may_take_effect) = (cached_hint, Backoff::default(), false);
     let mut attempt_count = 0;
@@ -75,6 +76,9 @@ pub(crate) async fn propose_to_shard(
         };
         attempt_count += 1;
         may_take_effect |= failure.may_take_effect();
+        if failure.is_disk_full() {
+            break failure;
+        }
         hint = match failure {
             ProposalFailure::Propose(ProposeError::NotLeader { leader }) => leader,
             _ => failure.is_overload().then_some(node_id),
@@ -91,6 +95,10 @@ pub(crate) async fn propose_to_shard(
     Err(TargetError::Failed(if may_take_effect {
         Error::UnknownOutcome(format!(
             "{subject} did not confirm the write, which may still take effect: {failure}"
+        ))
+    } else if failure.is_disk_full() {
+        Error::DiskFull(format!(
+            "{subject} refused the write: {failure}. Delete points, collections or snapshots, or add disk space"
         ))
     } else if failure.is_overload() {
         Error::Overloaded(format!("{subject} refused the write: {failure}"))

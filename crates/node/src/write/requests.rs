@@ -203,7 +203,7 @@ async fn execute_shard_work(
             map_version: target.map_version,
             write,
         };
-        propose_to_shard(context, target, shard_id, command.to_bytes())
+        propose_to_shard(context, target, shard_id, command)
     };
     let (filter, change, start) = match work {
         ShardWork::Write(write) => return propose_write(write.clone()).await,

@@ -17,6 +17,8 @@ pub(super) struct Proposal {
     pub request_id: RequestId,
     /// A serialized `ShardCommand`.
     pub command: Bytes,
+    /// The result of `ShardCommand::is_growth`.
+    pub is_growth: bool,
 }
 
 /// The log index and the response of the command.
@@ -52,6 +54,10 @@ impl ProposalFailure {
         )
     }
 
+    pub(super) fn is_disk_full(&self) -> bool {
+        matches!(self, Self::Propose(ProposeError::DiskFull))
+    }
+
     pub(super) fn is_overload(&self) -> bool {
         matches!(
             self,
@@ -73,7 +79,11 @@ pub(super) async fn propose_locally(context: &Context, proposal: &Proposal) -> P
         return Err(ProposalFailure::NoNodeMajority);
     }
     let output = replica
-        .propose_command(proposal.request_id, proposal.command.clone())
+        .propose_command(
+            proposal.request_id,
+            proposal.command.clone(),
+            proposal.is_growth,
+        )
         .await?;
     if context.may_be_replaced(&replica).await {
         return Err(ProposalFailure::NotOpen);

@@ -16,6 +16,8 @@ pub(super) struct Leadership {
     /// thus learns that its removal has committed.
     pub progress: Vec<Progress>,
     pub handover: Option<Handover>,
+    /// No later entry adds stored data.
+    pub last_growth_index: u64,
     /// A transfer, and the entry that its new voters must acknowledge before its joint stage.
     pub joint_probe: Option<(TransferId, u64)>,
 }
@@ -95,7 +97,10 @@ impl Raft {
     }
 
     pub(super) fn become_leader(&mut self) {
-        self.leadership = Some(Leadership::default());
+        self.leadership = Some(Leadership {
+            last_growth_index: self.log.get_last_index(),
+            ..Leadership::default()
+        });
         self.append_entry(Payload::default());
         self.track_members();
     }
@@ -173,6 +178,7 @@ impl Raft {
         self.append_decided_configuration();
         let committed_configuration_id = self.log.get_committed_configuration().id;
         self.advance_commit();
+        self.pause_exhausted_members();
         self.replicate_entries();
         if self.log.get_committed_configuration().id != committed_configuration_id {
             self.track_members();

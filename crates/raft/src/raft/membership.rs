@@ -41,9 +41,11 @@ impl Raft {
     pub fn has_member_catching_up(&self) -> bool {
         self.configuration.learner.is_some()
             || self.configuration.is_joint()
-            || self
-                .list_progress()
-                .any(|progress| self.is_live(progress.member) && !progress.is_caught_up(&self.log))
+            || self.list_progress().any(|progress| {
+                self.is_live(progress.member)
+                    && !progress.is_paused
+                    && !progress.is_caught_up(&self.log)
+            })
     }
 
     /// Returns the newer of `configuration` and the decided one.

@@ -1,5 +1,6 @@
 //! The state of one replica, its inputs and its effects. Each submodule adds one protocol.
 
+mod disk_space;
 mod election;
 mod follower;
 mod handover;
@@ -74,6 +75,8 @@ pub enum Rejection {
     /// An election, a handover or a catch-up is in progress. Retry shortly.
     NotReady,
     Overloaded,
+    /// No quorum of the live voters has disk space for more data.
+    DiskFull,
     /// The change is older than the current configuration.
     Superseded,
 }

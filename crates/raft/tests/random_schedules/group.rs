@@ -185,6 +185,7 @@ impl Group {
                 let condition = Condition {
                     avoids_leadership: self.random.random(),
                     is_log_full: self.random.random(),
+                    ..Condition::default()
                 };
                 self.step_raft(member, |raft| raft.set_condition(condition));
             }

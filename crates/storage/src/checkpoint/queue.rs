@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, mem, sync::Arc};
 
 use bytes::Bytes;
-use liveshard_model::JsonPath;
+use liveshard_model::{JsonPath, SpaceLevel};
 use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
 
@@ -40,6 +40,8 @@ pub(crate) struct CheckpointQueue {
     pub changes: RowChanges,
     /// Whether a write was applied since the last request.
     pub has_new_writes: bool,
+    /// Whether compaction has dropped files that the last request still references.
+    pub has_obsolete_files: bool,
     /// The request that has not started yet. A later one supersedes it.
     pub request: Option<CheckpointRequest>,
     pub is_running: bool,
@@ -55,6 +57,7 @@ impl CheckpointQueue {
         Self {
             changes: RowChanges::default(),
             has_new_writes: false,
+            has_obsolete_files: false,
             request: None,
             is_running: false,
             unsaved_bytes: 0,
@@ -95,7 +98,17 @@ impl State {
         let idle_delay = self.context.options.idle_delay * IDLE_DELAY_FACTOR;
         queue.is_idle()
             && (queue.is_interval_reached
+                || queue.has_obsolete_files && self.is_space_low()
                 || queue.has_new_writes && self.last_write_time.elapsed() >= idle_delay)
+    }
+
+    /// Whether a checkpoint must free the inputs of one compaction before the next one starts.
+    pub fn is_compaction_deferred(&self) -> bool {
+        (self.checkpoints.has_obsolete_files || !self.checkpoints.is_idle()) && self.is_space_low()
+    }
+
+    fn is_space_low(&self) -> bool {
+        self.context.get_space_level() >= SpaceLevel::Low
     }
 
     pub fn request_checkpoint(
@@ -110,6 +123,7 @@ impl State {
             queue.is_interval_reached,
             queue.has_new_writes,
         ) = (0, false, false);
+        queue.has_obsolete_files = false;
         let (sender, receiver) = oneshot::channel();
         let (mut changes, mut waiters) = (mem::take(&mut queue.changes), vec![sender]);
         if let Some(superseded) = queue.request.take() {

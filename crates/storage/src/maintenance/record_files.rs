@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use liveshard_model::Result;
+use liveshard_model::{Result, SpaceLevel};
 use liveshard_runtime::BulkClass;
 use roaring::RoaringTreemap;
 
 use crate::{
+    View,
     merge_policy::count_merge_inputs,
     records::{LayoutSnapshot, RecordFile, RecordLog},
     replica::Replica,
@@ -65,6 +66,17 @@ pub(super) async fn compact_logs(replica: &Arc<Replica>) -> Result<()> {
         .sleep_random_delay(replica.get_options().stagger_delay * COMPACTION_STAGGER_FACTOR)
         .await;
     loop {
+        while replica.context.get_space_level() >= SpaceLevel::Low
+            && replica
+                .submit_update(|state| {
+                    plan_compaction(state).is_some() && state.is_compaction_deferred()
+                })
+                .await
+        {
+            replica
+                .sleep_random_delay(replica.get_options().stagger_delay)
+                .await;
+        }
         let _permit = replica.context.compaction_permits.acquire().await;
         let Some((log_number, (files, sequences))) = replica.submit_update(plan_compaction).await
         else {
@@ -92,6 +104,7 @@ pub(super) async fn compact_logs(replica: &Arc<Replica>) -> Result<()> {
                 let is_present = |input| log.files.iter().any(|file| Arc::ptr_eq(file, input));
                 if input_log.files.iter().all(is_present) {
                     log.replace_files(output);
+                    state.checkpoints.has_obsolete_files = true;
                 }
             })
             .await;
@@ -120,6 +133,12 @@ type Inputs = (Vec<Arc<RecordFile>>, Option<Arc<RoaringTreemap>>);
 /// Drops the files that have no live record, and returns the next compaction with its log number.
 fn plan_compaction(state: &mut State) -> Option<(usize, Inputs)> {
     let view = Arc::make_mut(&mut state.view);
+    let count_files = |view: &View| {
+        view.iterate_logs()
+            .map(|log| log.files.len())
+            .sum::<usize>()
+    };
+    let file_count = count_files(view);
     let plan = state
         .layouts
         .iter()
@@ -130,6 +149,7 @@ fn plan_compaction(state: &mut State) -> Option<(usize, Inputs)> {
                 plan_log_compaction(view.get_log_mut(log_number), &layout.snapshot)?,
             ))
         });
+    state.checkpoints.has_obsolete_files |= count_files(view) < file_count;
     state.is_compaction_due = plan.is_some();
     plan
 }

@@ -1,0 +1,112 @@
+//! Measures the free disk space, and keeps a reserve file for the case that another program
+//! consumes all of it. See `journal/full-disk.md`.
+
+use std::{io, path::Path, sync::Arc, time::Duration};
+
+use liveshard_model::{SpaceLevel, compute_reserve_bytes};
+use liveshard_runtime::{BulkClass, CachePolicy, Runtime};
+use liveshard_wal::{Wal, WalOptions};
+use tokio::time::sleep;
+
+use crate::context::Context;
+
+const RESERVE_PATH: &str = "reserve";
+/// The reserve file has the size of this many of the smallest WAL files.
+const RESERVE_WAL_FILE_COUNT: u64 = 16;
+/// The next measurement precedes the time at which this write rate would reach the reserve.
+const MAX_WRITE_BYTES_PER_MS: u64 = 2 << 20;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct SpaceMonitor {
+    runtime: Runtime,
+    reserve_file_bytes: u64,
+    /// Whether this process has written the whole reserve file.
+    has_reserve_file: bool,
+}
+
+impl SpaceMonitor {
+    /// Call it before anything else writes, so that a node can start on a full disk.
+    pub async fn prepare_startup(runtime: &Runtime, wal_options: &WalOptions) -> io::Result<Self> {
+        let mut monitor = Self {
+            runtime: runtime.clone(),
+            reserve_file_bytes: RESERVE_WAL_FILE_COUNT * wal_options.min_file_bytes,
+            has_reserve_file: false,
+        };
+        monitor
+            .release_reserve_if_full(runtime.get_disk().get_space().await?.free_bytes)
+            .await?;
+        Ok(monitor)
+    }
+
+    pub async fn monitor_space(mut self, context: Arc<Context>, wal: Wal) {
+        loop {
+            let delay = self
+                .update_level(&context, &wal)
+                .await
+                .unwrap_or_else(|error| {
+                    tracing::warn!(%error, "cannot maintain the disk space reserve");
+                    MAX_POLL_INTERVAL
+                });
+            sleep(delay).await;
+        }
+    }
+
+    /// Returns the delay until the next call.
+    async fn update_level(&mut self, context: &Context, wal: &Wal) -> io::Result<Duration> {
+        let space = self.runtime.get_disk().get_space().await?;
+        let available_bytes = space
+            .free_bytes
+            .saturating_sub(context.storage.get_unflushed_bytes());
+        let reserve_bytes = compute_reserve_bytes(space.total_bytes);
+        let previous_level = context.storage.get_space_level();
+        let level = previous_level.compute_next_level(available_bytes, reserve_bytes);
+        if level != previous_level {
+            tracing::warn!(
+                ?level,
+                available_bytes,
+                reserve_bytes,
+                "the disk space level changed"
+            );
+            context.storage.set_space_level(level);
+            wal.set_space_level(level);
+        }
+
+        let spare_bytes = available_bytes.saturating_sub(reserve_bytes);
+        // The release follows one interval later, when the leaders have stopped sending data.
+        if previous_level >= SpaceLevel::Low {
+            self.release_reserve_if_full(space.free_bytes).await?;
+        } else if !self.has_reserve_file && spare_bytes > self.reserve_file_bytes {
+            self.write_reserve_file().await?;
+        }
+        Ok(Duration::from_millis(spare_bytes / MAX_WRITE_BYTES_PER_MS)
+            .clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
+    }
+
+    async fn write_reserve_file(&mut self) -> io::Result<()> {
+        let bulk_io = self.runtime.get_bulk_io();
+        let mut writer = bulk_io
+            .create_writer(
+                Path::new(RESERVE_PATH),
+                BulkClass::Flush,
+                CachePolicy::Bypass,
+            )
+            .await?;
+        writer
+            .write_all(&vec![0; self.reserve_file_bytes as usize])
+            .await?;
+        writer.finish_file().await?;
+        self.has_reserve_file = true;
+        Ok(())
+    }
+
+    async fn release_reserve_if_full(&mut self, free_bytes: u64) -> io::Result<()> {
+        let (disk, path) = (self.runtime.get_disk(), Path::new(RESERVE_PATH));
+        if free_bytes < self.reserve_file_bytes / 2 && disk.has_path(path).await? {
+            tracing::warn!(free_bytes, "the disk is full; deleting the reserve file");
+            self.has_reserve_file = false;
+            disk.remove_file(path).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,67 @@
+//! Keeps a group from consuming the disk space that its deletions need.
+//!
+//! The leader decides, because a follower that refused one entry could not accept the deletions
+//! after it.
+
+use liveshard_model::SpaceLevel;
+
+use super::{Raft, Rejection};
+use crate::{LogId, Member, Payload};
+
+impl Raft {
+    /// Like [`Self::propose_command`], for a command that adds stored data.
+    pub fn propose_growth(&mut self, payload: Payload) -> Result<LogId, Rejection> {
+        self.check_leadership()?;
+        if self.has_member_at(SpaceLevel::Low) {
+            if !self.has_live_quorum_with(|level| level < Some(SpaceLevel::Low)) {
+                return Err(Rejection::DiskFull);
+            }
+            if !self.has_live_quorum_with(|level| level == Some(SpaceLevel::Sufficient)) {
+                return Err(Rejection::Overloaded);
+            }
+        }
+        let id = self.propose_command(payload)?;
+        self.leadership
+            .as_mut()
+            .expect("the replica leads")
+            .last_growth_index = id.index;
+        Ok(id)
+    }
+
+    pub(super) fn pause_exhausted_members(&mut self) {
+        let may_pause = self.has_member_at(SpaceLevel::Exhausted)
+            && self.has_live_quorum_with(|level| {
+                level.is_some_and(|level| level < SpaceLevel::Exhausted)
+            });
+        let leadership = self.leadership.as_mut().expect("the replica leads");
+        for progress in &mut leadership.progress {
+            progress.is_paused = may_pause
+                && progress.condition.space_level == SpaceLevel::Exhausted
+                && progress.next_index <= leadership.last_growth_index;
+        }
+    }
+
+    fn has_member_at(&self, level: SpaceLevel) -> bool {
+        self.condition.space_level >= level
+            || self
+                .list_progress()
+                .any(|progress| progress.condition.space_level >= level)
+    }
+
+    /// The level is `None` for a voter that is being probed or needs a checkpoint.
+    fn has_live_quorum_with(&self, is_included: impl Fn(Option<SpaceLevel>) -> bool) -> bool {
+        let find_level = |voter: Member| {
+            if voter == self.member {
+                return Some(self.condition.space_level);
+            }
+            let progress = self
+                .list_progress()
+                .find(|progress| progress.member == voter)?;
+            progress
+                .is_streaming
+                .then_some(progress.condition.space_level)
+        };
+        self.configuration
+            .is_quorum(|voter| self.is_live(voter) && is_included(find_level(voter)))
+    }
+}

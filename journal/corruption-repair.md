@@ -1,0 +1,46 @@
+# Repairing corrupt files
+
+## Problem
+
+Checksums detected corruption, but nothing repaired it. A corrupt record made a compaction retry forever
+and stopped the node in the apply loop, again after every restart. Unread data was never verified.
+
+## Options
+
+They were compared by reasoning; only the chosen ones were built.
+
+| Option | Cost for one flipped bit | Verdict |
+| --- | --- | --- |
+| Rebuild the replica under a new id | The whole shard over the network, and a spare node | Impossible with three replicas on three nodes |
+| Stage a checkpoint and reuse intact files | Reads the whole local replica; the apply loop may wait that long | Fallback |
+| Download the file and rename it | One file; open handles keep the corrupt inode | Needs a restart of the replica |
+| Overwrite the chunk in place | One chunk (1 MiB) over the network | First choice |
+
+Overwriting an immutable file is safe because the new bytes are verified against the descriptor first,
+and a torn write damages only a chunk that was already corrupt. It also repairs a file that has a
+different corrupt chunk on every replica. The fallback is necessary because replicas take checkpoints at
+different indexes, so their row files and newest record files differ.
+
+Every failed read already built its error in one function, `StoredFile::report_error`. That function now
+marks the file as a suspect, so no reader needs to know about repairs. A suspect is verified before it is
+changed, so a transient read error normally causes no write.
+
+The apply loop cannot skip an entry, so it retries. A leader that waits for a second hands over through
+the existing stall detection.
+
+## Scrub schedule
+
+A cursor in memory never reaches the last files on a node that restarts more often than the interval,
+and a stored cursor is another file format. Instead, a file's content hash gives its time within the
+interval. A file that is due while the node is down waits for the next interval.
+
+## Corrupt WAL
+
+Truncating at the damage would forget votes and acknowledged entries. The node takes the path of an old
+disk instead: a new incarnation. That is not automatic, because it costs every two-replica shard on the
+node its majority. Set `--rejoin-if-wal-corrupt` permanently if all shards have three or more replicas.
+
+## Not done
+
+An only copy could rewrite its row files from memory, and a sole node with a corrupt WAL could continue
+from its last checkpoints.

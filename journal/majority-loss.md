@@ -1,0 +1,37 @@
+# Recovering without a majority
+
+## Problem
+
+A group without its majority can commit nothing, including its own membership change. The recovery must
+keep as much as possible, and stay correct if the lost nodes were only cut off.
+
+## Shards
+
+Founding a new group from a survivor's checkpoint loses the entries that the survivor has logged and not
+applied. After a restart, those are all entries since its last checkpoint.
+
+The cutover already lets the voters that the map has decided act without any earlier quorum. A recovery
+is therefore a transfer that begins in the finishing stage, with the survivors as its decision. They
+elect a leader and commit its whole log. All surviving voters stay, so no copy is deleted before the
+shard works again. Of one or two survivors, only the best log can win the election. Of three or more, the
+pre-vote prefers it, but another can win if that node fails.
+
+## Fencing
+
+The transport accepted any node id of the cluster, because a node that has just joined is unknown at
+first. A lost leader with a higher term could then overwrite the survivor's log. Ids are allocated in
+order, so the transport now refuses an id that is allocated and no longer a member. The recovery removes
+the lost nodes in one command, compares the logs once every survivor has that map, and decides in a second.
+
+## Metadata group
+
+There is no outer authority to decide, and possibly no surviving voter. But every node has the whole map,
+so the survivor with the lowest id founds a new group from the newest one. The survivors must agree on
+who is reachable, which makes the founder unique. The lost nodes may have committed any number of further
+versions. Adding 10^9 to the version and to each id counter supersedes them with no epoch field in any
+message or file.
+
+Limit: if the lost versions decided a transfer, and a surviving shard replica has logged that decision
+although no survivor has that map, the map and the shard's log disagree about the transfer. This needs a
+failure of that survivor before its map cache, which is written every 200 ms, has the decision.
+It is not handled.
