@@ -1,5 +1,7 @@
 //! The `liveshard` command line.
 
+#![allow(clippy::disallowed_methods, reason = "never simulated")]
+
 mod backup_store;
 mod demo;
 mod dev;

@@ -52,7 +52,10 @@ impl ChildProcess {
         let (child_sender, child_receiver) = mpsc::channel();
         let (guard_sender, guard_receiver) = mpsc::channel();
         std::thread::spawn(move || {
-            if child_sender.send(command.spawn()).is_ok() {
+            let child = command.spawn();
+            // Closes this process's copies of the child's pipes, so that a reader sees their end.
+            drop(command);
+            if child_sender.send(child).is_ok() {
                 let _ = guard_receiver.recv();
             }
         });

@@ -1,0 +1,79 @@
+//! Runs `liveshard dev` and a small version of the demo's scenario with real processes.
+
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use clap::Parser;
+use liveshard_bench::{RebuildOptions, Report, measure_rebuild};
+use liveshard_testkit::{ChildProcess, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+
+const BINARY_PATH: &str = env!("CARGO_BIN_EXE_liveshard");
+const TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Returns a ready `dev` process with two nodes, and the REST address of its second node.
+/// `dev` exits if one of its ports is in use; the next base port is then tried.
+fn start_dev_cluster(data_directory: &Path, first_base_port: u16) -> (ChildProcess, String) {
+    for base_port in (first_base_port..).step_by(20).take(20) {
+        let (reader, writer) = std::io::pipe().unwrap();
+        let mut command = Command::new(BINARY_PATH);
+        command.args([
+            "dev",
+            "--nodes=2",
+            &format!("--base-port={base_port}"),
+            "--data-dir",
+        ]);
+        command.arg(data_directory).stdout(writer);
+        let process = ChildProcess::spawn_command(command, &[]).unwrap();
+        let mut lines = BufReader::new(reader).lines();
+        if lines.any(|line| line.unwrap().starts_with("The cluster is ready")) {
+            return (process, format!("127.0.0.1:{}", base_port + 10));
+        }
+    }
+    panic!("dev did not start on any of 20 base ports from {first_base_port}");
+}
+
+/// Returns whether `dev` exited successfully, once its nodes have released their ports.
+async fn stop_dev_cluster(signal: Signal, first_base_port: u16) -> bool {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut process, address) = start_dev_cluster(directory.path(), first_base_port);
+    assert!(
+        TcpListener::bind(&address).is_err(),
+        "no node listens on {address}"
+    );
+    kill_process(Pid::from_raw(process.get_pid() as i32).unwrap(), signal).unwrap();
+    wait_until(
+        "dev and its nodes to exit",
+        TIMEOUT,
+        POLL_INTERVAL,
+        async || Ok(process.poll_exit_status()?.is_some() && TcpListener::bind(&address).is_ok()),
+    )
+    .await
+    .unwrap();
+    process.poll_exit_status().unwrap().unwrap().success()
+}
+
+#[tokio::test]
+async fn dev_stops_its_nodes_on_sigterm() {
+    assert!(stop_dev_cluster(Signal::TERM, 10_000).await);
+}
+
+#[tokio::test]
+async fn nodes_do_not_outlive_a_killed_dev_process() {
+    assert!(!stop_dev_cluster(Signal::KILL, 11_000).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rebuild_scenario_has_no_failed_request_or_violation() {
+    let arguments = "rebuild --nodes=4 --shards=4 --points=3000 --dimension=32 --queries=50 \
+        --search-rate=40 --warmup=0s --steady-duration=1s --rebuild-delay=2s \
+        --rebuild-timeout=3m --request-timeout=2m --binary";
+    let options = RebuildOptions::parse_from(arguments.split(' ').chain([BINARY_PATH]));
+    let report = measure_rebuild(&options).await.unwrap();
+    assert!(report.check_success().is_ok(), "{report}");
+    assert_eq!(report.get_failed_request_count(), 0, "{report}");
+}
