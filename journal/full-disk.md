@@ -25,3 +25,13 @@ A 4 MiB reserve file covers the case that thresholds cannot: another program tak
 The last checkpoint references the inputs of a compaction. Without further writes no checkpoint follows,
 so compacting on a full disk would only consume space. Below the reserve, a replica therefore alternates
 between one compaction and one checkpoint.
+
+## What the first version got wrong
+
+Both were found by the simulation tests.
+
+- Compaction was throttled by the polled level. When the level returned to sufficient, compaction used
+  all free space before the next poll, and the checkpoint that frees its inputs never fit again.
+  Compaction now measures the space before each file.
+- Single-point deletions take one 4 KiB block each, and the WAL grew into the released reserve file until
+  no checkpoint fit. The WAL now purges eagerly when space is low, and adds no file to the last 2 MiB.

@@ -3,7 +3,7 @@
 
 use std::{io, path::Path, sync::Arc, time::Duration};
 
-use liveshard_model::{SpaceLevel, compute_reserve_bytes};
+use liveshard_model::compute_reserve_bytes;
 use liveshard_runtime::{BulkClass, CachePolicy, Runtime};
 use liveshard_wal::{Wal, WalOptions};
 use tokio::time::sleep;
@@ -11,8 +11,7 @@ use tokio::time::sleep;
 use crate::context::Context;
 
 const RESERVE_PATH: &str = "reserve";
-/// The reserve file has the size of this many of the smallest WAL files.
-const RESERVE_WAL_FILE_COUNT: u64 = 16;
+
 /// The next measurement precedes the time at which this write rate would reach the reserve.
 const MAX_WRITE_BYTES_PER_MS: u64 = 2 << 20;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -30,7 +29,7 @@ impl SpaceMonitor {
     pub async fn prepare_startup(runtime: &Runtime, wal_options: &WalOptions) -> io::Result<Self> {
         let mut monitor = Self {
             runtime: runtime.clone(),
-            reserve_file_bytes: RESERVE_WAL_FILE_COUNT * wal_options.min_file_bytes,
+            reserve_file_bytes: 2 * wal_options.get_min_free_bytes(),
             has_reserve_file: false,
         };
         monitor
@@ -73,10 +72,11 @@ impl SpaceMonitor {
         }
 
         let spare_bytes = available_bytes.saturating_sub(reserve_bytes);
-        // The release follows one interval later, when the leaders have stopped sending data.
-        if previous_level >= SpaceLevel::Low {
+        // The release follows a new level by one interval, when the leaders have stopped sending data.
+        if level == previous_level {
             self.release_reserve_if_full(space.free_bytes).await?;
-        } else if !self.has_reserve_file && spare_bytes > self.reserve_file_bytes {
+        }
+        if !self.has_reserve_file && spare_bytes > 2 * self.reserve_file_bytes {
             self.write_reserve_file().await?;
         }
         Ok(Duration::from_millis(spare_bytes / MAX_WRITE_BYTES_PER_MS)
@@ -102,7 +102,7 @@ impl SpaceMonitor {
 
     async fn release_reserve_if_full(&mut self, free_bytes: u64) -> io::Result<()> {
         let (disk, path) = (self.runtime.get_disk(), Path::new(RESERVE_PATH));
-        if free_bytes < self.reserve_file_bytes / 2 && disk.has_path(path).await? {
+        if free_bytes < self.reserve_file_bytes && disk.has_path(path).await? {
             tracing::warn!(free_bytes, "the disk is full; deleting the reserve file");
             self.has_reserve_file = false;
             disk.remove_file(path).await?;

@@ -49,7 +49,7 @@ impl StorageContext {
         *self.space_level.lock()
     }
 
-    /// From `SpaceLevel::Low` on, each compaction is followed by a checkpoint that frees its inputs.
+    /// From `SpaceLevel::Low` on, a checkpoint is due whenever it would free files.
     pub fn set_space_level(&self, level: SpaceLevel) {
         *self.space_level.lock() = level;
     }

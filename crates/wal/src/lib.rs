@@ -58,6 +58,14 @@ pub struct WalOptions {
     pub target_total_bytes: u64,
 }
 
+impl WalOptions {
+    /// The log adds no file to less free space than this, because only a checkpoint that is
+    /// written there lets it shrink again.
+    pub fn get_min_free_bytes(&self) -> u64 {
+        8 * self.min_file_bytes
+    }
+}
+
 impl Default for WalOptions {
     fn default() -> Self {
         Self {

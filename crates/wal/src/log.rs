@@ -205,12 +205,12 @@ impl Wal {
     /// Returns the groups that should purge, each with the index through which it pins old files.
     /// Cheap enough to poll on a timer.
     ///
-    /// Files are old beyond [`WalOptions::target_total_bytes`], and all are on a full disk. A group
+    /// Files are old beyond [`WalOptions::target_total_bytes`], and all are if space is low. A group
     /// that has no entry within a quarter of that size is reported too, since it is idle and alone
     /// would keep the log at its full size.
     pub fn get_pinning_groups(&self) -> BTreeMap<ReplicaId, u64> {
         let state = self.shared.state.lock();
-        let budget_bytes = if state.is_disk_full() {
+        let budget_bytes = if state.is_space_low() {
             0
         } else {
             self.shared.options.target_total_bytes

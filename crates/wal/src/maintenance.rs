@@ -102,7 +102,7 @@ impl Maintenance {
             if state.has_spare_file() {
                 return Ok(());
             }
-            let length = if state.has_large_batches || state.is_disk_full() {
+            let length = if state.has_large_batches || state.is_space_low() {
                 min_length
             } else {
                 self.shared
@@ -114,6 +114,9 @@ impl Maintenance {
         };
         self.shared.runtime.pass_failpoint("wal.prepare_file").await;
         let free_bytes = self.shared.runtime.get_disk().get_space().await?.free_bytes;
+        if self.free_paths.is_empty() && free_bytes < self.shared.options.get_min_free_bytes() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.add_log_file(file_number, length.min(free_bytes / 4).max(min_length))
             .await
     }

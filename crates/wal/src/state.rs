@@ -111,6 +111,11 @@ impl State {
         self.is_commit_out_of_space || self.is_spare_out_of_space
     }
 
+    /// Whether the log must be as small as possible.
+    pub fn is_space_low(&self) -> bool {
+        self.is_disk_full() || self.space_level >= SpaceLevel::Low
+    }
+
     pub fn has_spare_file(&self) -> bool {
         self.files.contains_key(&(self.active_file_number + 1))
     }

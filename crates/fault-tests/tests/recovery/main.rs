@@ -1,6 +1,7 @@
 //! Recovery from corrupt files, lost majorities and full disks.
 
 mod corruption;
+mod full_disk;
 mod majority_loss;
 
 use std::ops::Range;

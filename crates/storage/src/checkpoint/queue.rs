@@ -87,6 +87,12 @@ impl CheckpointQueue {
         has_changes && !self.has_new_writes && self.is_idle()
     }
 
+    /// Makes a checkpoint due if it would free files. Returns whether one is due or in progress.
+    pub fn request_file_release(&mut self) -> bool {
+        self.is_interval_reached |= self.has_obsolete_files;
+        self.has_obsolete_files || !self.is_idle()
+    }
+
     fn is_idle(&self) -> bool {
         self.request.is_none() && !self.is_running
     }
@@ -98,17 +104,8 @@ impl State {
         let idle_delay = self.context.options.idle_delay * IDLE_DELAY_FACTOR;
         queue.is_idle()
             && (queue.is_interval_reached
-                || queue.has_obsolete_files && self.is_space_low()
+                || queue.has_obsolete_files && self.context.get_space_level() >= SpaceLevel::Low
                 || queue.has_new_writes && self.last_write_time.elapsed() >= idle_delay)
-    }
-
-    /// Whether a checkpoint must free the inputs of one compaction before the next one starts.
-    pub fn is_compaction_deferred(&self) -> bool {
-        (self.checkpoints.has_obsolete_files || !self.checkpoints.is_idle()) && self.is_space_low()
-    }
-
-    fn is_space_low(&self) -> bool {
-        self.context.get_space_level() >= SpaceLevel::Low
     }
 
     pub fn request_checkpoint(

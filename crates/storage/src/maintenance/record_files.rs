@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use liveshard_model::{Result, SpaceLevel};
+use liveshard_model::{Result, compute_reserve_bytes};
 use liveshard_runtime::BulkClass;
 use roaring::RoaringTreemap;
 
@@ -66,17 +66,8 @@ pub(super) async fn compact_logs(replica: &Arc<Replica>) -> Result<()> {
         .sleep_random_delay(replica.get_options().stagger_delay * COMPACTION_STAGGER_FACTOR)
         .await;
     loop {
-        while replica.context.get_space_level() >= SpaceLevel::Low
-            && replica
-                .submit_update(|state| {
-                    plan_compaction(state).is_some() && state.is_compaction_deferred()
-                })
-                .await
-        {
-            replica
-                .sleep_random_delay(replica.get_options().stagger_delay)
-                .await;
-        }
+        wait_for_space(replica).await?;
+
         let _permit = replica.context.compaction_permits.acquire().await;
         let Some((log_number, (files, sequences))) = replica.submit_update(plan_compaction).await
         else {
@@ -109,6 +100,24 @@ pub(super) async fn compact_logs(replica: &Arc<Replica>) -> Result<()> {
             })
             .await;
     }
+}
+
+/// Within the disk's reserve, waits until a checkpoint has freed the inputs of earlier compactions.
+async fn wait_for_space(replica: &Arc<Replica>) -> Result<()> {
+    let space = replica.get_runtime().get_disk().get_space().await?;
+    if space.free_bytes
+        < compute_reserve_bytes(space.total_bytes) + replica.context.get_unflushed_bytes()
+    {
+        while replica
+            .submit_update(|state| state.checkpoints.request_file_release())
+            .await
+        {
+            replica
+                .sleep_random_delay(replica.get_options().stagger_delay)
+                .await;
+        }
+    }
+    Ok(())
 }
 
 async fn write_records(

@@ -1,0 +1,156 @@
+//! Disks that the cluster's own data or another program fills.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use liveshard_fault_tests::GUARANTEE_TIMEOUT;
+use liveshard_history::Write;
+use liveshard_model::{Error, Result, Service};
+use tokio::time::sleep;
+
+use super::*;
+
+const CAPACITY_BYTES: u64 = 1 << 20;
+const FIRST_KEY: u64 = 100;
+const BATCH_POINT_COUNT: u64 = 50;
+
+async fn upsert_batch(workload: &Workload, host: &Host, first_key: u64) -> Result<u64> {
+    let keys = (first_key..first_key + BATCH_POINT_COUNT).collect_vec();
+    workload
+        .write_keys(host, &keys, Write::Upsert(workload.allocate_write_id()))
+        .await
+}
+
+/// Writes until the cluster refuses, and returns the written keys.
+async fn fill_cluster(
+    simulation: &Simulation,
+    host_count: usize,
+) -> (TestCluster, Workload, Range<u64>) {
+    let cluster = TestCluster::new(simulation, host_count);
+    for host in cluster.list_hosts() {
+        host.machine.get_disk().set_capacity(Some(CAPACITY_BYTES));
+        host.restart_process();
+    }
+    sleep(Duration::from_secs(5)).await;
+    let (workload, host) = (load_collection(&cluster, 3).await, cluster.get_host(0));
+    let (mut end_key, mut refusal_count) = (FIRST_KEY, 0);
+    // Flushes and log purges free some space after the first refusal.
+    while refusal_count < 3 {
+        match upsert_batch(&workload, &host, end_key).await {
+            Ok(_) => (end_key, refusal_count) = (end_key + BATCH_POINT_COUNT, 0),
+            Err(Error::DiskFull(_)) => {
+                refusal_count += 1;
+                sleep(Duration::from_secs(2)).await;
+            }
+            Err(error) => panic!("expected Error::DiskFull, received {error:?}"),
+        }
+        sleep(Duration::from_millis(20)).await;
+    }
+    for host in cluster.list_hosts() {
+        workload.search_neighbors(&host, 10).await.unwrap();
+    }
+    (cluster, workload, FIRST_KEY..end_key)
+}
+
+/// Another program takes all free space.
+fn fill_disk(host: &Host) {
+    let disk = host.machine.get_disk();
+    disk.set_capacity(Some(disk.get_used_bytes()));
+}
+
+async fn delete_collection(cluster: &TestCluster) {
+    let host = cluster.choose_host();
+    let deletion =
+        host.run_request(|node| async move { node.delete_collection(NAME, false).await });
+    assert_eq!(deletion.await, Ok(true));
+    cluster.wait_for_convergence().await;
+}
+
+#[test]
+fn deleting_points_makes_full_disks_writable() {
+    for host_count in [1, 3] {
+        run_seeds(async |simulation| {
+            let (cluster, workload, keys) = fill_cluster(&simulation, host_count).await;
+            // Every file keeps live records, so only compaction frees space.
+            for keys in keys.clone().step_by(2).collect_vec().chunks(500) {
+                workload
+                    .write_keys(&cluster.choose_host(), keys, Write::Delete)
+                    .await
+                    .unwrap();
+            }
+            let workload = &workload;
+            for first_key in (keys.end..keys.end * 5 / 4).step_by(BATCH_POINT_COUNT as usize) {
+                cluster
+                    .retry_on_hosts(
+                        |host| async move { upsert_batch(workload, &host, first_key).await },
+                    )
+                    .await;
+            }
+            workload.finish_and_check().await;
+        });
+    }
+}
+
+#[test]
+fn deleting_a_collection_makes_full_disks_writable() {
+    run_seeds(async |simulation| {
+        let (cluster, ..) = fill_cluster(&simulation, 3).await;
+        delete_collection(&cluster).await;
+        finish_without_errors(&load_collection(&cluster, 3).await).await;
+    });
+}
+
+#[test]
+fn nodes_without_any_free_byte_restart_read_and_delete() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        hosts.iter().for_each(fill_disk);
+        hosts[..simulation.generate_in_range(0..=3)]
+            .iter()
+            .for_each(Host::restart_process);
+        sleep(GUARANTEE_TIMEOUT).await;
+        for host in &hosts {
+            workload
+                .retrieve_keys(host, &STATIC_KEYS.collect_vec())
+                .await
+                .unwrap();
+        }
+        for key in STATIC_KEYS {
+            workload
+                .write_keys(&hosts[0], &[key], Write::Delete)
+                .await
+                .unwrap();
+        }
+        workload.check_history();
+        delete_collection(&cluster).await;
+    });
+}
+
+#[test]
+fn one_full_node_of_three_fails_no_request_and_catches_up() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 3).await;
+        let hosts = list_replica_hosts(&cluster);
+        workload.start_clients(3);
+        fill_disk(&hosts[0]);
+        for batch_index in 0..60 {
+            upsert_batch(
+                &workload,
+                &hosts[0],
+                FIRST_KEY + batch_index * BATCH_POINT_COUNT,
+            )
+            .await
+            .unwrap();
+            sleep(Duration::from_millis(100)).await;
+        }
+        let [full_index, current_index] = [0, 1].map(|index| {
+            let replica = hosts[index].find_replica(get_shard_key(&cluster));
+            replica.map(|replica| replica.get_group().get_progress().last_index)
+        });
+        assert!(full_index < current_index);
+        hosts[0].machine.get_disk().set_capacity(None);
+        finish_without_errors(&workload).await;
+    });
+}
