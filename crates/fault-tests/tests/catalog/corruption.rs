@@ -1,17 +1,20 @@
 //! Damaged source files and interrupted connections.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use liveshard_fault_tests::Host;
 
 use crate::scenario::*;
 
-/// Returns the path on `host` of each file that the first static points fill. All replicas have
-/// these files, and the clients' writes do not replace them.
+/// Returns the files of the replica on `host` that outlast a checkpoint.
 async fn list_static_files(scenario: &Scenario, host: &Host) -> Vec<PathBuf> {
-    let directory = Path::new("replicas");
-    let mut paths = host.machine.get_disk().list_files(directory);
+    let mut paths = host.machine.get_disk().list_files("replicas");
     scenario.wait_for_log_purge().await;
+    retain_checkpoint_files(scenario, host, &mut paths);
+    paths
+}
+
+fn retain_checkpoint_files(scenario: &Scenario, host: &Host, paths: &mut Vec<PathBuf>) {
     let checkpoint = scenario.get_replica(host).get_store().get_checkpoint();
     let files = checkpoint.get_manifest().get_files();
     paths.retain(|path| {
@@ -19,16 +22,16 @@ async fn list_static_files(scenario: &Scenario, host: &Host) -> Vec<PathBuf> {
             .iter()
             .any(|file| path.ends_with(file.get_file_name()))
     });
-    assert!(!paths.is_empty());
-    paths
+    assert!(paths.len() >= 3);
 }
 
 #[test]
 fn f11_transfer_avoids_a_source_with_corrupt_truncated_and_missing_files() {
     Layout::new(4, 1).run_scenario(async |scenario| {
         let transfer = scenario.plan_move(0);
-        let paths = list_static_files(scenario, &transfer.source).await;
+        let mut paths = list_static_files(scenario, &transfer.source).await;
         let probe = transfer.start_and_hold("transfer.read_chunk").await;
+        retain_checkpoint_files(scenario, &transfer.source, &mut paths);
         let (machine, runtime) = (
             &transfer.source.machine,
             transfer.source.machine.get_runtime(),
