@@ -2,24 +2,18 @@
 
 use std::sync::Arc;
 
-use liveshard_fault_tests::Host;
 use liveshard_simulator::DiskOperation;
 
 use crate::scenario::*;
-
-fn limit_free_space(host: &Host, free_bytes: u64) {
-    let disk = host.machine.get_disk();
-    disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
-}
 
 #[test]
 fn f13_oversized_transfer_is_refused_with_both_sizes() {
     Layout::new(4, 1).run_scenario(async |scenario| {
         let transfer = scenario.plan_move(0);
-        limit_free_space(&transfer.target, 2000);
+        transfer.target.machine.get_disk().set_capacity(Some(1));
         let result = transfer.request_transfer().await;
         assert_error_contains(result.clone(), "requires");
-        assert_error_contains(result, "2000 bytes available");
+        assert_error_contains(result, "has 0 bytes available");
         transfer.target.machine.get_disk().set_capacity(None);
     });
 }
