@@ -111,6 +111,19 @@ pub(super) fn plan_tables(
     .collect()
 }
 
+/// Returns how many files, whose `row_counts` ascend, to rewrite together with the new rows. While
+/// few files are small, a small change rewrites few rows, which keeps the next backup small.
+fn count_merged_files(row_counts: &[u64], new_row_count: u64, max_file_rows: u64) -> usize {
+    const MAX_DEFERRED_FILE_COUNT: usize = 8;
+    const MAX_AMPLIFICATION: u64 = 8;
+    let small_file_count = row_counts.partition_point(|&row_count| row_count <= max_file_rows / 2);
+    let max_row_count = match small_file_count <= MAX_DEFERRED_FILE_COUNT {
+        true => max_file_rows.min(MAX_AMPLIFICATION * new_row_count),
+        false => max_file_rows,
+    };
+    count_merge_inputs(row_counts.iter().copied(), new_row_count, 1, max_row_count)
+}
+
 impl TableKey {
     fn plan_table(
         self,
@@ -138,8 +151,8 @@ impl TableKey {
         {
             rows |= file.valid_rows;
         }
-        let sizes = files.iter().map(|file| file.valid_rows.len());
-        for file in files.drain(..count_merge_inputs(sizes, rows.len(), 1, max_file_rows)) {
+        let row_counts = files.iter().map(|file| file.valid_rows.len()).collect_vec();
+        for file in files.drain(..count_merged_files(&row_counts, rows.len(), max_file_rows)) {
             rows |= file.valid_rows;
         }
         let new_files = rows
@@ -235,4 +248,16 @@ fn iterate_groups(
         .groups
         .iter()
         .filter(move |group| group.get_codebook().get_hash() == codebook_hash)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::count_merged_files;
+
+    #[test]
+    fn small_change_defers_a_large_merge_until_files_accumulate() {
+        assert_eq!(count_merged_files(&[24_500, 25_000], 500, 1 << 18), 0);
+        assert_eq!(count_merged_files(&[24_500, 25_000], 10_000, 1 << 18), 2);
+        assert_eq!(count_merged_files(&[4_000; 9], 500, 1 << 18), 9);
+    }
 }
