@@ -1,6 +1,6 @@
-use liveshard_fault_tests::Workload;
+use liveshard_fault_tests::{RECOVERY_TIMEOUT, Workload};
 use liveshard_model::*;
-use liveshard_simulator::run_simulation;
+use liveshard_simulator::{run_simulation, wait_until};
 use sha2::{Digest, Sha256};
 
 use crate::fixture::*;
@@ -158,5 +158,24 @@ fn f01_snapshot_creation_and_download_block_nothing() {
             snapshot.info.checksum
         );
         fixture.workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn dead_coordinator_retains_no_snapshot() {
+    run_simulation(5, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 100).await;
+        let (cluster, failpoints) = (
+            &fixture.cluster,
+            fixture.hold_failpoints("snapshot.read_range"),
+        );
+        let _creation = cluster.spawn_task(Snapshot::create(cluster.get_host(0), None));
+        wait_for_hit(&failpoints).await;
+        cluster.get_host(0).machine.kill_process();
+        assert_eq!(cluster.load_latest_map().snapshots.len(), 1);
+        wait_until(RECOVERY_TIMEOUT, || {
+            cluster.load_latest_map().snapshots.is_empty()
+        })
+        .await;
     });
 }

@@ -6,13 +6,15 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::future::join_all;
 use liveshard_replica::ShardCommand;
 use liveshard_shard_map::{ShardMap, Snapshot, SnapshotCommand};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::restore_driver::drive_restore;
+use super::restore_driver::{drive_restore, is_silent};
 use crate::context::Context;
 
 const SCAN_INTERVAL: Duration = Duration::from_millis(500);
 const DIRECTORY_SCAN_INTERVAL: Duration = Duration::from_secs(5);
+/// An unpublished snapshot retains files on other nodes only this long after its owner fails.
+const OWNER_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) fn start_tasks(context: &Arc<Context>) {
     let runtime = &context.runtime;
@@ -78,13 +80,14 @@ async fn unseal_shards(context: Arc<Context>) {
 }
 
 async fn delete_abandoned_snapshots(context: Arc<Context>) {
+    let start_time = Instant::now();
     let is_abandoned = |map: &ShardMap, snapshot: &Snapshot| match snapshot.owner_node_id {
         _ if snapshot.publication.is_some() => false,
         id if id == context.cluster.get_node_id() => !context
             .leased_snapshot_names
             .lock()
             .contains(&snapshot.name),
-        id => map.is_node_removed(id) && is_responsible(&context, map),
+        id => is_silent(&context, id, start_time, OWNER_TIMEOUT) && is_responsible(&context, map),
     };
     let find_abandoned_id = |map: &ShardMap| {
         let mut snapshots = map.snapshots.iter();

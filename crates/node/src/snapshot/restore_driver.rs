@@ -13,7 +13,7 @@ use std::{
 use futures::future::try_join_all;
 use liveshard_backup::SnapshotIndex;
 use liveshard_model::{
-    CollectionId, Error, ReplicaId, RestoreId, RestoreInfo, Result, TransferProgress,
+    CollectionId, Error, NodeId, ReplicaId, RestoreId, RestoreInfo, Result, TransferProgress,
 };
 use liveshard_replica::{ShardCommand, ShardReplica};
 use liveshard_shard_map::{Replica, Restore, SnapshotCommand};
@@ -84,14 +84,14 @@ async fn collect_report(
 }
 
 /// A node that this process has never heard is silent since `start_time`.
-fn is_silent(
+pub(super) fn is_silent(
     context: &Context,
-    replica: &Replica,
+    node_id: NodeId,
     start_time: Instant,
     duration: Duration,
 ) -> bool {
-    let status = context.transport.get_peer_status(replica.node_id);
-    context.cluster.load_map().is_node_removed(replica.node_id)
+    let status = context.transport.get_peer_status(node_id);
+    context.cluster.load_map().is_node_removed(node_id)
         || !status.is_reachable && status.last_heard.unwrap_or(start_time).elapsed() >= duration
 }
 
@@ -144,7 +144,9 @@ impl Driver<'_> {
                     > replicas.len()
             })
         };
-        if !has_majorities(&|replica| !is_silent(context, replica, start_time, MAJORITY_TIMEOUT)) {
+        if !has_majorities(&|replica| {
+            !is_silent(context, replica.node_id, start_time, MAJORITY_TIMEOUT)
+        }) {
             return Err(Error::Unavailable(format!(
                 "The majority of a shard's peers has been removed, or unreachable for {MAJORITY_TIMEOUT:?}"
             )));
@@ -166,7 +168,8 @@ impl Driver<'_> {
         let is_installed =
             |replica: &Replica| matches!(report.installs.get(&replica.replica_id), Some((_, true)));
         let is_awaited = |replica| {
-            !is_installed(replica) && !is_silent(context, replica, start_time, SILENCE_TIMEOUT)
+            !is_installed(replica)
+                && !is_silent(context, replica.node_id, start_time, SILENCE_TIMEOUT)
         };
         if !has_majorities(&is_installed) || replicas.iter().any(is_awaited) {
             return Ok(None);
@@ -256,7 +259,7 @@ pub(super) async fn wait_for_restore(
     finished.outcome?;
     let start_time = Instant::now();
     while start_time.elapsed() < STARTUP_TIMEOUT {
-        let mut replicas = Vec::new();
+        let mut replicas = Vec::<Replica>::new();
         for shard in cluster
             .load_map()
             .collections
@@ -272,7 +275,8 @@ pub(super) async fn wait_for_restore(
                 replicas.extend(&shard.replicas);
             }
         }
-        replicas.retain(|replica| !is_silent(context, replica, start_time, SILENCE_TIMEOUT));
+        replicas
+            .retain(|replica| !is_silent(context, replica.node_id, start_time, SILENCE_TIMEOUT));
         let report = collect_report(context, collection_id, &replicas).await;
         if replicas
             .iter()
