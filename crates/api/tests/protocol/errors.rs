@@ -97,8 +97,8 @@ async fn rest_names_unsupported_features() {
         POST C/points/query/groups | {} | grouped queries
         POST C/points/recommend/batch | {} | `recommend`
         POST C/cluster | {"start_resharding":{}} | resharding
-        POST /snapshots | {} | snapshots
-        GET C/shards/0/snapshot | {} | snapshots
+        POST /snapshots | {} | whole-node snapshots
+        GET C/shards/0/snapshot | {} | unnamed shard snapshots
     "#;
     for case in cases.trim().lines() {
         let fields: Vec<_> = case.trim().split(" | ").collect();
