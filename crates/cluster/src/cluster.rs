@@ -46,6 +46,7 @@ impl Cluster {
             membership: membership.clone(),
             client: client.clone(),
         };
+        cluster.identify_earlier_replicas();
         let runtime = &membership.runtime;
         runtime
             .spawn_task(ReplicaHost::new(client.clone()).run_replicas())

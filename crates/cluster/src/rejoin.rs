@@ -1,13 +1,39 @@
-//! Gives up the identity of a node whose log and votes cannot be trusted (G8).
+//! Handles a node whose log and votes cannot be trusted (G8).
 
-use liveshard_model::{Error, Result};
+use std::time::Duration;
+
+use liveshard_model::{Error, ReplicaId, Result};
 use liveshard_shard_map::{Replica, ShardMap};
+use tokio::time::sleep;
 
 use crate::{
-    Membership,
+    Cluster, Membership,
     discovery::{Probe, ProbeResponse, probe_address},
     identity::{Identity, Predecessor},
 };
+
+const MAP_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+impl Cluster {
+    /// An old disk has no trace of the replicas that were created after it was copied, although
+    /// they have voted. A replica is certainly new only if it was created after this process
+    /// started, which a linearizable map read establishes.
+    pub(crate) fn identify_earlier_replicas(&self) {
+        let (cluster, replication) = (self.clone(), self.client.replication.clone());
+        replication.set_last_earlier_replica_id(ReplicaId(u64::MAX));
+        let read_last_id = async move {
+            loop {
+                match cluster.read_linearizable_map().await {
+                    Ok(map) => {
+                        return replication.set_last_earlier_replica_id(map.get_last_replica_id());
+                    }
+                    Err(_) => sleep(MAP_RETRY_DELAY).await,
+                }
+            }
+        };
+        self.membership.runtime.spawn_task(read_last_id).detach();
+    }
+}
 
 impl Membership {
     /// After `Ok`, the node must restart, as after `Exit::Rejoin`. An error changes nothing, and

@@ -45,6 +45,8 @@ pub(crate) struct Registry {
     /// The progress of the old-disk check (G8) for each replica of an earlier process. It survives
     /// the restart of a group that installs a checkpoint.
     vote_floors: Mutex<BTreeMap<ReplicaId, Option<LogId>>>,
+    /// An earlier process may have run any replica up to this id, even if the WAL lacks it.
+    last_earlier_replica_id: Mutex<ReplicaId>,
     request_ids: RequestIdAllocator,
 }
 
@@ -86,6 +88,7 @@ impl Replication {
             peer_view: Mutex::default(),
             is_shutting_down: AtomicBool::new(false),
             groups: RwLock::default(),
+            last_earlier_replica_id: Mutex::default(),
             request_ids: RequestIdAllocator::default(),
         }));
         replication.start_event_loops();
@@ -109,6 +112,9 @@ impl Replication {
             self.stop_group(replica_id).await;
         }
         let stored = load_replica(&context.wal, replica_id, initial_state).await?;
+        if replica_id <= *self.0.last_earlier_replica_id.lock() {
+            self.0.vote_floors.lock().entry(replica_id).or_insert(None);
+        }
         let vote_floor = self.0.vote_floors.lock().get(&replica_id).copied();
         self.refresh_peer_view();
         let peer_view = self.0.peer_view.lock();
@@ -261,6 +267,11 @@ impl Replication {
     /// Resolves `wait_until_found_behind`, for a caller that has its own proof.
     pub fn mark_as_behind(&self) {
         self.0.context.stamps.mark_as_behind();
+    }
+
+    /// Makes the replicas up to `last_id` run the old-disk check even if the WAL has no state of them.
+    pub fn set_last_earlier_replica_id(&self, last_id: ReplicaId) {
+        *self.0.last_earlier_replica_id.lock() = last_id;
     }
 
     pub fn get_rebuild_delay(&self) -> Duration {

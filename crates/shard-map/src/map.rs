@@ -152,6 +152,10 @@ impl ShardMap {
         })
     }
 
+    pub fn get_last_replica_id(&self) -> ReplicaId {
+        ReplicaId(self.last_ids.replica)
+    }
+
     /// Whether this map is newer than the one that created `replica_id` and no longer contains
     /// it. Only then may the replica's files be deleted.
     pub fn is_replica_retired(&self, replica_id: ReplicaId) -> bool {

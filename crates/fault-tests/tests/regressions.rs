@@ -1,0 +1,178 @@
+//! Scripted versions of defects that the random fault test found. A seed stops reproducing a defect
+//! when unrelated code changes; these tests do not.
+
+use std::{path::Path, time::Duration};
+
+use liveshard_fault_tests::{Host, RECOVERY_TIMEOUT, TestCluster, Workload, checkers::LogMonitor};
+use liveshard_history::Write;
+use liveshard_model::{Error, Payload, Service, UpdateCollection};
+use liveshard_simulator::{DiskImage, DiskOperation, run_simulation, wait_until};
+use tokio::time::{sleep, timeout};
+
+const NAME: &str = "products";
+
+fn list_replica_hosts(cluster: &TestCluster) -> Vec<Host> {
+    let node_ids = cluster.get_collection(NAME).shards[0].list_node_ids();
+    node_ids
+        .into_iter()
+        .map(|id| cluster.find_host(id).unwrap())
+        .collect()
+}
+
+fn restart_with_image(host: &Host, image: &DiskImage) {
+    host.machine.cut_power();
+    host.machine.get_disk().restore_image(image);
+    host.restart_process();
+}
+
+#[test]
+fn disk_of_an_earlier_incarnation_rejoins_without_an_operator() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = Workload::create_collection(&cluster, NAME, 1, 3).await;
+        let host = cluster.get_host(1);
+        let image = host.machine.get_disk().save_image();
+        host.restart_with_empty_disk();
+        cluster.wait_for_convergence().await;
+        workload.load_static_points(10).await;
+
+        let replaced_id = host.get_node_id();
+        restart_with_image(&host, &image);
+        wait_until(RECOVERY_TIMEOUT, || host.find_node_id() > Some(replaced_id)).await;
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn disk_from_before_a_collection_does_not_found_its_shard_again() {
+    run_simulation(1, async |simulation| {
+        let (cluster, network) = (
+            TestCluster::start(&simulation, 3).await,
+            simulation.get_network(),
+        );
+        let [intact_host, rolled_back_host, lagging_host] =
+            [0, 1, 2].map(|index| cluster.get_host(index));
+        let image = rolled_back_host.machine.get_disk().save_image();
+        let workload = Workload::create_collection(&cluster, NAME, 1, 3).await;
+        // The lagging host caches the map, and loses the stamps that would expose the rollback.
+        sleep(Duration::from_millis(500)).await;
+        lagging_host.machine.cut_power();
+        workload
+            .write_keys(&intact_host, &[0], Write::Upsert(1))
+            .await
+            .unwrap();
+
+        network.isolate_nodes([&intact_host.machine]);
+        restart_with_image(&rolled_back_host, &image);
+        lagging_host.restart_process();
+        let key = cluster.get_collection(NAME).shards[0].key;
+        wait_until(RECOVERY_TIMEOUT, || {
+            rolled_back_host.find_replica(key).is_some()
+        })
+        .await;
+        assert!(
+            rolled_back_host
+                .find_replica(key)
+                .unwrap()
+                .get_group()
+                .get_status()
+                .is_recovering
+        );
+        network.heal_partitions();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn disk_of_a_former_sole_voter_does_not_elect_itself() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let monitor = LogMonitor::start(&cluster);
+        let workload = Workload::create_collection(&cluster, NAME, 1, 1).await;
+        workload.load_static_points(10).await;
+        let host = list_replica_hosts(&cluster).remove(0);
+        sleep(Duration::from_millis(250)).await;
+        let image = host.machine.get_disk().save_image();
+        cluster
+            .retry_request(|node| async move {
+                let update = UpdateCollection {
+                    replication_factor: Some(3),
+                    tuning_patch: Payload::default(),
+                };
+                node.update_collection(NAME, update).await
+            })
+            .await;
+        cluster.wait_for_convergence().await;
+        workload.load_static_points(10).await;
+
+        // The peers crash before they have saved the stamps that would expose the rollback.
+        cluster.list_hosts().iter().for_each(Host::restart_process);
+        monitor.record_disk_loss(cluster.get_collection(NAME).shards[0].replicas[0].node_id);
+        restart_with_image(&host, &image);
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn unconfirmed_write_is_not_repeated_in_a_recreated_collection() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = Workload::create_collection(&cluster, NAME, 1, 3).await;
+        cluster.wait_for_convergence().await;
+        let [leader, _, coordinator] = &list_replica_hosts(&cluster)[..] else {
+            panic!("expected three replicas");
+        };
+        let network = simulation.get_network();
+        network.set_link_latency_ms(&leader.machine, &coordinator.machine, 100..=100);
+        let recreate_collection = async {
+            sleep(Duration::from_millis(50)).await;
+            coordinator.machine.pause_process();
+            network.reset_connections(&leader.machine, &coordinator.machine);
+            network.block_link(&coordinator.machine, &leader.machine);
+            assert_eq!(workload.retrieve_keys(leader, &[0]).await.unwrap().len(), 1);
+            workload.delete_collection(leader, &[0]).await.unwrap();
+            let request = liveshard_fault_tests::create_collection_request(1, 3);
+            leader
+                .run_request(|node| async move { node.create_collection(NAME, request).await })
+                .await
+                .unwrap();
+            network.heal_partitions();
+            coordinator.machine.resume_process();
+        };
+        let (result, ()) = tokio::join!(
+            workload.write_keys(coordinator, &[0], Write::Upsert(1)),
+            recreate_collection
+        );
+        assert!(
+            matches!(result, Err(Error::UnknownOutcome(_))),
+            "{result:?}"
+        );
+        assert_eq!(workload.retrieve_keys(leader, &[0]).await.unwrap(), []);
+    });
+}
+
+#[test]
+fn trash_is_emptied_after_a_cancelled_move_and_a_long_disk_error() {
+    run_simulation(1, async |simulation| {
+        let machine = simulation.add_node("host");
+        let (runtime, disk, path) = (machine.get_runtime(), machine.get_disk(), Path::new("file"));
+        runtime
+            .get_disk()
+            .write_atomically(path, "content".into())
+            .await
+            .unwrap();
+        disk.hold_operation(DiskOperation::Sync);
+        timeout(
+            Duration::from_secs(1),
+            runtime.get_reclaimer().move_to_trash(path),
+        )
+        .await
+        .unwrap_err();
+        disk.set_failure_probability(DiskOperation::Metadata, 1.0);
+        disk.release_operations();
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(disk.list_files("trash").len(), 1);
+        disk.set_failure_probability(DiskOperation::Metadata, 0.0);
+        wait_until(RECOVERY_TIMEOUT, || disk.list_files("trash").is_empty()).await;
+    });
+}
