@@ -114,6 +114,24 @@ fn disk_of_a_former_sole_voter_does_not_elect_itself() {
 }
 
 #[test]
+fn old_disk_is_detected_after_the_clock_was_set_back() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = Workload::create_collection(&cluster, NAME, 1, 3).await;
+        let host = cluster.get_host(1);
+        let (image, node_id) = (host.machine.get_disk().save_image(), host.get_node_id());
+        host.machine.set_clock_offset_ms(-3_600_000);
+        host.restart_process();
+        workload.load_static_points(10).await;
+        sleep(Duration::from_secs(5)).await;
+
+        restart_with_image(&host, &image);
+        wait_until(RECOVERY_TIMEOUT, || host.find_node_id() > Some(node_id)).await;
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
 fn unconfirmed_write_is_not_repeated_in_a_recreated_collection() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;

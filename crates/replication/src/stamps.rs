@@ -106,8 +106,7 @@ impl Stamps {
     ) -> io::Result<Arc<Self>> {
         let file = FILE_FORMAT.read_file(runtime, Path::new(FILE_NAME)).await?;
         let mut file: StampFile = file.unwrap_or_default();
-        // The clock covers an old or full disk, and the counter covers a clock that was set back.
-        file.process_id = (file.process_id + 1).max(runtime.get_unix_time().as_micros() as u64);
+        file.process_id = generate_process_id(runtime, file.process_id);
         save_file(runtime, &file).await;
         let stamps = Arc::new(Self {
             transport: transport.clone(),
@@ -260,6 +259,15 @@ impl Stamps {
             }
         }
     }
+}
+
+/// The clock covers an old or full disk, and the counter covers a clock that was set back. If both
+/// happen, the random bits keep peers from mistaking this process for an earlier one.
+fn generate_process_id(runtime: &Runtime, previous_id: u64) -> u64 {
+    const RANDOM_BIT_COUNT: u32 = 21;
+    let counter =
+        ((previous_id >> RANDOM_BIT_COUNT) + 1).max(runtime.get_unix_time().as_millis() as u64);
+    counter << RANDOM_BIT_COUNT | runtime.generate_random_u64() >> (u64::BITS - RANDOM_BIT_COUNT)
 }
 
 /// Returns whether `file` is durable. A failure, such as a full disk, only weakens the detection.
