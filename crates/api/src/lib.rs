@@ -12,6 +12,7 @@
 mod admin;
 mod errors;
 mod grpc;
+mod reads;
 mod requests;
 mod rest;
 

@@ -1,13 +1,16 @@
 //! The parts of point requests that do not depend on the protocol.
 
 use liveshard_model::{
-    Condition, Error, Filter, JsonObject, JsonPath, NamedVectors, Payload, PayloadUpdate, PointId,
-    Predicate, QueryRequest, Result, ScoredRecord, SearchEffort, Service, Vector,
+    Condition, Error, Filter, JsonObject, JsonPath, NamedVectors, Payload, PayloadUpdate, Point,
+    PointId, Predicate, Result, SearchEffort, UpsertCondition, Vector, WriteRequest,
 };
+use serde::Deserialize;
 
 use crate::errors::reject_feature;
 
 pub const DEFAULT_LIMIT: usize = 10;
+pub const DEFAULT_GROUP_SIZE: usize = 3;
+pub const DEFAULT_DIVERSITY: f32 = 0.5;
 
 /// `serde_json` interprets an object that starts with this key as embedded JSON text, so a stored
 /// payload that contains the key might not parse again.
@@ -114,15 +117,24 @@ pub fn get_bare_vector(vectors: &NamedVectors) -> Option<&Vector> {
     vectors.get("").filter(|_| vectors.len() == 1)
 }
 
-pub async fn run_single_query(
-    service: &dyn Service,
-    name: &str,
-    request: QueryRequest,
-) -> Result<Vec<ScoredRecord>> {
-    let mut results = service.query_points(name, vec![request]).await?;
-    Ok(results
-        .pop()
-        .expect("the service returns one result list per request"))
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UpdateMode {
+    #[default]
+    Upsert,
+    InsertOnly,
+    UpdateOnly,
+}
+
+pub fn build_upsert(points: Vec<Point>, mode: UpdateMode, filter: Option<Filter>) -> WriteRequest {
+    if mode == UpdateMode::Upsert && filter.is_none() {
+        return WriteRequest::Upsert(points);
+    }
+    let condition = UpsertCondition {
+        allows_insert: mode != UpdateMode::UpdateOnly,
+        update_filter: (mode != UpdateMode::InsertOnly).then(|| filter.unwrap_or_default()),
+    };
+    WriteRequest::ConditionalUpsert { points, condition }
 }
 
 /// Runs a large conversion on a blocking thread, so that it does not delay the searches that share

@@ -32,6 +32,18 @@ pub fn flatten_values<'a>(values: &[&'a Value]) -> impl Iterator<Item = &'a Valu
     })
 }
 
+impl MatchValue {
+    /// Returns the operand that matches `value`, if there is one.
+    pub fn from_json(value: &Value) -> Option<Self> {
+        match value {
+            Value::Bool(boolean) => Some(Self::Bool(*boolean)),
+            Value::Number(number) => convert_to_integer(number).map(Self::Integer),
+            Value::String(text) => Some(Self::Keyword(text.clone())),
+            _ => None,
+        }
+    }
+}
+
 impl Filter {
     /// Whether the filter has no clause, and so matches every point.
     pub fn is_empty(&self) -> bool {
@@ -195,13 +207,7 @@ impl Predicate {
 }
 
 fn contains_value(operands: &BTreeSet<MatchValue>, value: &Value) -> bool {
-    let operand = match value {
-        Value::Bool(boolean) => Some(MatchValue::Bool(*boolean)),
-        Value::Number(number) => convert_to_integer(number).map(MatchValue::Integer),
-        Value::String(string) => Some(MatchValue::Keyword(string.clone())),
-        Value::Null | Value::Array(_) | Value::Object(_) => None,
-    };
-    operand.is_some_and(|operand| operands.contains(&operand))
+    MatchValue::from_json(value).is_some_and(|operand| operands.contains(&operand))
 }
 
 impl<T: Copy + PartialOrd> Range<T> {

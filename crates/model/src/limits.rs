@@ -46,6 +46,38 @@ pub const RESULT_COUNT: Limit = Limit::new("limit", 1, 1_000_000);
 pub const RESULT_OFFSET: Limit = Limit::new("offset", 0, 1_000_000);
 pub const BATCH_RESULT_COUNT: Limit =
     Limit::new("the sum of limit and offset over a batch", 0, 10_000_000);
+pub const BATCH_OPERATION_COUNT: Limit =
+    Limit::new("the number of operations in a batch", 0, 100_000);
+pub const BATCH_FILTER_COUNT: Limit = Limit::new(
+    "the product of shard_number and the number of filtered operations in a batch",
+    0,
+    1_000_000,
+);
+/// A change of one vector rewrites the point's other vectors, which must fit in memory.
+pub const REWRITTEN_VECTOR_BYTE_COUNT: Limit = Limit::new(
+    "the size in bytes of the other vectors of the points whose vectors change in one shard",
+    0,
+    512 << 20,
+);
+pub const EXAMPLE_COUNT: Limit = Limit::new("the number of `recommend` examples", 0, 1_000);
+pub const MMR_CANDIDATE_COUNT: Limit = Limit::new("candidates_limit", 0, 16_384);
+pub const MMR_COMPARISON_COUNT: Limit = Limit::new(
+    "the product of candidates_limit and the number of mmr results",
+    0,
+    1 << 22,
+);
+pub const GROUP_COUNT: Limit = Limit::new("the limit of a grouped query", 1, 10_000);
+pub const GROUP_HIT_COUNT: Limit = Limit::new("the product of limit and group_size", 1, 1_000_000);
+pub const UNGROUPABLE_HIT_COUNT: Limit = Limit::new(
+    "the number of hits with a group_by value that is neither a string nor an integer",
+    0,
+    10_000,
+);
+pub const FACET_VALUE_COUNT: Limit = Limit::new(
+    "the number of distinct facet values on one peer",
+    0,
+    1_000_000,
+);
 
 pub const FILTER_DEPTH: Limit = Limit::new("the nesting depth of a filter", 0, 32);
 pub const FILTER_CONDITION_COUNT: Limit =

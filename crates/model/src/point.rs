@@ -117,6 +117,22 @@ pub struct Record {
     pub version: u64,
     pub payload: Option<Payload>,
     pub vectors: Option<NamedVectors>,
+    /// Present in the result of a `QueryTarget::FieldOrder`.
+    pub order_value: Option<OrderValue>,
+}
+
+impl Record {
+    pub fn find_vector(&self, name: &str) -> Option<&Vector> {
+        self.vectors.as_ref()?.get(name)
+    }
+}
+
+/// A datetime is an `Integer` of microseconds since the Unix epoch. The values of one result have
+/// the same variant, and the derived order is meaningful only for those.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub enum OrderValue {
+    Integer(i64),
+    Float(f64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

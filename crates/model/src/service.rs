@@ -50,6 +50,10 @@ pub trait Service: SnapshotService + Send + Sync + 'static {
         name: &str,
         requests: Vec<QueryRequest>,
     ) -> Result<Vec<Vec<ScoredRecord>>>;
+    /// Returns the groups in the order of their best hits.
+    async fn query_groups(&self, name: &str, request: GroupRequest) -> Result<Vec<PointGroup>>;
+    /// Returns exact counts, by descending count and then by value.
+    async fn count_facets(&self, name: &str, request: FacetRequest) -> Result<Vec<FacetHit>>;
 
     async fn get_cluster_info(&self) -> Result<ClusterInfo>;
     async fn get_collection_cluster_info(&self, name: &str) -> Result<CollectionClusterInfo>;

@@ -84,11 +84,35 @@ impl CollectionConfig {
 
     pub fn prepare_write(&self, request: &mut WriteRequest) -> Result<()> {
         match request {
-            WriteRequest::Upsert(points) => {
-                validate_write_size(points.len())?;
-                points
+            WriteRequest::Upsert(points) => self.prepare_points(points, None),
+            WriteRequest::ConditionalUpsert { points, condition } => {
+                self.prepare_points(points, condition.update_filter.as_mut())
+            }
+            WriteRequest::UpdateVectors { points, filter } => {
+                if let Some(point) = points.iter().find(|point| point.vectors.is_empty()) {
+                    return Err(Error::OutOfRange(format!(
+                        "a vector update must specify vectors to update for point {}",
+                        point.id
+                    )));
+                }
+                self.prepare_points(points, filter.as_mut())
+            }
+            WriteRequest::Batch(operations) => {
+                limits::BATCH_OPERATION_COUNT.check_value(operations.len())?;
+                let filtered_operations = operations.iter().filter(|operation| {
+                    matches!(
+                        operation,
+                        WriteRequest::Change {
+                            selector: PointSelector::Filter(_),
+                            ..
+                        }
+                    )
+                });
+                limits::BATCH_FILTER_COUNT
+                    .check_value(filtered_operations.count() * self.shard_count as usize)?;
+                operations
                     .iter_mut()
-                    .try_for_each(|point| self.prepare_point(point))
+                    .try_for_each(|operation| self.prepare_write(operation))
             }
             WriteRequest::Change { selector, change } => {
                 match selector {
@@ -98,6 +122,15 @@ impl CollectionConfig {
                 match change {
                     PointChange::Delete => Ok(()),
                     PointChange::UpdatePayload(update) => validate_payload_update(update),
+                    PointChange::DeleteVectors(names) if names.is_empty() => {
+                        Err(Error::OutOfRange(
+                            "a vector deletion must specify vector names to delete".into(),
+                        ))
+                    }
+                    PointChange::DeleteVectors(names) => {
+                        limits::VECTOR_NAME_COUNT.check_value(names.len())?;
+                        self.validate_vector_names(names)
+                    }
                 }
             }
         }
@@ -125,6 +158,34 @@ impl CollectionConfig {
         limits::BATCH_RESULT_COUNT.check_value(result_counts.sum())
     }
 
+    pub fn prepare_groups(&self, request: &mut GroupRequest) -> Result<()> {
+        assert_eq!(request.query.offset, 0, "a grouped query has no offset");
+        if matches!(request.query.target, QueryTarget::Mmr { .. }) {
+            return Err(Error::Unsupported(
+                "liveshard does not support `mmr` in grouped queries".into(),
+            ));
+        }
+        request.key.validate()?;
+        let group_count = request.query.limit;
+        limits::GROUP_COUNT.check_value(group_count)?;
+        limits::GROUP_HIT_COUNT.check_value(group_count.saturating_mul(request.group_size))?;
+        self.prepare_query(&mut request.query)
+    }
+
+    /// Returns the type of the index of `request.key`.
+    pub fn prepare_facets(&self, request: &mut FacetRequest) -> Result<FieldType> {
+        use FieldType::{Bool, Integer, Keyword, Uuid};
+        limits::RESULT_COUNT.check_value(request.limit)?;
+        self.prepare_filter(&mut request.filter)?;
+        self.require_index("a facet", &request.key, &[Keyword, Integer, Bool, Uuid])
+    }
+
+    /// Returns the type of the index by which `order_by` sorts.
+    pub fn get_order_type(&self, order_by: &OrderBy) -> Result<FieldType> {
+        use FieldType::{Datetime, Float, Integer};
+        self.require_index("`order_by`", &order_by.key, &[Integer, Float, Datetime])
+    }
+
     pub fn prepare_filter(&self, filter: &mut Filter) -> Result<()> {
         validate_filter(filter, 1, &mut 0)?;
         limits::FILTER_TERM_COUNT.check_value(filter.count_terms())?;
@@ -140,27 +201,94 @@ impl CollectionConfig {
                 "score_threshold must be a number, got NaN".into(),
             ));
         }
-        match &mut request.target {
-            QueryTarget::Vector(vector) => {
-                self.prepare_vector(&request.vector_name, vector, format_args!("the query"))?
-            }
-            QueryTarget::Point(_) => {
-                self.get_vector_params(&request.vector_name)?;
-            }
-            QueryTarget::IdOrder => {}
-        }
+        self.prepare_target(request)?;
         self.validate_projection(&request.projection)?;
         self.prepare_filter(&mut request.filter)
     }
 
-    fn prepare_point(&self, point: &mut Point) -> Result<()> {
-        for (name, vector) in &mut point.vectors {
-            self.prepare_vector(name, vector, format_args!("point {}", point.id))?;
+    fn prepare_target(&self, request: &mut QueryRequest) -> Result<()> {
+        match &request.target {
+            QueryTarget::Nearest(_) | QueryTarget::IdOrder => {}
+            QueryTarget::Recommend { positive, negative } => {
+                if positive.is_empty() {
+                    return Err(Error::InvalidInput(
+                        "`recommend` needs at least 1 `positive` example, got 0".into(),
+                    ));
+                }
+                limits::EXAMPLE_COUNT.check_value(positive.len() + negative.len())?;
+            }
+            QueryTarget::Mmr {
+                diversity,
+                candidate_count,
+                ..
+            } => {
+                if !(0.0..=1.0).contains(diversity) {
+                    return Err(Error::OutOfRange(format!(
+                        "diversity must be from 0 to 1, got {diversity}"
+                    )));
+                }
+                let result_count = request.limit + request.offset;
+                let candidate_count = candidate_count.unwrap_or(result_count);
+                limits::MMR_CANDIDATE_COUNT.check_value(candidate_count)?;
+                limits::MMR_COMPARISON_COUNT
+                    .check_value(candidate_count * result_count.min(candidate_count))?;
+            }
+            QueryTarget::FieldOrder(order_by) => {
+                self.get_order_type(order_by)?;
+                if matches!(order_by.start_value, Some(OrderValue::Float(value)) if value.is_nan())
+                {
+                    return Err(Error::InvalidInput(
+                        "start_from must be a number, got NaN".into(),
+                    ));
+                }
+            }
         }
-        validate_payload(&point.payload, limits::PAYLOAD_BYTE_COUNT)
+        // The examples of a recommendation are averaged as given, and only their mean is normalized.
+        let is_averaged = matches!(request.target, QueryTarget::Recommend { .. });
+        for input in request.target.iterate_inputs_mut() {
+            self.get_vector_params(&request.vector_name)?;
+            if let VectorInput::Vector(vector) = input {
+                let vector = if is_averaged {
+                    &mut vector.clone()
+                } else {
+                    vector
+                };
+                self.prepare_vector(&request.vector_name, vector, format_args!("the query"))?;
+            }
+        }
+        Ok(())
     }
 
-    fn prepare_vector(
+    fn require_index(
+        &self,
+        feature: &str,
+        key: &JsonPath,
+        field_types: &[FieldType],
+    ) -> Result<FieldType> {
+        let field_type = self.payload_schema.get(key).map(|schema| schema.field_type);
+        field_type
+            .filter(|field_type| field_types.contains(field_type))
+            .ok_or_else(|| {
+                let type_names = format!("{field_types:?}").to_lowercase();
+                Error::InvalidInput(format!(
+                    "{feature} needs a payload index of `{key}` with one of the types {type_names}"
+                ))
+            })
+    }
+
+    fn prepare_points(&self, points: &mut [Point], filter: Option<&mut Filter>) -> Result<()> {
+        validate_write_size(points.len())?;
+        for point in points {
+            for (name, vector) in &mut point.vectors {
+                self.prepare_vector(name, vector, format_args!("point {}", point.id))?;
+            }
+            validate_payload(&point.payload, limits::PAYLOAD_BYTE_COUNT)?;
+        }
+        filter.map_or(Ok(()), |filter| self.prepare_filter(filter))
+    }
+
+    /// `owner` names the point or the query in error messages.
+    pub fn prepare_vector(
         &self,
         name: &str,
         vector: &mut Vector,
@@ -202,11 +330,15 @@ impl CollectionConfig {
         Ok(())
     }
 
+    fn validate_vector_names(&self, names: &[VectorName]) -> Result<()> {
+        names
+            .iter()
+            .try_for_each(|name| self.get_vector_params(name).map(drop))
+    }
+
     fn validate_projection(&self, projection: &Projection) -> Result<()> {
         if let VectorSelector::Include(names) = &projection.vectors {
-            for name in names {
-                self.get_vector_params(name)?;
-            }
+            self.validate_vector_names(names)?;
         }
         match &projection.payload {
             PayloadSelector::Include(paths) | PayloadSelector::Exclude(paths) => {

@@ -115,7 +115,7 @@ fn deepest_accepted_update_leaves_a_parseable_payload() {
 fn invalid_queries_name_the_limit() {
     let validate_query = |edit_request: &dyn Fn(&mut QueryRequest)| {
         let mut request = QueryRequest {
-            target: QueryTarget::Point(PointId::Integer(1)),
+            target: QueryTarget::Nearest(VectorInput::Point(PointId::Integer(1))),
             vector_name: String::new(),
             filter: Filter::default(),
             limit: 10,

@@ -132,6 +132,24 @@ impl Service for Node {
             .await
     }
 
+    async fn query_groups(&self, name: &str, request: GroupRequest) -> Result<Vec<PointGroup>> {
+        let (context, _permit) = self.admit_request()?;
+        context
+            .run_on_target(name, |target| {
+                read::query_groups(context, target, request.clone())
+            })
+            .await
+    }
+
+    async fn count_facets(&self, name: &str, request: FacetRequest) -> Result<Vec<FacetHit>> {
+        let (context, _permit) = self.admit_request()?;
+        context
+            .run_on_target(name, |target| {
+                read::count_facets(context, target, request.clone())
+            })
+            .await
+    }
+
     async fn get_cluster_info(&self) -> Result<ClusterInfo> {
         let (context, _permit) = self.admit_request()?;
         Ok(context.cluster.get_cluster_info().await)

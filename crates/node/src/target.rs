@@ -84,10 +84,13 @@ impl Context {
                 })?;
                 self.resolve_target(name).await
             }
-            // Validation reaches no shard, so it may have used the schema of a former binding.
+            // Validation reaches no shard, so it may have used a former binding or payload schema.
             TargetError::Failed(error @ Error::InvalidInput(_)) => {
                 let current = Target::from_name(&*self.read_recent_map().await, name)?;
-                if current.collection.id == target.collection.id {
+                if current.collection.id == target.collection.id
+                    && current.collection.config.payload_schema
+                        == target.collection.config.payload_schema
+                {
                     return Err(error);
                 }
                 self.resolve_target(name).await

@@ -57,10 +57,7 @@ impl FieldIndex {
 
     /// Returns values that reproduce the row through `set_row_values`.
     pub fn get_row_values(&self, row: Row) -> FieldValues {
-        let terms = self.get_keys(row).iter().map(|&key| Term {
-            key,
-            fingerprint: self.fingerprints.find_value(key).unwrap_or_default(),
-        });
+        let terms = self.get_keys(row).iter().map(|&key| self.get_term(key));
         FieldValues {
             terms: terms.collect(),
             flags: self.get_flags(row),
@@ -123,6 +120,14 @@ impl FieldIndex {
                 .and_then(Option::as_deref)
                 .expect("a row marked MULTIPLE_KEYS has a key list"),
             Some(key) => std::slice::from_ref(key),
+        }
+    }
+
+    /// `key` must be in `postings`.
+    pub(crate) fn get_term(&self, key: Key) -> Term {
+        Term {
+            key,
+            fingerprint: self.fingerprints.find_value(key).unwrap_or_default(),
         }
     }
 

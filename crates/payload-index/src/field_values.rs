@@ -16,9 +16,9 @@ pub(crate) const MIN_KEY: Key = 2;
 /// One encoded value. A string is identified by 128 bits of its BLAKE3 hash: `key` and
 /// `fingerprint`. Other values have the fingerprint 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Term {
-    pub key: Key,
-    pub fingerprint: u64,
+pub struct Term {
+    pub(crate) key: Key,
+    pub(crate) fingerprint: u64,
 }
 
 impl Term {
@@ -116,7 +116,7 @@ pub fn extract_values(path: &JsonPath, field_type: FieldType, payload: &JsonObje
     FieldValues { terms, flags }
 }
 
-fn encode_value(field_type: FieldType, value: &Value) -> Option<Term> {
+pub(crate) fn encode_value(field_type: FieldType, value: &Value) -> Option<Term> {
     match (field_type, value) {
         (FieldType::Keyword | FieldType::Uuid, Value::String(string)) => {
             Some(Term::from_string(string))

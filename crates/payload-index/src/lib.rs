@@ -11,13 +11,17 @@ mod bitset;
 mod bound_filter;
 mod compiled_filter;
 mod expression;
+mod facets;
 mod field_index;
+mod field_order;
 mod field_values;
 mod pair_tree;
 mod row_test;
 
 pub use bound_filter::{BoundFilter, Estimate, Matches};
 pub use compiled_filter::CompiledFilter;
+pub use facets::{TermCount, extract_facet_values};
 pub use field_index::FieldIndex;
-pub use field_values::{FieldValues, extract_values};
+pub use field_order::{FieldOrder, Rank};
+pub use field_values::{FieldValues, Term, extract_values};
 pub use row_test::{ROW_TEST_COST_NS, RowSource};

@@ -48,6 +48,21 @@ impl<'a> Batches<'a> {
         }
         Some(batch)
     }
+
+    /// Returns the rows of the next batch with their payloads.
+    pub async fn read_next_payloads(
+        &mut self,
+        views: &Views,
+    ) -> Result<Option<Vec<(Candidate, Payload)>>> {
+        let Some(batch) = self
+            .take_batch(|candidate| get_payload_len(views, candidate))
+            .await
+        else {
+            return Ok(None);
+        };
+        let payloads = read_payloads(views, &batch).await?;
+        Ok(Some(batch.into_iter().zip(payloads).collect()))
+    }
 }
 
 pub(crate) fn iterate_shard_rows(

@@ -9,7 +9,10 @@
 
 mod batch_reader;
 mod candidates;
+mod facets;
+mod field_order;
 mod merge;
+mod mmr;
 mod rescoring;
 mod retrieve;
 mod scroll;
@@ -22,7 +25,11 @@ use liveshard_model::{Filter, Result, Statistics};
 use liveshard_runtime::Runtime;
 use liveshard_storage::View;
 
+pub use facets::{FacetCounts, count_facet_values, merge_facet_counts};
+pub use field_order::{OrderRequest, compare_ordered_records, merge_ordered_records, order_points};
 pub use merge::{merge_retrieved_records, merge_scroll_pages, merge_search_results};
+pub use mmr::select_diverse_hits;
+pub use rescoring::compare_ranks;
 pub use retrieve::retrieve_points;
 pub use scroll::{PartialPage, find_matching_ids, scroll_points};
 pub use search::{SearchRequest, search_points};

@@ -24,11 +24,7 @@ pub(crate) struct ScoredCandidate {
 
 /// Orders (score, id) pairs best first. The id breaks ties, so the order does not depend on which
 /// replicas answer, and consecutive pages agree.
-pub(crate) fn compare_ranks(
-    distance: Distance,
-    left: (f32, PointId),
-    right: (f32, PointId),
-) -> Ordering {
+pub fn compare_ranks(distance: Distance, left: (f32, PointId), right: (f32, PointId)) -> Ordering {
     compare_scores(distance, left.0, right.0).then_with(|| left.1.cmp(&right.1))
 }
 

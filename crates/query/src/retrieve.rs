@@ -92,6 +92,7 @@ pub(crate) async fn read_records(
             id: views[shard_index].get_id(row),
             version: views[shard_index].get_version(row),
             payload: None,
+            order_value: None,
             vectors: (projection.vectors != VectorSelector::None).then(NamedVectors::new),
         }));
         let records = &mut records[batch_offset..];

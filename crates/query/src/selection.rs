@@ -12,7 +12,7 @@ use liveshard_runtime::{Pool, Runtime};
 
 use crate::{
     Views,
-    batch_reader::{Batches, get_payload_len, iterate_shard_rows, read_payloads},
+    batch_reader::{Batches, iterate_shard_rows},
 };
 
 /// A computation that is estimated to take longer runs on `Pool::Query`.
@@ -196,29 +196,22 @@ impl Selection {
         &self,
         batches: &mut Batches<'_>,
     ) -> Result<Option<Vec<Candidate>>> {
-        let Some(batch) = batches
-            .take_batch(|candidate| get_payload_len(&self.views, candidate))
-            .await
-        else {
+        let Some(batch) = batches.read_next_payloads(&self.views).await? else {
             return Ok(None);
         };
-        let payloads = read_payloads(&self.views, &batch).await?;
-        let mismatches = batch
-            .into_iter()
-            .zip(payloads)
-            .filter_map(|(candidate, payload)| {
-                let view = &self.views[candidate.shard_index];
-                let has_vector = |name: &str| {
-                    view.get_vector_rows(name)
-                        .is_some_and(|rows| rows.contains(candidate.row))
-                };
-                let is_match = self.filter.matches_point(
-                    view.get_id(candidate.row),
-                    &payload.to_object(),
-                    &has_vector,
-                );
-                (!is_match).then_some(candidate)
-            });
+        let mismatches = batch.into_iter().filter_map(|(candidate, payload)| {
+            let view = &self.views[candidate.shard_index];
+            let has_vector = |name: &str| {
+                view.get_vector_rows(name)
+                    .is_some_and(|rows| rows.contains(candidate.row))
+            };
+            let is_match = self.filter.matches_point(
+                view.get_id(candidate.row),
+                &payload.to_object(),
+                &has_vector,
+            );
+            (!is_match).then_some(candidate)
+        });
         Ok(Some(mismatches.collect()))
     }
 }

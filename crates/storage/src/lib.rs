@@ -23,6 +23,7 @@ mod records;
 mod replica;
 mod state;
 mod store;
+mod transaction;
 mod vector_column;
 mod view;
 mod write;

@@ -3,16 +3,20 @@
 use std::{path::Path, sync::Arc};
 
 use bytes::Bytes;
-use liveshard_model::{Error, Filter, Payload, PointChange, PointId, Result, VectorSchema};
-use liveshard_rows::Row;
+use liveshard_model::{Error, PointChange, Result, VectorSchema};
 use liveshard_runtime::{BulkClass, Executor};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Checkpoint, IndexTargets, MANIFEST_FILE_NAME, Manifest, ShardWrite, StorageContext, StoredFile,
-    View, WriteOutcome, checkpoint::load_replica, maintenance::run_scheduler,
-    memtable_budget::MemoryPressure, replica::Replica, state::State,
+    View, WriteOutcome,
+    checkpoint::load_replica,
+    maintenance::run_scheduler,
+    memtable_budget::MemoryPressure,
+    replica::Replica,
+    state::State,
+    transaction::{Mutation, Transaction, find_input_rows},
 };
 
 /// One replica in one directory. Dropping it cancels its background work and keeps its files.
@@ -75,7 +79,7 @@ impl ReplicaStore {
     }
 
     /// Applies the committed entry at `log_index`. Calls must not overlap. The call waits while
-    /// flushes lag, as they do on a full disk, and while a payload that it needs awaits repair.
+    /// flushes lag, as they do on a full disk, and while a record that it needs awaits repair.
     ///
     /// An error (the store is closed) or a cancellation changes nothing. The caller must not skip
     /// the entry.
@@ -92,38 +96,7 @@ impl ReplicaStore {
             } => {
                 self.change_points(ids, State::delete_point);
             }
-            ShardWrite::Change {
-                ids,
-                filter,
-                change: PointChange::Delete,
-            } => {
-                let matches = self
-                    .read_matches(self.get_applied_view(), ids, filter)
-                    .await?;
-                self.change_points(matches, |state, (id, _, _)| state.delete_point(id));
-            }
-            ShardWrite::Change {
-                ids,
-                filter,
-                change: PointChange::UpdatePayload(update),
-            } => {
-                self.wait_for_memory().await?;
-                let view = self.get_applied_view();
-                if filter.is_none()
-                    && let Some(&id) = ids.iter().find(|&&id| view.find_row(id).is_none())
-                {
-                    return Ok(WriteOutcome::PointNotFound(id));
-                }
-                let matches = self.read_matches(view, ids, filter).await?;
-                for (_, _, payload) in &matches {
-                    if let Err(error) = update.check_result_size(payload) {
-                        return Ok(WriteOutcome::Rejected(error));
-                    }
-                }
-                self.change_points(matches, |state, (_, row, payload)| {
-                    state.replace_payload(row, update.apply_to_payload(&payload), log_index);
-                });
-            }
+            write => return self.apply_transaction(log_index, write).await,
         }
         Ok(WriteOutcome::Applied)
     }
@@ -289,42 +262,58 @@ impl Drop for ReplicaStore {
 }
 
 impl ReplicaStore {
-    async fn read_payloads_with_retries(&self, view: &View, rows: &[Row]) -> Result<Vec<Payload>> {
+    /// Applies a write that depends on stored points.
+    async fn apply_transaction(&self, log_index: u64, write: ShardWrite) -> Result<WriteOutcome> {
+        // A deletion needs no memory, and must proceed on a full disk.
+        if !matches!(
+            write,
+            ShardWrite::Change {
+                change: PointChange::Delete,
+                ..
+            }
+        ) {
+            self.wait_for_memory().await?;
+        }
+        let view = self.get_applied_view();
+        let rows = find_input_rows(&view, &write);
+        let payloads = self.retry_read(|| view.read_payloads(&rows)).await?;
+        let mut transaction = Transaction::new(&view, rows, payloads);
+        if let Err(outcome) = transaction.stage_write(write) {
+            return Ok(outcome);
+        }
+        let copies = match transaction.plan_vector_copies() {
+            Ok(copies) => copies,
+            Err(error) => return Ok(WriteOutcome::Rejected(error)),
+        };
+        for (column, rows) in copies {
+            let vectors = self.retry_read(|| column.read_vectors(&rows)).await?;
+            transaction.copy_vectors(column.get_name(), &rows, &vectors);
+        }
+        self.change_points(
+            transaction.into_mutations(),
+            |state, mutation| match mutation {
+                Mutation::Delete(id) => state.delete_point(id),
+                Mutation::Upsert(point) => state.upsert_point(point, log_index),
+                Mutation::ReplacePayload(row, payload) => {
+                    state.replace_payload(row, payload, log_index)
+                }
+            },
+        );
+        Ok(WriteOutcome::Applied)
+    }
+
+    async fn retry_read<T, F: Future<Output = Result<T>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T> {
         loop {
             // A failure makes the file a suspect, which the store's owner reports and repairs.
-            if let Ok(payloads) = view.read_payloads(rows).await {
-                return Ok(payloads);
+            if let Ok(records) = read().await {
+                return Ok(records);
             }
             let delay = tokio::time::sleep(self.replica.get_options().retry_delay / 10);
             (self.cancellation.run_until_cancelled(delay).await)
                 .ok_or_else(|| self.create_closed_error())?;
         }
-    }
-
-    /// Returns the distinct known points of `ids` that match `filter`, in id order.
-    async fn read_matches(
-        &self,
-        view: Arc<View>,
-        mut ids: Vec<PointId>,
-        filter: Option<Filter>,
-    ) -> Result<Vec<(PointId, Row, Payload)>> {
-        ids.sort_unstable();
-        ids.dedup();
-        let rows: Vec<_> = ids.into_iter().filter_map(|id| view.find_row(id)).collect();
-        let payloads = self.read_payloads_with_retries(&view, &rows).await?;
-        let points = rows
-            .into_iter()
-            .zip(payloads)
-            .map(|(row, payload)| (view.get_id(row), row, payload));
-        let is_match = |(id, row, payload): &(PointId, Row, Payload)| {
-            let has_vector = |name: &str| {
-                view.get_vector_column(name)
-                    .is_some_and(|column| column.rows.contains(*row))
-            };
-            filter
-                .as_ref()
-                .is_none_or(|filter| filter.matches_point(*id, &payload.to_object(), &has_vector))
-        };
-        Ok(points.filter(is_match).collect())
     }
 }

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use liveshard_index::EncodedVector;
 use liveshard_model::{
-    ContentHash, Error, Filter, Payload, Point, PointChange, PointId, Vector, VectorName,
+    ContentHash, Error, Filter, Payload, Point, PointChange, PointId, UpsertCondition, Vector,
+    VectorName,
 };
 use serde::{Deserialize, Serialize};
 
-/// One atomic, deterministic change of a shard.
+/// One atomic, deterministic change of a shard. The variant order is part of the stored format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ShardWrite {
     /// Replaces whole points. The last duplicate of an id is stored. The vectors must have been
@@ -21,6 +22,18 @@ pub enum ShardWrite {
         filter: Option<Filter>,
         change: PointChange,
     },
+    ConditionalUpsert {
+        points: Vec<PointWrite>,
+        condition: UpsertCondition,
+    },
+    /// Ignores the payloads in `points`.
+    UpdateVectors {
+        points: Vec<PointWrite>,
+        /// If present, ids that are unknown or do not match are skipped.
+        filter: Option<Filter>,
+    },
+    /// Each write sees the effects of the preceding ones. If one is not applied, none is.
+    Batch(Vec<ShardWrite>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,8 +75,8 @@ impl From<Point> for PointWrite {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteOutcome {
     Applied,
-    /// A payload update without a filter named this unknown id. Nothing changed.
+    /// An update without a filter named this unknown id. Nothing changed.
     PointNotFound(PointId),
-    /// An updated payload would exceed the size limit. Nothing changed.
+    /// The write would exceed a size limit. Nothing changed.
     Rejected(Error),
 }

@@ -86,12 +86,12 @@ fn decode_field_condition(field: proto::FieldCondition) -> Result<Condition> {
 }
 
 /// Returns microseconds since the Unix epoch.
-fn decode_timestamp(timestamp: proto::Timestamp) -> Result<i64> {
+pub fn decode_timestamp(timestamp: proto::Timestamp) -> Result<i64> {
     let microseconds =
         i128::from(timestamp.seconds) * 1_000_000 + i128::from(timestamp.nanos / 1000);
     microseconds.try_into().map_err(|_| {
         Error::OutOfRange(format!(
-            "the `datetime_range` bound of {} seconds is out of range",
+            "the timestamp of {} seconds is out of range",
             timestamp.seconds
         ))
     })

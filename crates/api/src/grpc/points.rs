@@ -1,10 +1,12 @@
 //! Write handlers of the `Points` service.
 
 use liveshard_model::{
-    Payload, PayloadUpdate, PointChange, PointSelector, Result, Service, WriteRequest,
+    Error, Payload, PayloadUpdate, PointChange, PointSelector, Result, Service, WriteRequest,
 };
 use qdrant_client::qdrant::{
-    self as proto, PointsOperationResponse, points_selector::PointsSelectorOneOf,
+    self as proto, PointsOperationResponse,
+    points_selector::PointsSelectorOneOf,
+    points_update_operation::{self as operation, Operation},
 };
 
 use super::{
@@ -14,10 +16,13 @@ use super::{
 use crate::{
     admin::payload_indexes,
     errors::{SHARD_KEYS, reject_feature, require_field},
-    requests::{build_payload_merge, build_payload_replacement, parse_paths, run_conversion},
+    requests::{
+        UpdateMode, build_payload_merge, build_payload_replacement, build_upsert, parse_paths,
+        run_conversion,
+    },
 };
 
-/// A larger upsert is converted on a blocking thread.
+/// A larger request is converted on a blocking thread.
 const MAX_INLINE_POINT_COUNT: usize = 256;
 
 /// `wait` selects only the reported status. The write is durable and visible in both cases.
@@ -35,105 +40,160 @@ fn build_response(operation_id: Option<u64>, wait: Option<bool>) -> PointsOperat
     }
 }
 
-pub async fn upsert_points(
-    service: &dyn Service,
-    request: proto::UpsertPoints,
-) -> Result<PointsOperationResponse> {
-    reject_feature(request.shard_key_selector.is_some(), SHARD_KEYS)?;
-    reject_feature(request.update_filter.is_some(), "`update_filter`")?;
-    let is_conditional = request
-        .update_mode
-        .is_some_and(|mode| mode != proto::UpdateMode::Upsert as i32);
-    reject_feature(is_conditional, "an `update_mode` other than upsert")?;
-    let is_large = request.points.len() > MAX_INLINE_POINT_COUNT;
-    let points = run_conversion(is_large, || {
-        request.points.into_iter().map(decode_point).collect()
-    })
-    .await?;
-    let operation_id = service
-        .write_points(&request.collection_name, WriteRequest::Upsert(points))
-        .await?;
-    Ok(build_response(Some(operation_id), request.wait))
+/// Defines handlers that move the listed fields of their requests into the equivalent batch element.
+macro_rules! define_write_handlers {
+    ($($handler:ident($request:ident) => $variant:ident($message:ident { $($field:ident),* });)*) => {
+        $(pub async fn $handler(
+            service: &dyn Service,
+            request: proto::$request,
+        ) -> Result<PointsOperationResponse> {
+            let operation = Operation::$variant(operation::$message {
+                shard_key_selector: request.shard_key_selector,
+                $($field: request.$field),*
+            });
+            apply_operation(service, &request.collection_name, operation, request.wait).await
+        })*
+    };
 }
 
-fn decode_selector(
-    selector: Option<proto::PointsSelector>,
-    shard_keys: Option<proto::ShardKeySelector>,
-) -> Result<PointSelector> {
-    reject_feature(shard_keys.is_some(), SHARD_KEYS)?;
-    let selector = selector.and_then(|selector| selector.points_selector_one_of);
-    match require_field(selector, "points_selector")? {
-        PointsSelectorOneOf::Points(list) => decode_ids(list.ids).map(PointSelector::Ids),
-        PointsSelectorOneOf::Filter(filter) => decode_filter(filter).map(PointSelector::Filter),
-    }
+define_write_handlers! {
+    upsert_points(UpsertPoints) => Upsert(PointStructList { points, update_filter, update_mode });
+    update_vectors(UpdatePointVectors) => UpdateVectors(UpdateVectors { points, update_filter });
+    delete_points(DeletePoints) => DeletePoints(DeletePoints { points });
+    set_payload(SetPayloadPoints) => SetPayload(SetPayload { points_selector, payload, key });
+    overwrite_payload(SetPayloadPoints)
+        => OverwritePayload(OverwritePayload { points_selector, payload, key });
+    delete_payload(DeletePayloadPoints) => DeletePayload(DeletePayload { points_selector, keys });
+    clear_payload(ClearPayloadPoints) => ClearPayload(ClearPayload { points });
+    delete_vectors(DeletePointVectors) => DeleteVectors(DeleteVectors { points_selector, vectors });
 }
 
-async fn change_points(
+async fn apply_operation(
     service: &dyn Service,
     name: &str,
-    selector: PointSelector,
-    change: PointChange,
+    operation: Operation,
     wait: Option<bool>,
 ) -> Result<PointsOperationResponse> {
-    let operation_id = service
-        .write_points(name, WriteRequest::Change { selector, change })
-        .await?;
+    let is_large = count_converted_points(&operation) > MAX_INLINE_POINT_COUNT;
+    let write = run_conversion(is_large, || decode_operation(operation)).await?;
+    let operation_id = service.write_points(name, write).await?;
     Ok(build_response(Some(operation_id), wait))
 }
 
-pub async fn delete_points(
+pub async fn apply_batch(
     service: &dyn Service,
-    request: proto::DeletePoints,
-) -> Result<PointsOperationResponse> {
-    let name = &request.collection_name;
-    let selector = decode_selector(request.points, request.shard_key_selector)?;
-    change_points(service, name, selector, PointChange::Delete, request.wait).await
+    request: proto::UpdateBatchPoints,
+) -> Result<proto::UpdateBatchResponse> {
+    let operations: Vec<_> = (request.operations.into_iter())
+        .map(|element| require_field(element.operation, "operation"))
+        .collect::<Result<_>>()?;
+    let operation_count = operations.len();
+    let point_count: usize = operations.iter().map(count_converted_points).sum();
+    let convert = || operations.into_iter().map(decode_operation).collect();
+    let writes = run_conversion(point_count > MAX_INLINE_POINT_COUNT, convert).await?;
+    let operation_id = service
+        .write_points(&request.collection_name, WriteRequest::Batch(writes))
+        .await?;
+    let result = build_response(Some(operation_id), request.wait).result;
+    Ok(proto::UpdateBatchResponse {
+        result: result.as_slice().repeat(operation_count),
+        ..Default::default()
+    })
 }
 
-async fn write_payload(
-    service: &dyn Service,
-    request: proto::SetPayloadPoints,
-    build_update: fn(Payload, Option<&str>) -> Result<PayloadUpdate>,
-) -> Result<PointsOperationResponse> {
-    let name = &request.collection_name;
-    let selector = decode_selector(request.points_selector, request.shard_key_selector)?;
-    let payload = decode_payload(request.payload)?;
-    let change = PointChange::UpdatePayload(build_update(payload, request.key.as_deref())?);
-    change_points(service, name, selector, change, request.wait).await
+fn count_converted_points(operation: &Operation) -> usize {
+    match operation {
+        Operation::Upsert(message) => message.points.len(),
+        Operation::UpdateVectors(message) => message.points.len(),
+        _ => 1,
+    }
 }
 
-pub async fn set_payload(
-    service: &dyn Service,
-    request: proto::SetPayloadPoints,
-) -> Result<PointsOperationResponse> {
-    write_payload(service, request, build_payload_merge).await
+fn decode_operation(operation: Operation) -> Result<WriteRequest> {
+    use PointChange::{Delete, DeleteVectors, UpdatePayload};
+
+    let clearing = UpdatePayload(PayloadUpdate::Replace(Payload::default()));
+    let (selector, shard_keys, change) = match operation {
+        Operation::Upsert(message) => return decode_upsert(message),
+        Operation::UpdateVectors(message) => return decode_vector_update(message),
+        Operation::DeletePoints(message) => (message.points, message.shard_key_selector, Delete),
+        Operation::ClearPayload(message) => (message.points, message.shard_key_selector, clearing),
+        #[expect(deprecated, reason = "older clients send this form")]
+        Operation::DeleteDeprecated(selector) => (Some(selector), None, Delete),
+        #[expect(deprecated, reason = "older clients send this form")]
+        Operation::ClearPayloadDeprecated(selector) => (Some(selector), None, clearing),
+        Operation::SetPayload(message) => {
+            let update =
+                build_payload_merge(decode_payload(message.payload)?, message.key.as_deref())?;
+            (
+                message.points_selector,
+                message.shard_key_selector,
+                UpdatePayload(update),
+            )
+        }
+        Operation::OverwritePayload(message) => {
+            let update = build_payload_replacement(
+                decode_payload(message.payload)?,
+                message.key.as_deref(),
+            )?;
+            (
+                message.points_selector,
+                message.shard_key_selector,
+                UpdatePayload(update),
+            )
+        }
+        Operation::DeletePayload(message) => {
+            let change = UpdatePayload(PayloadUpdate::DeleteKeys(parse_paths(&message.keys)?));
+            (message.points_selector, message.shard_key_selector, change)
+        }
+        Operation::DeleteVectors(message) => {
+            let change = DeleteVectors(require_field(message.vectors, "vectors")?.names);
+            (message.points_selector, message.shard_key_selector, change)
+        }
+    };
+    reject_feature(shard_keys.is_some(), SHARD_KEYS)?;
+    let selector = selector.and_then(|selector| selector.points_selector_one_of);
+    let selector = match require_field(selector, "points_selector")? {
+        PointsSelectorOneOf::Points(list) => PointSelector::Ids(decode_ids(list.ids)?),
+        PointsSelectorOneOf::Filter(filter) => PointSelector::Filter(decode_filter(filter)?),
+    };
+    Ok(WriteRequest::Change { selector, change })
 }
 
-pub async fn overwrite_payload(
-    service: &dyn Service,
-    request: proto::SetPayloadPoints,
-) -> Result<PointsOperationResponse> {
-    write_payload(service, request, build_payload_replacement).await
+fn decode_upsert(message: operation::PointStructList) -> Result<WriteRequest> {
+    reject_feature(message.shard_key_selector.is_some(), SHARD_KEYS)?;
+    let mode = match message.update_mode.unwrap_or_default().try_into() {
+        Ok(proto::UpdateMode::Upsert) => UpdateMode::Upsert,
+        Ok(proto::UpdateMode::InsertOnly) => UpdateMode::InsertOnly,
+        Ok(proto::UpdateMode::UpdateOnly) => UpdateMode::UpdateOnly,
+        Err(error) => {
+            return Err(Error::InvalidInput(format!(
+                "invalid `update_mode`: {error}"
+            )));
+        }
+    };
+    let points = message.points.into_iter().map(decode_point);
+    let filter = message.update_filter.map(decode_filter).transpose()?;
+    Ok(build_upsert(points.collect::<Result<_>>()?, mode, filter))
 }
 
-pub async fn delete_payload(
-    service: &dyn Service,
-    request: proto::DeletePayloadPoints,
-) -> Result<PointsOperationResponse> {
-    let name = &request.collection_name;
-    let selector = decode_selector(request.points_selector, request.shard_key_selector)?;
-    let change = PointChange::UpdatePayload(PayloadUpdate::DeleteKeys(parse_paths(&request.keys)?));
-    change_points(service, name, selector, change, request.wait).await
-}
-
-pub async fn clear_payload(
-    service: &dyn Service,
-    request: proto::ClearPayloadPoints,
-) -> Result<PointsOperationResponse> {
-    let name = &request.collection_name;
-    let selector = decode_selector(request.points, request.shard_key_selector)?;
-    let change = PointChange::UpdatePayload(PayloadUpdate::Replace(Payload::default()));
-    change_points(service, name, selector, change, request.wait).await
+fn decode_vector_update(message: operation::UpdateVectors) -> Result<WriteRequest> {
+    reject_feature(message.shard_key_selector.is_some(), SHARD_KEYS)?;
+    let decode_vectors = |proto::PointVectors { id, vectors }| {
+        decode_point(proto::PointStruct {
+            id,
+            vectors,
+            ..Default::default()
+        })
+    };
+    Ok(WriteRequest::UpdateVectors {
+        points: message
+            .points
+            .into_iter()
+            .map(decode_vectors)
+            .collect::<Result<_>>()?,
+        filter: message.update_filter.map(decode_filter).transpose()?,
+    })
 }
 
 pub async fn create_index(

@@ -13,7 +13,7 @@ use tonic::{Request, Response, Status};
 use super::{collections, encode_error, points, queries, snapshots};
 use crate::{
     PROTOCOL_VERSION, SERVER_TITLE,
-    errors::{SHARD_KEYS, build_unsupported_error},
+    errors::{LEGACY_GROUPS, LEGACY_RECOMMEND, SHARD_KEYS, build_unsupported_error},
 };
 
 pub struct Dispatcher(pub Arc<dyn Service>);
@@ -97,6 +97,9 @@ implement_service! {
         overwrite_payload(SetPayloadPoints) -> PointsOperationResponse = points::overwrite_payload;
         delete_payload(DeletePayloadPoints) -> PointsOperationResponse = points::delete_payload;
         clear_payload(ClearPayloadPoints) -> PointsOperationResponse = points::clear_payload;
+        update_vectors(UpdatePointVectors) -> PointsOperationResponse = points::update_vectors;
+        delete_vectors(DeletePointVectors) -> PointsOperationResponse = points::delete_vectors;
+        update_batch(UpdateBatchPoints) -> UpdateBatchResponse = points::apply_batch;
         create_field_index(CreateFieldIndexCollection) -> PointsOperationResponse
             = points::create_index;
         delete_field_index(DeleteFieldIndexCollection) -> PointsOperationResponse
@@ -108,23 +111,20 @@ implement_service! {
         query_batch(QueryBatchPoints) -> QueryBatchResponse = queries::query_batch;
         search(SearchPoints) -> SearchResponse = queries::search_points;
         search_batch(SearchBatchPoints) -> SearchBatchResponse = queries::search_batch;
+        query_groups(QueryPointGroups) -> QueryGroupsResponse = queries::query_groups;
+        facet(FacetCounts) -> FacetResponse = queries::count_facets;
     }
     unsupported {
-        update_vectors(UpdatePointVectors) -> PointsOperationResponse = "vector updates";
-        delete_vectors(DeletePointVectors) -> PointsOperationResponse = "vector updates";
         create_vector_name(CreateVectorNameRequest) -> PointsOperationResponse
             = "vector schema changes";
         delete_vector_name(DeleteVectorNameRequest) -> PointsOperationResponse
             = "vector schema changes";
-        update_batch(UpdateBatchPoints) -> UpdateBatchResponse = "mixed update batches";
-        search_groups(SearchPointGroups) -> SearchGroupsResponse = "grouped queries";
-        query_groups(QueryPointGroups) -> QueryGroupsResponse = "grouped queries";
-        recommend(RecommendPoints) -> RecommendResponse = "`recommend` queries";
-        recommend_batch(RecommendBatchPoints) -> RecommendBatchResponse = "`recommend` queries";
-        recommend_groups(RecommendPointGroups) -> RecommendGroupsResponse = "`recommend` queries";
+        search_groups(SearchPointGroups) -> SearchGroupsResponse = LEGACY_GROUPS;
+        recommend(RecommendPoints) -> RecommendResponse = LEGACY_RECOMMEND;
+        recommend_batch(RecommendBatchPoints) -> RecommendBatchResponse = LEGACY_RECOMMEND;
+        recommend_groups(RecommendPointGroups) -> RecommendGroupsResponse = LEGACY_RECOMMEND;
         discover(DiscoverPoints) -> DiscoverResponse = "`discover` queries";
         discover_batch(DiscoverBatchPoints) -> DiscoverBatchResponse = "`discover` queries";
-        facet(FacetCounts) -> FacetResponse = "facets";
         search_matrix_pairs(SearchMatrixPoints) -> SearchMatrixPairsResponse = "distance matrices";
         search_matrix_offsets(SearchMatrixPoints) -> SearchMatrixOffsetsResponse
             = "distance matrices";

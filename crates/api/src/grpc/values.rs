@@ -3,11 +3,12 @@
 use std::collections::HashMap;
 
 use liveshard_model::{
-    Error, JsonObject, NamedVectors, Payload, Point, PointId, Record, Result, ScoredRecord, Vector,
+    Error, JsonObject, NamedVectors, OrderValue, Payload, Point, PointId, Record, Result,
+    ScoredRecord, Vector,
 };
 use qdrant_client::qdrant::{
-    self as proto, point_id::PointIdOptions, value::Kind, vector, vector_output, vectors,
-    vectors_output,
+    self as proto, order_value, point_id::PointIdOptions, value::Kind, vector, vector_output,
+    vectors, vectors_output,
 };
 use serde_json::{Number, Value};
 
@@ -141,6 +142,12 @@ pub fn encode_record(record: Record) -> proto::RetrievedPoint {
             .map(|(key, value)| (key, value.into()))
             .collect(),
         vectors: record.vectors.map(encode_vectors),
+        order_value: record.order_value.map(|value| proto::OrderValue {
+            variant: Some(match value {
+                OrderValue::Integer(integer) => order_value::Variant::Int(integer),
+                OrderValue::Float(float) => order_value::Variant::Float(float),
+            }),
+        }),
         ..Default::default()
     }
 }
@@ -153,6 +160,7 @@ pub fn encode_scored_records(records: Vec<ScoredRecord>) -> Vec<proto::ScoredPoi
             id: point.id,
             payload: point.payload,
             vectors: point.vectors,
+            order_value: point.order_value,
             score,
             version,
             ..Default::default()

@@ -6,6 +6,7 @@ mod collections;
 mod filters;
 mod points;
 mod queries;
+mod query_targets;
 mod records;
 mod routes;
 mod snapshots;

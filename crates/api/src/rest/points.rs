@@ -2,9 +2,12 @@
 
 use liveshard_model::{
     Error, Filter, JsonPath, NamedVectors, Payload, PayloadUpdate, Point, PointChange, PointId,
-    PointSelector, Result, WriteRequest,
+    PointSelector, Result, VectorName, WriteRequest,
 };
-use serde::{Deserialize, Serialize, de::IgnoredAny};
+use serde::{
+    Deserialize, Serialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
 
 use super::{
     call::Call,
@@ -13,10 +16,10 @@ use super::{
 };
 use crate::{
     errors::{SHARD_KEYS, reject_feature, require_field},
-    requests::{build_payload_merge, build_payload_replacement},
+    requests::{UpdateMode, build_payload_merge, build_payload_replacement, build_upsert},
 };
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct UpdateResult {
     pub operation_id: Option<u64>,
     pub status: &'static str,
@@ -43,13 +46,93 @@ async fn write_points(call: &Call, request: WriteRequest) -> Result<UpdateResult
     })
 }
 
+/// An element of a batch. Each variant also has its own route.
 #[derive(Deserialize)]
-struct UpsertBody {
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    Upsert(UpsertBody),
+    UpdateVectors(UpdateVectorsBody),
+    Delete(ChangeBody),
+    SetPayload(ChangeBody),
+    OverwritePayload(ChangeBody),
+    DeletePayload(ChangeBody),
+    ClearPayload(ChangeBody),
+    DeleteVectors(ChangeBody),
+}
+
+impl Operation {
+    fn into_request(self) -> Result<WriteRequest> {
+        use PointChange::UpdatePayload;
+        match self {
+            Self::Upsert(body) => body.into_request(),
+            Self::UpdateVectors(body) => {
+                reject_feature(body.shard_key.is_some(), SHARD_KEYS)?;
+                Ok(WriteRequest::UpdateVectors {
+                    points: body.points.into_iter().map(Point::from).collect(),
+                    filter: body.update_filter.map(|filter| filter.0),
+                })
+            }
+            Self::Delete(body) => body.into_request(|_| Ok(PointChange::Delete)),
+            Self::SetPayload(body) => body.into_request(|body| {
+                let Wire(payload) = require_field(body.payload, "payload")?;
+                build_payload_merge(payload, body.key.as_deref()).map(UpdatePayload)
+            }),
+            Self::OverwritePayload(body) => body.into_request(|body| {
+                let Wire(payload) = require_field(body.payload, "payload")?;
+                build_payload_replacement(payload, body.key.as_deref()).map(UpdatePayload)
+            }),
+            Self::DeletePayload(body) => body.into_request(|body| {
+                let keys = unwrap_list(require_field(body.keys, "keys")?);
+                Ok(UpdatePayload(PayloadUpdate::DeleteKeys(keys)))
+            }),
+            Self::ClearPayload(body) => {
+                body.into_request(|_| Ok(UpdatePayload(PayloadUpdate::Replace(Payload::default()))))
+            }
+            Self::DeleteVectors(body) => body.into_request(|body| {
+                require_field(body.vector, "vector").map(PointChange::DeleteVectors)
+            }),
+        }
+    }
+}
+
+pub async fn apply_operation<B: DeserializeOwned + Send + 'static>(
+    mut call: Call,
+    build_operation: fn(B) -> Operation,
+) -> Result<UpdateResult> {
+    let request = build_operation(call.parse_body().await?).into_request()?;
+    write_points(&call, request).await
+}
+
+pub async fn apply_batch(mut call: Call) -> Result<Vec<UpdateResult>> {
+    #[derive(Deserialize)]
+    struct OperationsBody {
+        operations: Vec<Operation>,
+    }
+
+    let OperationsBody { operations } = call.parse_body().await?;
+    let operation_count = operations.len();
+    let requests = operations
+        .into_iter()
+        .map(Operation::into_request)
+        .collect::<Result<_>>()?;
+    let result = write_points(&call, WriteRequest::Batch(requests)).await?;
+    Ok(vec![result; operation_count])
+}
+
+#[derive(Deserialize)]
+pub struct UpdateVectorsBody {
+    points: Vec<PointBody>,
+    shard_key: Option<IgnoredAny>,
+    update_filter: Option<Wire<Filter>>,
+}
+
+#[derive(Deserialize)]
+pub struct UpsertBody {
     points: Option<Vec<PointBody>>,
     batch: Option<BatchBody>,
     shard_key: Option<IgnoredAny>,
-    update_filter: Option<IgnoredAny>,
-    update_mode: Option<String>,
+    update_filter: Option<Wire<Filter>>,
+    update_mode: Option<UpdateMode>,
 }
 
 #[derive(Deserialize)]
@@ -113,87 +196,56 @@ impl BatchBody {
     }
 }
 
-pub async fn upsert_points(mut call: Call) -> Result<UpdateResult> {
-    let body: UpsertBody = call.parse_body().await?;
-    reject_feature(body.shard_key.is_some(), SHARD_KEYS)?;
-    reject_feature(body.update_filter.is_some(), "`update_filter`")?;
-    let is_conditional = body.update_mode.is_some_and(|mode| mode != "upsert");
-    reject_feature(is_conditional, "an `update_mode` other than upsert")?;
-    let points = match (body.points, body.batch) {
-        (Some(points), None) => points.into_iter().map(Point::from).collect(),
-        (None, Some(batch)) => batch.into_points()?,
-        _ => {
-            return Err(Error::InvalidInput(
-                "expected exactly one of `points` and `batch`".into(),
-            ));
-        }
-    };
-    write_points(&call, WriteRequest::Upsert(points)).await
+impl UpsertBody {
+    fn into_request(self) -> Result<WriteRequest> {
+        reject_feature(self.shard_key.is_some(), SHARD_KEYS)?;
+        let points = match (self.points, self.batch) {
+            (Some(points), None) => points.into_iter().map(Point::from).collect(),
+            (None, Some(batch)) => batch.into_points()?,
+            _ => {
+                return Err(Error::InvalidInput(
+                    "expected exactly one of `points` and `batch`".into(),
+                ));
+            }
+        };
+        let filter = self.update_filter.map(|filter| filter.0);
+        Ok(build_upsert(
+            points,
+            self.update_mode.unwrap_or_default(),
+            filter,
+        ))
+    }
 }
 
 /// The fields of all requests that change selected points.
 #[derive(Deserialize)]
-struct ChangeBody {
+pub struct ChangeBody {
     points: Option<Vec<Wire<PointId>>>,
     filter: Option<Wire<Filter>>,
     shard_key: Option<IgnoredAny>,
     payload: Option<Wire<Payload>>,
     key: Option<String>,
     keys: Option<Vec<Wire<JsonPath>>>,
+    #[serde(alias = "vectors")]
+    vector: Option<Vec<VectorName>>,
 }
 
-async fn change_points(
-    mut call: Call,
-    build_change: fn(ChangeBody) -> Result<PointChange>,
-) -> Result<UpdateResult> {
-    let mut body: ChangeBody = call.parse_body().await?;
-    reject_feature(body.shard_key.is_some(), SHARD_KEYS)?;
-    let selector = match (body.points.take(), body.filter.take()) {
-        (Some(ids), None) => PointSelector::Ids(unwrap_list(ids)),
-        (None, Some(Wire(filter))) => PointSelector::Filter(filter),
-        _ => {
-            return Err(Error::InvalidInput(
-                "expected exactly one of `points` and `filter`".into(),
-            ));
-        }
-    };
-    let change = build_change(body)?;
-    write_points(&call, WriteRequest::Change { selector, change }).await
-}
-
-pub async fn delete_points(call: Call) -> Result<UpdateResult> {
-    change_points(call, |_| Ok(PointChange::Delete)).await
-}
-
-pub async fn set_payload(call: Call) -> Result<UpdateResult> {
-    change_points(call, |body| {
-        let Wire(payload) = require_field(body.payload, "payload")?;
-        build_payload_merge(payload, body.key.as_deref()).map(PointChange::UpdatePayload)
-    })
-    .await
-}
-
-pub async fn overwrite_payload(call: Call) -> Result<UpdateResult> {
-    change_points(call, |body| {
-        let Wire(payload) = require_field(body.payload, "payload")?;
-        build_payload_replacement(payload, body.key.as_deref()).map(PointChange::UpdatePayload)
-    })
-    .await
-}
-
-pub async fn delete_payload(call: Call) -> Result<UpdateResult> {
-    change_points(call, |body| {
-        let keys = unwrap_list(require_field(body.keys, "keys")?);
-        Ok(PointChange::UpdatePayload(PayloadUpdate::DeleteKeys(keys)))
-    })
-    .await
-}
-
-pub async fn clear_payload(call: Call) -> Result<UpdateResult> {
-    change_points(call, |_| {
-        Ok(PointChange::UpdatePayload(PayloadUpdate::Replace(
-            Payload::default(),
-        )))
-    })
-    .await
+impl ChangeBody {
+    fn into_request(
+        mut self,
+        build_change: fn(Self) -> Result<PointChange>,
+    ) -> Result<WriteRequest> {
+        reject_feature(self.shard_key.is_some(), SHARD_KEYS)?;
+        let selector = match (self.points.take(), self.filter.take()) {
+            (Some(ids), None) => PointSelector::Ids(unwrap_list(ids)),
+            (None, Some(Wire(filter))) => PointSelector::Filter(filter),
+            _ => {
+                return Err(Error::InvalidInput(
+                    "expected exactly one of `points` and `filter`".into(),
+                ));
+            }
+        };
+        let change = build_change(self)?;
+        Ok(WriteRequest::Change { selector, change })
+    }
 }

@@ -1,6 +1,8 @@
 //! The JSON form of points in responses. Payloads are copied as stored text.
 
-use liveshard_model::{NamedVectors, Payload, PointId, Record, ScoredRecord};
+use liveshard_model::{
+    MatchValue, NamedVectors, OrderValue, Payload, PointId, Record, ScoredRecord,
+};
 use serde::{Serialize, Serializer, ser::Error};
 use serde_json::value::RawValue;
 
@@ -18,6 +20,8 @@ pub struct RecordBody {
     payload: Option<Wire<Payload>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     vector: Option<Wire<NamedVectors>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    order_value: Option<Wire<OrderValue>>,
 }
 
 impl From<Record> for RecordBody {
@@ -28,6 +32,7 @@ impl From<Record> for RecordBody {
             score: None,
             payload: record.payload.map(Wire),
             vector: record.vectors.map(Wire),
+            order_value: record.order_value.map(Wire),
         }
     }
 }
@@ -51,6 +56,25 @@ impl Serialize for Wire<PointId> {
         match self.0 {
             PointId::Integer(number) => number.serialize(serializer),
             PointId::Uuid(uuid) => uuid.serialize(serializer),
+        }
+    }
+}
+
+impl Serialize for Wire<OrderValue> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0 {
+            OrderValue::Integer(integer) => integer.serialize(serializer),
+            OrderValue::Float(float) => float.serialize(serializer),
+        }
+    }
+}
+
+impl Serialize for Wire<MatchValue> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.0 {
+            MatchValue::Bool(boolean) => boolean.serialize(serializer),
+            MatchValue::Integer(integer) => integer.serialize(serializer),
+            MatchValue::Keyword(text) => text.serialize(serializer),
         }
     }
 }

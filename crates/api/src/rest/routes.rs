@@ -13,11 +13,13 @@ use serde_json::{Value, json};
 
 use super::{
     call::{bind_handler, encode_error},
-    cluster, collections, points, queries, snapshots,
+    cluster, collections,
+    points::{self, Operation::*, apply_operation},
+    queries, snapshots,
 };
 use crate::{
     PROTOCOL_VERSION, SERVER_TITLE,
-    errors::{SHARD_KEYS, build_unsupported_error},
+    errors::{LEGACY_GROUPS, LEGACY_RECOMMEND, SHARD_KEYS, build_unsupported_error},
 };
 
 /// Each path, and every path below it, reports its feature as unsupported.
@@ -30,24 +32,14 @@ const UNSUPPORTED_PATHS: &[(&str, &str)] = &[
     ("/cluster/settings", "cluster settings"),
     ("/cluster/telemetry", "telemetry"),
     ("/cluster/recover", "manual consensus recovery"),
-    ("/collections/{name}/facet", "facets"),
     ("/collections/{name}/optimizations", "optimization reports"),
     ("/collections/{name}/vectors", "vector schema changes"),
-    ("/collections/{name}/points/vectors", "vector updates"),
-    ("/collections/{name}/points/batch", "mixed update batches"),
-    ("/collections/{name}/points/query/groups", "grouped queries"),
-    (
-        "/collections/{name}/points/search/groups",
-        "grouped queries",
-    ),
+    ("/collections/{name}/points/search/groups", LEGACY_GROUPS),
     (
         "/collections/{name}/points/search/matrix",
         "distance matrices",
     ),
-    (
-        "/collections/{name}/points/recommend",
-        "`recommend` queries",
-    ),
+    ("/collections/{name}/points/recommend", LEGACY_RECOMMEND),
     ("/collections/{name}/points/discover", "`discover` queries"),
     ("/collections/{name}/shards/delete", SHARD_KEYS),
     (
@@ -86,12 +78,18 @@ pub fn build_router() -> Router<Arc<dyn Service>> {
         // A literal `/collections/aliases` route would shadow a collection named `aliases`.
         POST "/collections/{name}" => collections::update_aliases;
 
-        PUT "/collections/{name}/points" => points::upsert_points;
-        POST "/collections/{name}/points/delete" => points::delete_points;
-        POST "/collections/{name}/points/payload" => points::set_payload;
-        PUT "/collections/{name}/points/payload" => points::overwrite_payload;
-        POST "/collections/{name}/points/payload/delete" => points::delete_payload;
-        POST "/collections/{name}/points/payload/clear" => points::clear_payload;
+        PUT "/collections/{name}/points" => |call| apply_operation(call, Upsert);
+        POST "/collections/{name}/points/delete" => |call| apply_operation(call, Delete);
+        POST "/collections/{name}/points/payload" => |call| apply_operation(call, SetPayload);
+        PUT "/collections/{name}/points/payload" => |call| apply_operation(call, OverwritePayload);
+        POST "/collections/{name}/points/payload/delete"
+            => |call| apply_operation(call, DeletePayload);
+        POST "/collections/{name}/points/payload/clear"
+            => |call| apply_operation(call, ClearPayload);
+        PUT "/collections/{name}/points/vectors" => |call| apply_operation(call, UpdateVectors);
+        POST "/collections/{name}/points/vectors/delete"
+            => |call| apply_operation(call, DeleteVectors);
+        POST "/collections/{name}/points/batch" => points::apply_batch;
 
         GET "/collections/{name}/points/{id}" => queries::get_point;
         POST "/collections/{name}/points" => queries::retrieve_points;
@@ -101,6 +99,8 @@ pub fn build_router() -> Router<Arc<dyn Service>> {
         POST "/collections/{name}/points/query/batch" => queries::query_batch;
         POST "/collections/{name}/points/search" => queries::search_points;
         POST "/collections/{name}/points/search/batch" => queries::search_batch;
+        POST "/collections/{name}/points/query/groups" => queries::query_groups;
+        POST "/collections/{name}/facet" => queries::count_facets;
     };
 
     let reject_request = |feature: &'static str| {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use liveshard_model::{NamedVectors, QueryTarget, Vector, VectorName};
+use liveshard_model::{NamedVectors, Vector, VectorInput, VectorName};
 use serde::{
     Deserialize, Deserializer,
     de::{
@@ -15,21 +15,6 @@ use super::values::{Wire, deserialize_by_shape};
 use crate::errors::{INFERENCE, MULTI_VECTORS, SPARSE_VECTORS, build_unsupported_error};
 
 const INITIAL_COMPONENT_CAPACITY: usize = 1024;
-
-const UNSUPPORTED_QUERY_KINDS: &[&str] = &[
-    "recommend",
-    "discover",
-    "context",
-    "order_by",
-    "fusion",
-    "rrf",
-    "dbsf",
-    "formula",
-    "sample",
-    "mmr",
-    "relevance_feedback",
-    "text",
-];
 
 /// An `f32` whose type error explains why an array is not a component.
 struct Component(f32);
@@ -66,7 +51,7 @@ impl<'de> Deserialize<'de> for Component {
     }
 }
 
-fn read_vector<'de, A: SeqAccess<'de>>(mut array: A) -> Result<Vector, A::Error> {
+pub fn read_vector<'de, A: SeqAccess<'de>>(mut array: A) -> Result<Vector, A::Error> {
     let mut components = Vec::with_capacity(INITIAL_COMPONENT_CAPACITY);
     while let Some(Component(component)) = array.next_element()? {
         components.push(component);
@@ -75,7 +60,7 @@ fn read_vector<'de, A: SeqAccess<'de>>(mut array: A) -> Result<Vector, A::Error>
 }
 
 /// Fails if `key` belongs to one of the objects that Qdrant accepts instead of a dense vector.
-fn reject_vector_object_key<E: Error>(key: &str) -> Result<(), E> {
+pub fn reject_vector_object_key<E: Error>(key: &str) -> Result<(), E> {
     match key {
         "indices" | "values" => Err(E::custom(build_unsupported_error(SPARSE_VECTORS))),
         "model" => Err(E::custom(build_unsupported_error(INFERENCE))),
@@ -135,36 +120,9 @@ deserialize_by_shape! {
     object(object) => NamedVector::deserialize(MapAccessDeserializer::new(object)).map(Wire),
 }
 
-/// The operand of `nearest`.
-struct Nearest(QueryTarget);
-
 deserialize_by_shape! {
-    Nearest, "a vector or a point id",
-    array(array) => Ok(Nearest(QueryTarget::Vector(read_vector(array)?))),
+    Wire<VectorInput>, "a vector or a point id",
+    array(array) => Ok(Wire(VectorInput::Vector(read_vector(array)?))),
     object(object) => reject_vector_object(object),
-    id(id) => Nearest(QueryTarget::Point(id)),
-}
-
-deserialize_by_shape! {
-    Wire<QueryTarget>, "a vector, a point id or an object with `nearest`",
-    array(array) => Ok(Wire(QueryTarget::Vector(read_vector(array)?))),
-    object(object) => read_query_object(object).map(Wire),
-    id(id) => Wire(QueryTarget::Point(id)),
-}
-
-fn read_query_object<'de, A: MapAccess<'de>>(mut object: A) -> Result<QueryTarget, A::Error> {
-    let mut target = None;
-    while let Some(key) = object.next_key::<String>()? {
-        if key == "nearest" {
-            target = Some(object.next_value::<Nearest>()?.0);
-        } else if object.next_value::<Option<IgnoredAny>>()?.is_some() {
-            reject_vector_object_key(&key)?;
-            if UNSUPPORTED_QUERY_KINDS.contains(&&*key) {
-                return Err(Error::custom(build_unsupported_error(format_args!(
-                    "`{key}` queries"
-                ))));
-            }
-        }
-    }
-    target.ok_or_else(|| Error::missing_field("nearest"))
+    id(id) => Wire(VectorInput::Point(id)),
 }

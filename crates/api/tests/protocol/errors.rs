@@ -83,18 +83,14 @@ async fn rest_names_unsupported_features() {
         PUT C/points | {"points":[{"id":1,"vector":[[1]]}]} | multi-vectors
         PUT C/points | {"points":[{"id":1,"vector":{"s":{"indices":[1]}}}]} | sparse vectors
         PUT C/points | {"points":[{"id":1,"vector":{"text":"a","model":"m"}}]} | server-side
-        PUT C/points | {"points":[],"update_filter":{}} | `update_filter`
-        PUT C/points | {"points":[],"update_mode":"insert_only"} | an `update_mode`
         POST C/points/delete | {"filter":{},"shard_key":"a"} | shard keys
         PUT C/points/payload | {"points":[1],"payload":{},"key":"a"} | `key`
-        POST C/points/scroll | {"order_by":"a"} | `order_by`
         POST C/points/query | {"prefetch":{}} | `prefetch`
-        POST C/points/query | {"query":1,"lookup_from":{}} | `lookup_from`
-        POST C/points/query | {"query":{"nearest":[1],"mmr":{}}} | `mmr`
+        POST C/points/query | {"query":{"recommend":{"strategy":"best_score"}}} | a `recommend`
         POST C/points/query | {"query":{"fusion":"rrf"}} | `fusion`
         POST C/points/query | {"query":{"indices":[1],"values":[1]}} | sparse vectors
         POST C/points/query/batch | {"searches":[],"on_error":"fail_query"} | an `on_error`
-        POST C/points/query/groups | {} | grouped queries
+        POST C/points/search/groups | {} | groups
         POST C/points/recommend/batch | {} | `recommend`
         POST C/cluster | {"start_resharding":{}} | resharding
         POST /snapshots | {} | whole-node snapshots
@@ -122,10 +118,6 @@ async fn grpc_names_unsupported_features() {
         (build_query().query(vec![(1, 1.0)]), "sparse vectors"),
         (build_query().query(vec![vec![1.0]]), "multi-vectors"),
         (
-            build_query().lookup_from(proto::LookupLocation::default()),
-            "lookup_from",
-        ),
-        (
             build_query().shard_key_selector(proto::ShardKeySelector::default()),
             "shard keys",
         ),
@@ -136,29 +128,6 @@ async fn grpc_names_unsupported_features() {
             feature,
         );
     }
-    let build_upsert = || proto::UpsertPointsBuilder::new("c", []);
-    for (upsert, feature) in [
-        (
-            build_upsert().update_filter(proto::Filter::default()),
-            "update_filter",
-        ),
-        (
-            build_upsert().update_mode(proto::UpdateMode::InsertOnly),
-            "update_mode",
-        ),
-    ] {
-        assert_status(
-            harness.points.upsert(upsert.build()).await,
-            Code::Unimplemented,
-            feature,
-        );
-    }
-    let scroll = proto::ScrollPointsBuilder::new("c").order_by("a").build();
-    assert_status(
-        harness.points.scroll(scroll).await,
-        Code::Unimplemented,
-        "order_by",
-    );
     let result = SnapshotsClient::new(harness.channel.clone())
         .list_full(proto::ListFullSnapshotsRequest {})
         .await;

@@ -93,7 +93,7 @@ async fn vector_components_parse_without_loss() {
         .filter(|value| value.is_finite())
         .collect();
     let widened: Vec<_> = components.iter().copied().map(f64::from).collect();
-    let expected = Call::Query(vec![build_query(QueryTarget::Vector(
+    let expected = Call::Query(vec![build_query(QueryTarget::from_vector(
         components.clone().into(),
     ))]);
     for text in [format!("{components:?}"), format!("{widened:?}")] {
@@ -195,9 +195,9 @@ async fn wait_selects_the_reported_status() {
 #[tokio::test]
 async fn query_targets_have_the_documented_defaults() {
     let mut harness = Harness::new().await;
-    let vector = QueryTarget::Vector(vec![1.0].into());
-    let uuid = QueryTarget::Point(PointId::Uuid(UUID.parse().unwrap()));
-    let integer = QueryTarget::Point(PointId::Integer(3));
+    let vector = QueryTarget::from_vector(vec![1.0].into());
+    let uuid = QueryTarget::Nearest(VectorInput::Point(PointId::Uuid(UUID.parse().unwrap())));
+    let integer = QueryTarget::Nearest(VectorInput::Point(PointId::Integer(3)));
     let cases: [(_, Option<proto::Query>, _); _] = [
         (json!(null), None, QueryTarget::IdOrder),
         (json!([1]), Some(vec![1.0].into()), vector.clone()),
@@ -248,7 +248,7 @@ async fn batches_and_legacy_searches_carry_every_option() {
                 payload: PayloadSelector::Include(vec!["a".parse().unwrap()]),
                 vectors: VectorSelector::All,
             },
-            ..build_query(QueryTarget::Vector(vec![1.0].into()))
+            ..build_query(QueryTarget::from_vector(vec![1.0].into()))
         }]);
         for (route, mut search) in [
             (

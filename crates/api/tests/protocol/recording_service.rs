@@ -19,6 +19,8 @@ pub enum Call {
     Scroll(ScrollRequest),
     Count(Filter),
     Query(Vec<QueryRequest>),
+    QueryGroups(GroupRequest),
+    CountFacets(FacetRequest),
     ChangeShard(ShardId, ShardOperation),
     SetDraining(NodeId, bool),
     RemoveNode(NodeId, bool),
@@ -59,12 +61,14 @@ fn build_records() -> Vec<Record> {
     let build_vectors = |name: &str| Some([(name.into(), vec![0.1, 2.0].into())].into());
     vec![
         Record {
+            order_value: None,
             id: PointId::Integer(u64::MAX),
             version: 7,
             payload: Some(Payload::from_stored_bytes(STORED_PAYLOAD.into())),
             vectors: build_vectors(""),
         },
         Record {
+            order_value: None,
             id: PointId::Uuid(UUID.parse().unwrap()),
             version: 8,
             payload: None,
@@ -228,6 +232,18 @@ impl Service for RecordingService {
         self.record_collection_call(name, Call::Query(requests))
             .await?;
         Ok(results)
+    }
+
+    async fn query_groups(&self, name: &str, request: GroupRequest) -> Result<Vec<PointGroup>> {
+        self.record_collection_call(name, Call::QueryGroups(request))
+            .await?;
+        Ok(Vec::new())
+    }
+
+    async fn count_facets(&self, name: &str, request: FacetRequest) -> Result<Vec<FacetHit>> {
+        self.record_collection_call(name, Call::CountFacets(request))
+            .await?;
+        Ok(Vec::new())
     }
 
     async fn get_cluster_info(&self) -> Result<ClusterInfo> {

@@ -165,7 +165,7 @@ impl Workload {
     fn create_query(&self, limit: usize) -> QueryRequest {
         let key = self.choose_key();
         QueryRequest {
-            target: QueryTarget::Vector(create_vector(key, self.get_last_upsert_id(key))),
+            target: QueryTarget::from_vector(create_vector(key, self.get_last_upsert_id(key))),
             vector_name: VectorName::new(),
             filter: Filter::default(),
             limit,

@@ -1,7 +1,9 @@
 //! Linearizable reads that cover each shard exactly once (G2, G9).
 
 mod fan_out;
+mod groups;
 mod operations;
+mod queries;
 mod requests;
 mod router;
 mod serving;
@@ -9,8 +11,10 @@ mod serving;
 use std::sync::Arc;
 
 pub(crate) use fan_out::{read_all_shards, read_shards};
+pub(crate) use groups::query_groups;
 pub(crate) use operations::{CollectStatistics, FindIds, ReadOperation};
-pub(crate) use requests::{count_points, query_points, retrieve_points, scroll_points};
+pub(crate) use queries::query_points;
+pub(crate) use requests::{count_facets, count_points, retrieve_points, scroll_points};
 pub(crate) use router::ReadRouter;
 pub(crate) use serving::serve_read;
 
@@ -21,6 +25,8 @@ pub(crate) fn register_handlers(context: &Arc<Context>) {
     context.register_handler(serve_read::<operations::Retrieve>);
     context.register_handler(serve_read::<operations::Scroll>);
     context.register_handler(serve_read::<operations::Count>);
+    context.register_handler(serve_read::<operations::OrderPoints>);
+    context.register_handler(serve_read::<operations::CountFacets>);
     context.register_handler(serve_read::<FindIds>);
     context.register_handler(serve_read::<CollectStatistics>);
 }

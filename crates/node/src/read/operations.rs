@@ -4,9 +4,12 @@ use std::ops::Bound;
 
 use futures::future::try_join_all;
 use liveshard_model::{
-    Filter, PointId, Projection, Record, Result, ScoredRecord, ScrollRequest, Statistics,
+    FieldType, Filter, JsonPath, PointId, Projection, Record, Result, ScoredRecord, ScrollRequest,
+    Statistics,
 };
-use liveshard_query::{self as query, PartialPage, SearchRequest, Views};
+use liveshard_query::{
+    self as query, FacetCounts, OrderRequest, PartialPage, SearchRequest, Views,
+};
 use liveshard_runtime::Runtime;
 use liveshard_transport::TrafficClass;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -113,6 +116,34 @@ impl ReadOperation for Count {
 
     async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
         query::count_points(runtime, views, &self.0).await
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OrderPoints(pub OrderRequest);
+
+impl ReadOperation for OrderPoints {
+    const NAME: &'static str = "node.order_points";
+    type Output = Vec<Record>;
+
+    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+        query::order_points(runtime, views, &self.0).await
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CountFacets {
+    pub filter: Filter,
+    pub key: JsonPath,
+    pub field_type: FieldType,
+}
+
+impl ReadOperation for CountFacets {
+    const NAME: &'static str = "node.count_facets";
+    type Output = FacetCounts;
+
+    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+        query::count_facet_values(runtime, views, &self.filter, &self.key, self.field_type).await
     }
 }
 

@@ -252,6 +252,7 @@ impl Collection {
                 version: *version,
                 payload: Some(point.payload.clone()),
                 vectors: Some(point.vectors.clone()),
+                order_value: None,
             })
             .collect()
     }

@@ -1,6 +1,7 @@
 //! Compares every read with brute force, in each state that the indexes can be in.
 
 mod collection;
+mod fields;
 
 use std::{collections::BTreeSet, ops::Bound, pin::pin};
 
@@ -125,6 +126,8 @@ async fn check_reads(collection: &mut Collection) {
         let count = count_points(&collection.runtime, &views, &filter).await;
         assert_eq!(count, Ok(records.len() as u64), "{filter:?}");
         check_scroll(collection, &views, &filter, &records).await;
+        fields::check_field_order(collection, &views, &filter, &records).await;
+        fields::check_facets(collection, &views, &filter, &records).await;
         check_exact_search(collection, &views, &filter, &records).await;
         check_approximate_search(collection, &views, &filter, &records).await;
     }

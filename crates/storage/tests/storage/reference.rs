@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use liveshard_index::{PostingSegment, Postings};
-use liveshard_model::{PointChange, PointId};
+use liveshard_model::{Filter, PointChange, PointId};
 use liveshard_payload_index::{FieldValues, extract_values};
 use liveshard_rows::Row;
 use liveshard_storage::{PointWrite, ShardWrite, VectorColumn, View, WriteOutcome};
@@ -24,35 +24,82 @@ impl Reference {
                 );
                 return WriteOutcome::Applied;
             }
+            ShardWrite::ConditionalUpsert { points, condition } => {
+                let is_allowed = |point: &&PointWrite| match self.0.contains_key(&point.id) {
+                    true => condition
+                        .update_filter
+                        .iter()
+                        .any(|filter| self.is_match(point.id, filter)),
+                    false => condition.allows_insert,
+                };
+                let points = points.iter().filter(is_allowed).cloned().collect();
+                return self.apply_write(log_index, &ShardWrite::Upsert(points));
+            }
+            ShardWrite::UpdateVectors { points, filter } => {
+                let mut updated_points = BTreeMap::new();
+                for point in points {
+                    if filter.iter().all(|filter| self.is_match(point.id, filter)) {
+                        let Some((stored, _)) = self.0.get(&point.id) else {
+                            return WriteOutcome::PointNotFound(point.id);
+                        };
+                        let (updated, _) = updated_points
+                            .entry(point.id)
+                            .or_insert((stored.clone(), log_index));
+                        updated.vectors.extend(point.vectors.clone());
+                    }
+                }
+                self.0.extend(updated_points);
+                return WriteOutcome::Applied;
+            }
+            ShardWrite::Batch(writes) => {
+                let mut updated = self.clone();
+                for write in writes {
+                    let outcome = updated.apply_write(log_index, write);
+                    if outcome != WriteOutcome::Applied {
+                        return outcome;
+                    }
+                }
+                *self = updated;
+                return WriteOutcome::Applied;
+            }
             ShardWrite::Change {
                 ids,
                 filter,
                 change,
             } => (ids, filter, change),
         };
-        if let (None, PointChange::UpdatePayload(_)) = (filter, change)
+        if filter.is_none()
+            && *change != PointChange::Delete
             && let Some(id) = ids.iter().find(|id| !self.0.contains_key(id))
         {
             return WriteOutcome::PointNotFound(*id);
         }
         for id in BTreeSet::from_iter(ids) {
+            if !filter.iter().all(|filter| self.is_match(*id, filter)) {
+                continue;
+            }
             let Some((point, version)) = self.0.get_mut(id) else {
                 continue;
             };
-            let has_vector = |name: &str| point.vectors.contains_key(name);
-            if filter.as_ref().is_some_and(|filter| {
-                !filter.matches_point(*id, &point.payload.to_object(), &has_vector)
-            }) {
-                continue;
-            }
             match change {
                 PointChange::Delete => drop(self.0.remove(id)),
+                PointChange::DeleteVectors(names) => {
+                    point.vectors.retain(|name, _| !names.contains(name));
+                    *version = log_index;
+                }
                 PointChange::UpdatePayload(update) => {
                     (point.payload, *version) = (update.apply_to_payload(&point.payload), log_index)
                 }
             }
         }
         WriteOutcome::Applied
+    }
+
+    fn is_match(&self, id: PointId, filter: &Filter) -> bool {
+        self.0.get(&id).is_some_and(|(point, _)| {
+            let has_vector = |name: &str| point.vectors.contains_key(name);
+            filter.matches_point(id, &point.payload.to_object(), &has_vector)
+        })
     }
 
     /// Compares ids, versions, payloads, vectors, field indexes and postings.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::LazyLock};
 use liveshard_index::{Codebook, InlineRunner, TrainingSample, train_codebook};
 use liveshard_model::{
     Condition, ContentHash, Distance, FieldSchema, FieldType, Filter, Payload, PayloadUpdate,
-    PointChange, PointId, Predicate, Range, Vector, VectorParams, VectorSchema,
+    PointChange, PointId, Predicate, Range, UpsertCondition, Vector, VectorParams, VectorSchema,
 };
 use liveshard_storage::{IndexTargets, PointWrite, ShardWrite, VectorWrite};
 use rand::{Rng, SeedableRng};
@@ -114,25 +114,6 @@ impl Workload {
                 number => PointId::Integer(number),
             })
             .collect();
-        let change = match self.0.random_range(0..10) {
-            0 => PointChange::Delete,
-            1 => PointChange::UpdatePayload(PayloadUpdate::DeleteKeys(vec![
-                "category".parse().unwrap(),
-            ])),
-            2..6 => create_price_change(self.0.random_range(0..100)),
-            _ => {
-                return ShardWrite::Upsert(
-                    ids.into_iter()
-                        .map(|id| {
-                            let codebook_index = self.generate_codebook_index();
-                            let mut point = self.generate_point(id, codebook_index);
-                            point.vectors.retain(|_, _| self.0.random_bool(0.8));
-                            point
-                        })
-                        .collect(),
-                );
-            }
-        };
         let predicate = Predicate::Range(Range {
             lt: Some(70.0),
             ..Range::default()
@@ -145,11 +126,49 @@ impl Workload {
             must: vec![condition],
             ..Filter::default()
         });
+        let change = match self.0.random_range(0..14) {
+            0 => PointChange::Delete,
+            1 => PointChange::UpdatePayload(PayloadUpdate::DeleteKeys(vec![
+                "category".parse().unwrap(),
+            ])),
+            2..6 => create_price_change(self.0.random_range(0..100)),
+            6 => PointChange::DeleteVectors(vec![VECTOR_NAMES[self.0.random_range(0..2)].into()]),
+            7 => {
+                let points = self.generate_points(ids);
+                let points = points
+                    .into_iter()
+                    .filter(|point| !point.vectors.is_empty())
+                    .collect();
+                return ShardWrite::UpdateVectors { points, filter };
+            }
+            8 => {
+                return ShardWrite::ConditionalUpsert {
+                    points: self.generate_points(ids),
+                    condition: UpsertCondition {
+                        allows_insert: self.0.random(),
+                        update_filter: filter,
+                    },
+                };
+            }
+            // With few ids, the writes of a batch depend on each other.
+            9 => return ShardWrite::Batch((0..3).map(|_| self.generate_write(8)).collect()),
+            _ => return ShardWrite::Upsert(self.generate_points(ids)),
+        };
         ShardWrite::Change {
             ids,
             filter,
             change,
         }
+    }
+
+    fn generate_points(&mut self, ids: Vec<PointId>) -> Vec<PointWrite> {
+        let generate_point = |id| {
+            let codebook_index = self.generate_codebook_index();
+            let mut point = self.generate_point(id, codebook_index);
+            point.vectors.retain(|_, _| self.0.random_bool(0.8));
+            point
+        };
+        ids.into_iter().map(generate_point).collect()
     }
 
     pub fn generate_targets(&mut self) -> IndexTargets {

@@ -1,0 +1,153 @@
+//! Grouped queries. Each round repeats the query with a filter that admits only the points that can
+//! still change the result. See `journal/application-features.md`.
+
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use liveshard_model::{
+    Condition, GroupRequest, JsonPath, MatchValue, PayloadSelector, PointGroup, PointId, Predicate,
+    QueryRequest, QueryTarget, Result, ScoredRecord, flatten_values, limits,
+};
+use liveshard_query::{compare_ordered_records, compare_ranks};
+
+use super::queries::{execute_queries, resolve_inputs};
+use crate::{
+    context::Context,
+    target::{Target, TargetResult},
+};
+
+/// The number of hits per round doubles while it is below this.
+const MAX_DOUBLED_HIT_COUNT: usize = 1_024;
+
+pub(crate) async fn query_groups(
+    context: &Context,
+    target: Target,
+    mut request: GroupRequest,
+) -> TargetResult<Vec<PointGroup>> {
+    target.collection.config.prepare_groups(&mut request)?;
+    resolve_inputs(context, &target, &mut request.query).await?;
+    let mut grouping = Grouping::default();
+    let mut hit_count = request.query.limit * request.group_size;
+    // The first hit of a round joins a group or is counted as ungroupable, and both are bounded.
+    while let Some(query) = grouping.plan_round(&request, hit_count) {
+        let hits = execute_queries(context, &target, vec![query])
+            .await?
+            .remove(0);
+        let is_exhausted = hits.len() < hit_count;
+        for hit in hits {
+            grouping.add_hit(&request, hit)?;
+            tokio::task::coop::consume_budget().await;
+        }
+        if is_exhausted {
+            break;
+        }
+        if hit_count < MAX_DOUBLED_HIT_COUNT {
+            hit_count *= 2;
+        }
+    }
+    Ok(grouping.into_groups(|left, right| compare_hits(&target, &request.query, left, right)))
+}
+
+fn compare_hits(
+    target: &Target,
+    query: &QueryRequest,
+    left: &ScoredRecord,
+    right: &ScoredRecord,
+) -> Ordering {
+    match &query.target {
+        QueryTarget::IdOrder => left.record.id.cmp(&right.record.id),
+        QueryTarget::FieldOrder(order_by) => {
+            compare_ordered_records(order_by, &left.record, &right.record)
+        }
+        _ => compare_ranks(
+            target.collection.config.vectors[&query.vector_name].distance,
+            (left.score, left.record.id),
+            (right.score, right.record.id),
+        ),
+    }
+}
+
+#[derive(Default)]
+struct Grouping {
+    groups: BTreeMap<MatchValue, Vec<ScoredRecord>>,
+    /// The hits that a later round's condition on the group key might admit again.
+    excluded_ids: BTreeSet<PointId>,
+    ungroupable_hit_count: usize,
+}
+
+impl Grouping {
+    /// Returns `None` once the result has all its groups and each is full.
+    fn plan_round(&self, request: &GroupRequest, hit_count: usize) -> Option<QueryRequest> {
+        let (full_values, open_values): (BTreeSet<_>, BTreeSet<_>) = (self.groups.keys().cloned())
+            .partition(|value| self.groups[value].len() == request.group_size);
+        let predicate = if self.groups.len() < request.query.limit {
+            Predicate::MatchExcept(full_values)
+        } else if open_values.is_empty() {
+            return None;
+        } else {
+            Predicate::MatchAny(open_values)
+        };
+        let mut query = request.query.clone();
+        let key = request.key.clone();
+        let top_level_key = JsonPath {
+            steps: key.steps[..1].to_vec(),
+        };
+        query.limit = hit_count;
+        query.filter.must.push(Condition::Field { key, predicate });
+        query
+            .filter
+            .must_not
+            .push(Condition::HasId(self.excluded_ids.clone()));
+        query.projection.payload = match query.projection.payload {
+            PayloadSelector::None => PayloadSelector::Include(vec![top_level_key]),
+            _ => PayloadSelector::All,
+        };
+        Some(query)
+    }
+
+    fn add_hit(&mut self, request: &GroupRequest, mut hit: ScoredRecord) -> Result<()> {
+        let id = hit.record.id;
+        // An `order_by` query returns a point once per value.
+        if self.excluded_ids.contains(&id) {
+            return Ok(());
+        }
+        let payload = hit
+            .record
+            .payload
+            .expect("each round selects the group key");
+        hit.record.payload = request.query.projection.payload.project_payload(&payload);
+        let values: BTreeSet<_> = flatten_values(&request.key.find_values(&payload.to_object()))
+            .map(|value| MatchValue::from_json(value).filter(|_| !value.is_boolean()))
+            .collect();
+        if values.contains(&None) {
+            self.excluded_ids.insert(id);
+            self.ungroupable_hit_count += 1;
+        }
+        for value in values.into_iter().flatten() {
+            if self.groups.len() < request.query.limit || self.groups.contains_key(&value) {
+                let hits = self.groups.entry(value).or_default();
+                if hits.len() < request.group_size {
+                    hits.push(hit.clone());
+                    self.excluded_ids.insert(id);
+                }
+            }
+        }
+        limits::UNGROUPABLE_HIT_COUNT.check_value(self.ungroupable_hit_count)
+    }
+
+    /// Sorts, because an approximate search or a concurrent write can give a later round a better hit.
+    fn into_groups(
+        self,
+        compare: impl Fn(&ScoredRecord, &ScoredRecord) -> Ordering,
+    ) -> Vec<PointGroup> {
+        let mut groups = Vec::with_capacity(self.groups.len());
+        for (value, mut hits) in self.groups {
+            hits.sort_by(&compare);
+            groups.push(PointGroup { value, hits });
+        }
+        groups.sort_by(|left, right| compare(&left.hits[0], &right.hits[0]));
+        groups
+    }
+}

@@ -1,0 +1,99 @@
+//! Traversal of an integer, float or datetime field in ascending or descending order.
+
+use std::ops::RangeInclusive;
+
+use liveshard_model::{FieldType, OrderValue};
+use liveshard_rows::Row;
+
+use crate::{
+    FieldIndex, FieldValues, Term,
+    field_values::{Key, decode_float, decode_integer},
+    pair_tree::KeyRange,
+};
+
+/// The position of a value in a `FieldOrder`. Lower ranks come first in both directions.
+pub type Rank = u64;
+
+#[derive(Clone, Copy)]
+pub struct FieldOrder {
+    pub field_type: FieldType,
+    pub is_descending: bool,
+}
+
+impl FieldOrder {
+    /// Returns the rank of the first value that does not precede `start_value`.
+    pub fn find_start_rank(self, start_value: OrderValue) -> Rank {
+        let term = match (self.field_type, start_value) {
+            (FieldType::Float, OrderValue::Float(float)) => Term::from_float(float),
+            (FieldType::Float, OrderValue::Integer(integer)) => Term::from_float(integer as f64),
+            (_, OrderValue::Integer(integer)) => Term::from_integer(integer),
+            (_, OrderValue::Float(float)) if self.is_descending => {
+                Term::from_integer(float.floor() as i64)
+            }
+            (_, OrderValue::Float(float)) => Term::from_integer(float.ceil() as i64),
+        };
+        self.apply_direction(term.key)
+    }
+
+    pub fn decode_rank(self, rank: Rank) -> OrderValue {
+        let key = self.apply_direction(rank);
+        match self.field_type {
+            FieldType::Float => OrderValue::Float(decode_float(key)),
+            _ => OrderValue::Integer(decode_integer(key)),
+        }
+    }
+
+    pub fn iterate_value_ranks(self, values: FieldValues) -> impl Iterator<Item = Rank> {
+        values
+            .terms
+            .into_iter()
+            .map(move |term| self.apply_direction(term.key))
+    }
+
+    pub fn iterate_row_ranks(self, index: &FieldIndex, row: Row) -> impl Iterator<Item = Rank> {
+        index
+            .get_keys(row)
+            .iter()
+            .map(move |&key| self.apply_direction(key))
+    }
+
+    /// Returns the lowest rank up to which `index` has `value_count` values from `start_rank`, or
+    /// `Rank::MAX` if it has fewer.
+    pub fn find_end_rank(self, index: &FieldIndex, start_rank: Rank, value_count: usize) -> Rank {
+        let (mut low, mut high) = (start_rank, Rank::MAX);
+        while low < high {
+            let middle = low.midpoint(high);
+            if index
+                .postings
+                .count_pairs(&self.to_keys(&(start_rank..=middle)))
+                < value_count
+            {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        low
+    }
+
+    /// Returns the distinct rows that have a value in `ranks`, which must not be empty.
+    pub fn find_rows(self, index: &FieldIndex, ranks: &RangeInclusive<Rank>) -> Vec<Row> {
+        let mut rows = Vec::new();
+        (index.postings).visit_values(&self.to_keys(ranks), &mut |slice| {
+            rows.extend_from_slice(slice)
+        });
+        rows.sort_unstable();
+        rows.dedup();
+        rows
+    }
+
+    /// Converts a key to its rank, or a rank to its key.
+    fn apply_direction(self, key: Key) -> Rank {
+        if self.is_descending { !key } else { key }
+    }
+
+    fn to_keys(self, ranks: &RangeInclusive<Rank>) -> KeyRange {
+        let [start, end] = [ranks.start(), ranks.end()].map(|&rank| self.apply_direction(rank));
+        start.min(end)..=start.max(end)
+    }
+}

@@ -1,0 +1,116 @@
+//! The number of matching points per value of a payload field.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use itertools::Itertools;
+use liveshard_index::Candidate;
+use liveshard_model::{FacetHit, FieldType, Filter, JsonPath, MatchValue, Result, limits};
+use liveshard_payload_index::{Term, extract_facet_values};
+use liveshard_rows::RowSet;
+use liveshard_runtime::Runtime;
+
+use crate::{
+    Views,
+    batch_reader::{Batches, iterate_shard_rows},
+    selection::Selection,
+};
+
+/// The approximate cost of counting the indexed values of one row.
+const COUNTING_COST_NS: f64 = 50.0;
+
+pub type FacetCounts = BTreeMap<MatchValue, u64>;
+
+/// For each row whose payload must be read, the terms that it resolves, with their counts.
+type Samples = BTreeMap<Candidate, Vec<(Term, u64)>>;
+
+/// Counts every value of type `field_type` at `key`, because a value that is rare on one node can
+/// be frequent overall. The result is incomplete if it exceeds `limits::FACET_VALUE_COUNT`, which
+/// `merge_facet_counts` reports.
+pub async fn count_facet_values(
+    runtime: &Runtime,
+    views: &Views,
+    filter: &Filter,
+    key: &JsonPath,
+    field_type: FieldType,
+) -> Result<FacetCounts> {
+    let selection = Selection::new(runtime, views, filter.clone()).await;
+    let mut rows = selection.find_matching_rows().await?;
+    let cost_ns = rows.iter().map(RowSet::len).sum::<usize>() as f64 * COUNTING_COST_NS;
+    let job_key = key.clone();
+    let job = move |selection: &Selection| {
+        (
+            count_indexed_rows(&selection.views, &job_key, field_type, &mut rows),
+            rows,
+        )
+    };
+    let (samples, uncounted_rows) = selection.run_job(cost_ns, job).await;
+
+    let uncounted_candidates = (uncounted_rows.iter().enumerate())
+        .flat_map(|(shard_index, rows)| iterate_shard_rows(shard_index, rows));
+    let mut batches = Batches::new(samples.keys().copied().chain(uncounted_candidates));
+    let mut counts = FacetCounts::new();
+    while counts.len() <= limits::FACET_VALUE_COUNT.max
+        && let Some(batch) = batches.read_next_payloads(views).await?
+    {
+        for (candidate, payload) in batch {
+            let sample = samples.get(&candidate);
+            for (term, value) in extract_facet_values(key, field_type, &payload.to_object()) {
+                *counts.entry(value).or_default() += sample.map_or(1, |terms| {
+                    let position = terms.binary_search_by_key(&term, |(term, _)| *term);
+                    position.map_or(0, |position| terms[position].1)
+                });
+            }
+        }
+    }
+    Ok(counts)
+}
+
+/// Leaves in `rows` those that no index could count. The terms of each sample are sorted.
+fn count_indexed_rows(
+    views: &Views,
+    key: &JsonPath,
+    field_type: FieldType,
+    rows: &mut [RowSet],
+) -> Samples {
+    let mut totals = BTreeMap::new();
+    for (shard_index, (view, rows)) in views.iter().zip_eq(rows).enumerate() {
+        let Some(index) = view
+            .get_field_index(key)
+            .filter(|index| index.get_field_type() == field_type)
+        else {
+            continue;
+        };
+        let counts;
+        (counts, *rows) = index.count_terms(rows);
+        for count in counts {
+            let row = count.sample_row;
+            let (_, total) = totals
+                .entry(count.term)
+                .or_insert((Candidate { shard_index, row }, 0));
+            *total += count.row_count;
+        }
+    }
+    let mut samples = Samples::new();
+    for (term, (candidate, total)) in totals {
+        samples.entry(candidate).or_default().push((term, total));
+    }
+    samples
+}
+
+/// Returns the `limit` most frequent values, by descending count and then by value.
+pub fn merge_facet_counts(results: Vec<FacetCounts>, limit: usize) -> Result<Vec<FacetHit>> {
+    let mut totals = FacetCounts::new();
+    for counts in results {
+        limits::FACET_VALUE_COUNT.check_value(counts.len())?;
+        for (value, count) in counts {
+            *totals.entry(value).or_default() += count;
+        }
+    }
+    let hit_count = limit.min(totals.len());
+    let hits = totals
+        .into_iter()
+        .map(|(value, count)| (Reverse(count), value))
+        .k_smallest(hit_count)
+        .map(|(Reverse(point_count), value)| FacetHit { value, point_count });
+    Ok(hits.collect())
+}

@@ -1,0 +1,214 @@
+//! Matching points in the order of a payload field.
+
+use std::{cmp::Ordering, collections::BinaryHeap, sync::Arc};
+
+use itertools::Itertools;
+use liveshard_index::Candidate;
+use liveshard_model::{FieldType, Filter, JsonPath, OrderBy, PointId, Projection, Record, Result};
+use liveshard_payload_index::{FieldIndex, FieldOrder, Rank, extract_values};
+use liveshard_rows::Row;
+use liveshard_runtime::Runtime;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Views,
+    batch_reader::{Batches, iterate_shard_rows},
+    retrieve::read_records,
+    selection::Selection,
+};
+
+/// The approximate cost of testing and sorting one value.
+const VALUE_COST_NS: f64 = 100.0;
+
+/// What a coordinator sends to each node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OrderRequest {
+    pub order_by: OrderBy,
+    /// The type of the field's index in the coordinator's map.
+    pub field_type: FieldType,
+    pub filter: Filter,
+    pub limit: usize,
+    pub projection: Projection,
+}
+
+/// One value of one point. The derived order is that of the result.
+type Entry = (Rank, PointId, Candidate);
+
+/// Returns the first `request.limit` records, each with its `order_value`.
+pub async fn order_points(
+    runtime: &Runtime,
+    views: &Views,
+    request: &OrderRequest,
+) -> Result<Vec<Record>> {
+    let OrderRequest {
+        order_by,
+        field_type,
+        limit,
+        ..
+    } = request;
+    let order = FieldOrder {
+        field_type: *field_type,
+        is_descending: order_by.is_descending,
+    };
+    let start_rank = order_by
+        .start_value
+        .map_or(0, |value| order.find_start_rank(value));
+    let selection = Selection::new(runtime, views, request.filter.clone()).await;
+    let indexes: Option<Arc<[_]>> = (views.iter())
+        .map(|view| {
+            let index = view.get_field_index(&order_by.key);
+            index
+                .filter(|index| index.get_field_type() == *field_type)
+                .cloned()
+        })
+        .collect();
+    let entries = match indexes {
+        Some(indexes) => traverse_indexes(&selection, indexes, order, start_rank, *limit).await?,
+        None => scan_payloads(&selection, &order_by.key, order, start_rank, *limit).await?,
+    };
+    let candidates: Vec<_> = entries.iter().map(|(_, _, candidate)| *candidate).collect();
+    let mut records = read_records(views, &candidates, &request.projection).await?;
+    for (record, (rank, _, _)) in records.iter_mut().zip_eq(entries) {
+        record.order_value = Some(order.decode_rank(rank));
+    }
+    Ok(records)
+}
+
+/// Tests consecutive ranges of ranks, of growing size, until `limit` entries match.
+async fn traverse_indexes(
+    selection: &Arc<Selection>,
+    indexes: Arc<[FieldIndex]>,
+    order: FieldOrder,
+    start_rank: Rank,
+    limit: usize,
+) -> Result<Vec<Entry>> {
+    let mut matches = Vec::new();
+    let (mut next_rank, mut value_count) = (Some(start_rank), limit);
+    while matches.len() < limit
+        && let Some(start_rank) = next_rank
+    {
+        let indexes = indexes.clone();
+        let job = move |selection: &Selection| {
+            collect_entries(selection, &indexes, order, start_rank, value_count)
+        };
+        // A range includes all ties of its last rank, and those can be all rows.
+        let max_cost_ns = selection.binding_cost_ns + selection.row_count as f64 * VALUE_COST_NS;
+        let (entries, end_rank) = selection.run_job(max_cost_ns, job).await;
+        let missing_count = limit - matches.len();
+        matches.extend(
+            selection
+                .take_matches(&entries, |(_, _, candidate)| candidate, missing_count)
+                .await?,
+        );
+        next_rank = end_rank.checked_add(1);
+        value_count *= 4;
+    }
+    Ok(matches)
+}
+
+/// Returns the sorted entries that the indexes do not rule out, from `start_rank` to the returned
+/// rank. That range has `value_count` values in some shard, or is unbounded if sorting all matches
+/// costs less.
+fn collect_entries(
+    selection: &Selection,
+    indexes: &[FieldIndex],
+    order: FieldOrder,
+    start_rank: Rank,
+    value_count: usize,
+) -> (Vec<Entry>, Rank) {
+    let sorting_cost_ns = selection.estimate.materialization_cost_ns
+        + selection.estimate.possible_count * VALUE_COST_NS;
+    let mut ranks = start_rank..=Rank::MAX;
+    let rows: Vec<Vec<Row>> =
+        if sorting_cost_ns < (value_count * indexes.len()) as f64 * VALUE_COST_NS {
+            let matches = selection.find_possible_matches().into_iter();
+            matches
+                .map(|matches| matches.possible_rows.iter().collect())
+                .collect()
+        } else {
+            let end_ranks = indexes
+                .iter()
+                .map(|index| order.find_end_rank(index, start_rank, value_count));
+            ranks = start_rank..=end_ranks.fold(Rank::MAX, Rank::min);
+            let filters = selection.bind_lazily();
+            let find_rows = |(shard_index, index)| {
+                let mut rows = order.find_rows(index, &ranks);
+                rows.retain(|&row| filters.get_filter(shard_index).is_possible_match(row));
+                rows
+            };
+            indexes.iter().enumerate().map(find_rows).collect()
+        };
+    let mut entries = Vec::new();
+    for (shard_index, rows) in rows.into_iter().enumerate() {
+        for row in rows {
+            let id = selection.views[shard_index].get_id(row);
+            entries.extend(
+                order
+                    .iterate_row_ranks(&indexes[shard_index], row)
+                    .filter(|rank| ranks.contains(rank))
+                    .map(|rank| (rank, id, Candidate { shard_index, row })),
+            );
+        }
+    }
+    entries.sort_unstable();
+    (entries, *ranks.end())
+}
+
+/// Gives the result of `traverse_indexes` while an index is still being built.
+async fn scan_payloads(
+    selection: &Arc<Selection>,
+    key: &JsonPath,
+    order: FieldOrder,
+    start_rank: Rank,
+    limit: usize,
+) -> Result<Vec<Entry>> {
+    let rows = selection.find_matching_rows().await?;
+    let mut batches = Batches::new(
+        (rows.iter().enumerate())
+            .flat_map(|(shard_index, rows)| iterate_shard_rows(shard_index, rows)),
+    );
+    let mut entries = BinaryHeap::new();
+    while let Some(batch) = batches.read_next_payloads(&selection.views).await? {
+        for (candidate, payload) in batch {
+            let id = selection.views[candidate.shard_index].get_id(candidate.row);
+            let values = extract_values(key, order.field_type, &payload.to_object());
+            for rank in order
+                .iterate_value_ranks(values)
+                .filter(|&rank| rank >= start_rank)
+            {
+                entries.push((rank, id, candidate));
+                if entries.len() > limit {
+                    entries.pop();
+                }
+            }
+        }
+    }
+    Ok(entries.into_sorted_vec())
+}
+
+/// Compares two records of the results of one `OrderRequest`.
+pub fn compare_ordered_records(order_by: &OrderBy, left: &Record, right: &Record) -> Ordering {
+    let ordering = left
+        .order_value
+        .partial_cmp(&right.order_value)
+        .expect("a payload holds no NaN");
+    let ordering = if order_by.is_descending {
+        ordering.reverse()
+    } else {
+        ordering
+    };
+    ordering.then(left.id.cmp(&right.id))
+}
+
+/// Each node must have used the same `limit`.
+pub fn merge_ordered_records(
+    results: Vec<Vec<Record>>,
+    order_by: &OrderBy,
+    limit: usize,
+) -> Vec<Record> {
+    let is_earlier =
+        |left: &Record, right: &Record| compare_ordered_records(order_by, left, right).is_lt();
+    itertools::kmerge_by(results, is_earlier)
+        .take(limit)
+        .collect()
+}
