@@ -28,10 +28,14 @@ between one compaction and one checkpoint.
 
 ## What the first version got wrong
 
-Both were found by the simulation tests.
+These were found by the simulation tests.
 
-- Compaction was throttled by the polled level. When the level returned to sufficient, compaction used
-  all free space before the next poll, and the checkpoint that frees its inputs never fit again.
-  Compaction now measures the space before each file.
+- The level was polled every 50 ms. On a 1 MiB disk, the writes of one interval took about 150 KB, more
+  than the reserve, and no checkpoint fit again. The first guess was a burst of compactions; making each
+  one measure the space did not fix it. Near the reserve, the monitor now measures after each WAL commit.
+- A full follower that needs a checkpoint only rejects appends, so its level was unknown, and clients got
+  a 429 after 10 s. Rejections now carry the level too.
 - Single-point deletions take one 4 KiB block each, and the WAL grew into the released reserve file until
   no checkpoint fit. The WAL now purges eagerly when space is low, and adds no file to the last 2 MiB.
+- After half of the points were deleted, the row files kept their size: a checkpoint collects only files
+  that are more than half obsolete. At low space the threshold is a quarter, and checkpoints repeat.

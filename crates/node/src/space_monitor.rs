@@ -6,7 +6,7 @@ use std::{io, path::Path, sync::Arc, time::Duration};
 use liveshard_model::compute_reserve_bytes;
 use liveshard_runtime::{BulkClass, CachePolicy, Runtime};
 use liveshard_wal::{Wal, WalOptions};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::context::Context;
 
@@ -39,6 +39,7 @@ impl SpaceMonitor {
     }
 
     pub async fn monitor_space(mut self, context: Arc<Context>, wal: Wal) {
+        let mut commits = wal.subscribe_durable_sequence();
         loop {
             let delay = self
                 .update_level(&context, &wal)
@@ -47,7 +48,12 @@ impl SpaceMonitor {
                     tracing::warn!(%error, "cannot maintain the disk space reserve");
                     MAX_POLL_INTERVAL
                 });
-            sleep(delay).await;
+            if delay > MIN_POLL_INTERVAL {
+                sleep(delay).await;
+            } else {
+                // Near the reserve, the writes of one interval could consume all of it.
+                let _ = timeout(delay, commits.changed()).await;
+            }
         }
     }
 

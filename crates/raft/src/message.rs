@@ -53,6 +53,7 @@ pub enum Body {
         previous_index: u64,
         /// The sender's last entry that may be in the leader's log.
         hint: LogId,
+        space_level: SpaceLevel,
     },
     /// The leader asks the receiver to campaign without a pre-vote.
     TimeoutNow,

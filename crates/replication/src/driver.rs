@@ -85,9 +85,10 @@ impl Driver {
         }
     }
 
-    pub fn set_log_full(&mut self, is_log_full: bool) {
+    pub fn set_log_capacity(&mut self, is_log_full: bool, space_level: SpaceLevel) {
         self.raft.set_condition(Condition {
             is_log_full,
+            space_level,
             ..self.raft.get_condition()
         });
     }

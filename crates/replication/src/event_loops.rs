@@ -49,6 +49,7 @@ impl Replication {
             return;
         }
         let is_log_full = context.wal.is_overloaded();
+        let space_level = context.wal.get_space_level();
         let mut envelopes = batch.envelopes.into_iter().peekable();
         while let Some(Envelope { from, to, message }) = envelopes.next() {
             let sender = Member {
@@ -58,7 +59,7 @@ impl Replication {
             let needs_absence_reply = message != Message::ABSENT;
             let delivery = self.find_group(to).and_then(|group| {
                 group.step_driver(|driver| {
-                    driver.set_log_full(is_log_full);
+                    driver.set_log_capacity(is_log_full, space_level);
                     driver.raft.handle_message(sender, message);
                     while let Some(next) =
                         envelopes.next_if(|next| (next.from, next.to) == (from, to))

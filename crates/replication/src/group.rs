@@ -217,9 +217,10 @@ impl Group {
         let mut statuses = self.subscribe_status();
         loop {
             let is_log_full = self.0.context.wal.is_overloaded();
+            let space_level = self.0.context.wal.get_space_level();
             let mut leader = None;
             let result = self.step_driver(|driver| {
-                driver.set_log_full(is_log_full);
+                driver.set_log_capacity(is_log_full, space_level);
                 submit(driver).inspect_err(|_| {
                     leader = driver.raft.get_leader_hint().map(|leader| leader.node_id)
                 })

@@ -48,7 +48,7 @@ impl Raft {
                 .any(|progress| progress.condition.space_level >= level)
     }
 
-    /// The level is `None` for a voter that is being probed or needs a checkpoint.
+    /// The level is `None` for a voter that has reported no shortage, but accepts no entries yet.
     fn has_live_quorum_with(&self, is_included: impl Fn(Option<SpaceLevel>) -> bool) -> bool {
         let find_level = |voter: Member| {
             if voter == self.member {
@@ -57,9 +57,8 @@ impl Raft {
             let progress = self
                 .list_progress()
                 .find(|progress| progress.member == voter)?;
-            progress
-                .is_streaming
-                .then_some(progress.condition.space_level)
+            let level = progress.condition.space_level;
+            (progress.is_streaming || level >= SpaceLevel::Low).then_some(level)
         };
         self.configuration
             .is_quorum(|voter| self.is_live(voter) && is_included(find_level(voter)))

@@ -94,6 +94,7 @@ impl Raft {
         let body = Body::AppendRejected {
             previous_index: append.previous_id.index,
             hint: self.log.find_last_id_within(append.previous_id),
+            space_level: self.condition.space_level,
         };
         self.send_message(leader, body);
     }

@@ -224,8 +224,12 @@ impl Raft {
             Body::AppendRejected {
                 previous_index,
                 hint,
+                space_level,
             } => {
                 self.handle_append_rejection(from, previous_index, hint);
+                if let Some(progress) = self.find_progress(from) {
+                    progress.condition.space_level = space_level;
+                }
             }
             Body::TimeoutNow => self.handle_timeout_now(),
             Body::Resign => self.forget_leader(from),

@@ -40,7 +40,7 @@ pub(crate) struct CheckpointQueue {
     pub changes: RowChanges,
     /// Whether a write was applied since the last request.
     pub has_new_writes: bool,
-    /// Whether compaction has dropped files that the last request still references.
+    /// Whether a checkpoint at low disk space would free compacted files or collect row files.
     pub has_obsolete_files: bool,
     /// The request that has not started yet. A later one supersedes it.
     pub request: Option<CheckpointRequest>,

@@ -58,6 +58,14 @@ pub(super) struct RowFile {
     pub obsolete_rows: RoaringBitmap,
 }
 
+impl RowFile {
+    /// Whether more than half of the rows are obsolete, or more than a quarter if `is_space_low`.
+    pub fn is_collectible(&self, is_space_low: bool) -> bool {
+        let weight = if is_space_low { 3 } else { 1 };
+        weight * self.obsolete_rows.len() > self.valid_rows.len()
+    }
+}
+
 pub(super) type RowTables = BTreeMap<TableKey, Vec<RowFile>>;
 
 pub(super) struct TablePlan {
@@ -73,6 +81,7 @@ pub(super) fn plan_tables(
     changes: &RowChanges,
     previous_tables: &RowTables,
     max_file_rows: u64,
+    is_space_low: bool,
 ) -> Vec<TablePlan> {
     let field_keys = view
         .field_indexes
@@ -101,11 +110,22 @@ pub(super) fn plan_tables(
                 Vec::new(),
                 &view.get_live_rows().iter().collect(),
                 max_file_rows,
+                is_space_low,
             ),
-            TableKey::Postings { .. } => {
-                key.plan_table(view, files, &changes.vector_rows, max_file_rows)
-            }
-            _ => key.plan_table(view, files, &changes.point_rows, max_file_rows),
+            TableKey::Postings { .. } => key.plan_table(
+                view,
+                files,
+                &changes.vector_rows,
+                max_file_rows,
+                is_space_low,
+            ),
+            _ => key.plan_table(
+                view,
+                files,
+                &changes.point_rows,
+                max_file_rows,
+                is_space_low,
+            ),
         }
     })
     .collect()
@@ -131,6 +151,7 @@ impl TableKey {
         mut files: Vec<RowFile>,
         changed_rows: &RoaringBitmap,
         max_file_rows: u64,
+        is_space_low: bool,
     ) -> TablePlan {
         files.retain_mut(|file| {
             file.obsolete_rows |= &file.valid_rows & changed_rows;
@@ -143,10 +164,9 @@ impl TableKey {
             .iter()
             .filter(|&row| self.has_row(view, row))
             .collect();
-        let is_mostly_obsolete =
-            |file: &mut RowFile| file.obsolete_rows.len() > file.valid_rows.len();
+
         for file in files
-            .extract_if(.., is_mostly_obsolete)
+            .extract_if(.., |file| file.is_collectible(is_space_low))
             .take(MAX_COLLECTED_FILES)
         {
             rows |= file.valid_rows;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
-use liveshard_model::{JsonPath, Result};
+use liveshard_model::{JsonPath, Result, SpaceLevel};
 use roaring::RoaringBitmap;
 
 use super::{
@@ -58,8 +58,16 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
         }
     };
     replica.checkpoint.store(checkpoint.clone());
+    let has_garbage = checkpoint
+        .row_tables
+        .values()
+        .flatten()
+        .any(|file| file.is_collectible(true));
     replica
-        .submit_update(|state| state.checkpoints.is_running = false)
+        .submit_update(move |state| {
+            state.checkpoints.is_running = false;
+            state.checkpoints.has_obsolete_files |= has_garbage;
+        })
         .await;
     for waiter in waiters {
         let _ = waiter.send(checkpoint.clone());
@@ -90,6 +98,7 @@ async fn write_checkpoint(
 
 async fn write_row_tables(replica: &Replica, request: Arc<CheckpointRequest>) -> Result<RowTables> {
     let (view, previous) = (request.view.clone(), replica.checkpoint.load_full());
+    let is_space_low = replica.context.get_space_level() >= SpaceLevel::Low;
     let max_file_rows = replica.get_options().max_row_file_rows;
     let job = move || {
         plan_tables(
@@ -97,6 +106,7 @@ async fn write_row_tables(replica: &Replica, request: Arc<CheckpointRequest>) ->
             &request.changes,
             &previous.row_tables,
             max_file_rows,
+            is_space_low,
         )
     };
     let mut row_tables = RowTables::new();
