@@ -66,6 +66,13 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Starts `options.node_count` nodes, on their existing data if any, and waits until all are ready.
     pub async fn start_nodes(launcher: Arc<dyn Launcher>, options: ClusterOptions) -> Result<Self> {
+        let mut cluster = Self::spawn_nodes(launcher, options).await?;
+        cluster.wait_until_ready().await?;
+        Ok(cluster)
+    }
+
+    /// Like `start_nodes`, but waits only if the launcher's startup is sequential.
+    pub async fn spawn_nodes(launcher: Arc<dyn Launcher>, options: ClusterOptions) -> Result<Self> {
         let node_count = options.node_count;
         ensure!(node_count > 0, "node_count is 0, expected at least 1");
         let mut cluster = Self {
@@ -73,12 +80,18 @@ impl LocalCluster {
             options,
             launcher,
         };
-        cluster.add_nodes(node_count).await?;
+        cluster.spawn_additional_nodes(node_count).await?;
         Ok(cluster)
     }
 
     /// Starts `node_count` more nodes with the next indexes, and waits until they are ready.
     pub async fn add_nodes(&mut self, node_count: usize) -> Result<()> {
+        let first_index = self.nodes.len();
+        self.spawn_additional_nodes(node_count).await?;
+        wait_until_nodes_ready(self.nodes[first_index..].iter_mut().collect()).await
+    }
+
+    async fn spawn_additional_nodes(&mut self, node_count: usize) -> Result<()> {
         let options = &self.options;
         let first_index = self.nodes.len();
         let mut configs: Vec<_> = self.nodes.iter().map(|node| node.config.clone()).collect();
@@ -128,7 +141,7 @@ impl LocalCluster {
             }
             self.nodes.push(node);
         }
-        wait_until_nodes_ready(self.nodes[first_index..].iter_mut().collect()).await
+        Ok(())
     }
 
     /// Returns all nodes by index, including stopped ones.

@@ -1,0 +1,67 @@
+//! REST requests to one node, without retries.
+
+use std::time::Duration;
+
+use reqwest::{Method, StatusCode};
+use serde_json::Value;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RequestError {
+    #[error("not connected")]
+    NotConnected,
+    #[error("no response")]
+    NoResponse,
+    #[error("status {0}: {1}")]
+    Status(StatusCode, Value),
+}
+
+pub type Response = Result<Value, RequestError>;
+
+#[derive(Clone)]
+pub struct NodeClient {
+    pub url: String,
+    http: reqwest::Client,
+    timeout: Duration,
+}
+
+impl NodeClient {
+    pub fn new(url: String) -> reqwest::Result<Self> {
+        Ok(Self {
+            url,
+            http: reqwest::Client::builder().no_proxy().build()?,
+            timeout: Duration::from_secs(5),
+        })
+    }
+
+    /// Returns a client for requests that process many points.
+    pub fn with_long_timeout(&self) -> Self {
+        Self {
+            timeout: Duration::from_secs(30),
+            ..self.clone()
+        }
+    }
+
+    pub async fn get_result(&self, path: &str) -> Response {
+        self.send_request(Method::GET, path, &Value::Null).await
+    }
+
+    /// Returns the `result` field of the response. A null `body` is omitted.
+    pub async fn send_request(&self, method: Method, path: &str, body: &Value) -> Response {
+        let mut request = self.http.request(method, format!("{}{path}", self.url));
+        if !body.is_null() {
+            request = request.json(body);
+        }
+        let convert_error = |error: reqwest::Error| match error.is_connect() {
+            true => RequestError::NotConnected,
+            false => RequestError::NoResponse,
+        };
+        let response = request.timeout(self.timeout).send().await;
+        let response = response.map_err(convert_error)?;
+        let status = response.status();
+        let mut body: Value = response.json().await.map_err(convert_error)?;
+        match status.is_success() {
+            true => Ok(body["result"].take()),
+            false => Err(RequestError::Status(status, body["status"].take())),
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! Records what REST clients send and receive while shards move and server processes fail, and
+//! checks that record against the guarantees.
+//!
+//! The crate uses only the public interface and shares no code with the server. It covers what the
+//! simulator replaces: sockets, threads, signals, file systems and the REST layer.
+
+#![allow(clippy::disallowed_methods, reason = "never simulated")]
+
+mod client;
+mod faults;
+mod operator;
+mod points;
+mod proxy;
+mod recorder;
+mod topology;
+mod workload;
+
+pub use faults::{Fault, FaultOptions, run_faults};
+pub use recorder::Report;
+pub use workload::{Workload, WorkloadOptions};
