@@ -1,0 +1,30 @@
+# The baseline
+
+The main job first ran at commit `86b11f9`. Later work is measured against it.
+
+```sh
+liveshard-bench rebuild --binary target/release/liveshard --nodes 6 --shards 2 --points 660000 \
+  --dimension 1536 --disk-mib-per-second 20 --cpus-per-node 2 --search-rate 500 --work-directory /dev/shm
+```
+
+Each of the six nodes holds one replica of 2.2 GB. One node is killed under 500 searches and 94 writes
+per second. The figures are from one run of each commit, side by side on the two halves of an otherwise
+idle virtual machine with 32 AMD EPYC CPUs. Both were driven by the benchmark of `8150d2b`.
+
+| | `86b11f9` | `8150d2b` |
+| --- | --- | --- |
+| Search p99 before the kill | 69.0 ms | 22.1 ms |
+| Search p99 from the kill until full redundancy | 68.0 ms (0.98x) | 21.0 ms (0.95x) |
+| Worst 1-second search p99, before and after the kill | 95 ms, 141 ms | 28 ms, 52 ms |
+| Write p99, before and after the kill | 53.5 ms, 52.6 ms | 12.5 ms, 14.0 ms |
+| Longest stall | 86 ms | 26 ms |
+| Time to redundancy, including a rebuild delay of 5 s | 202 s | 155 s |
+| Slowest collection change | 44 ms of 20 | 29 ms of 15 |
+| Recall@10 after the kill | 0.996 | 0.991 |
+| Failed requests, wrong answers, lost writes | 0 | 0 |
+
+The disk needs 107 s for the replica's 2,132 MiB. `8150d2b` staged it at 15.6 MiB/s, and then read
+170 MiB of it back from the disk to open it.
+
+An earlier attempt at 1,000 searches per second, on a machine with a load average near 100, timed out
+before the kill. Its cause was not isolated.
