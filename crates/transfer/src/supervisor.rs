@@ -22,6 +22,7 @@ use crate::{
 
 /// Bounds the delay of a cutover whose target has restarted.
 const MAX_WARMED_BYTES: u64 = 4 << 30;
+const DISCARD_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAP_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Supervisor {
@@ -273,7 +274,11 @@ impl Supervisor {
             let status = statuses.borrow_and_update().clone();
             let Some(min_log_index) = status.required_checkpoint_index else {
                 if status.has_caught_up && may_have_staged_files {
-                    may_have_staged_files = self.staging.discard_files().await.is_err();
+                    if self.staging.discard_files().await.is_err() {
+                        sleep(DISCARD_RETRY_DELAY).await;
+                        continue;
+                    }
+                    may_have_staged_files = false;
                 }
                 statuses.changed().await.expect("the group owns the sender");
                 continue;
