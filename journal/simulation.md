@@ -14,11 +14,13 @@ shared, heavily loaded machine and the dev profile. Seed numbers apply only to t
 | A disk from before a collection's creation has no WAL group for it. The replica counted as new, skipped the old-disk check, and was elected in term 1 again. | G8, by chance during a run with the planted G7 bug | A replica is new only if its id was allocated after the process's first linearizable map read. |
 | A disk from when the replica was the sole voter elected itself, after a crash had erased the peers' recent WAL stamps. | G8 | A restarted sole voter first reads the current map, for up to the rebuild delay. A map that has more voters proves the rollback. |
 | An old disk with a clock that was set back reused a process id, so peers accepted its WAL stamp. | Convergence | Process ids have 21 random bits. |
+| A process that could not store its id, and a clock that was set back, gave the next process a lower id. Every group then rejected all its writes. | Convergence | The rejection names the used id, and the node exceeds it. One request fails. |
 | The disk of an earlier incarnation made its node exit as removed, and wait for an operator. | G8 | It rejoins if a member's address leads to it. |
 | A cancelled move to the trash, or a disk error of over 3 s, leaked files until the next restart. | Convergence | The reclaimer retries, and rescans the trash. |
+| A failed removal of a staging directory was repeated only when the group's status changed. | Convergence | It is retried every second. |
 | After a transient error at open, a replica installed a checkpoint older than its own purged log, and never started again. | Convergence | Installs require the purged index. This was fixed independently at the same time. |
 
-`crates/fault-tests/tests/regressions.rs` has a scripted test for each of the first six.
+`crates/fault-tests/tests/regressions.rs` has a scripted test for each of the first seven.
 
 ## Failures that are limits of the design
 

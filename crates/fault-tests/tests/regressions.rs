@@ -132,6 +132,39 @@ fn old_disk_is_detected_after_the_clock_was_set_back() {
 }
 
 #[test]
+fn node_coordinates_writes_after_its_process_id_has_decreased() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = Workload::create_collection(&cluster, NAME, 1, 3).await;
+        let host = cluster.get_host(1);
+        workload
+            .write_keys(&host, &[0], Write::Upsert(1))
+            .await
+            .unwrap();
+        // The process could not store its id, and the next one starts with an earlier clock.
+        host.machine
+            .get_runtime()
+            .get_disk()
+            .remove_file(Path::new("wal-stamps"))
+            .await
+            .unwrap();
+        host.machine.set_clock_offset_ms(-3_600_000);
+        host.restart_process();
+        cluster.wait_for_convergence().await;
+
+        workload
+            .write_keys(&host, &[0], Write::Upsert(2))
+            .await
+            .unwrap_err();
+        workload
+            .write_keys(&host, &[0], Write::Upsert(3))
+            .await
+            .unwrap();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
 fn unconfirmed_write_is_not_repeated_in_a_recreated_collection() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;

@@ -112,7 +112,12 @@ impl DeduplicationTable {
             .0
             .get(&id.node_id)
             .filter(|session| session.process_id >= id.process_id)?;
-        if (id.process_id, id.sequence) < (session.process_id, session.low_watermark) {
+        if id.process_id < session.process_id {
+            return Some(Err(ProposeError::ProcessIdTooLow {
+                process_id: session.process_id,
+            }));
+        }
+        if id.sequence < session.low_watermark {
             return Some(Err(ProposeError::Superseded));
         }
         session.responses.get(&id.sequence).cloned().map(Ok)
@@ -180,7 +185,10 @@ mod tests {
         table.record_outcome(old_id, build_outcome(1));
         assert_eq!(table.find_outcome(new_id), None);
         table.record_outcome(new_id, build_outcome(2));
-        assert_eq!(table.find_outcome(old_id), SUPERSEDED);
+        assert_eq!(
+            table.find_outcome(old_id),
+            Some(Err(ProposeError::ProcessIdTooLow { process_id: 2 }))
+        );
     }
 
     #[test]

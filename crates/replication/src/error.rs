@@ -42,6 +42,10 @@ pub enum ProposeError {
     /// or its configuration change is older than the current configuration.
     #[error("the request id or the configuration change is superseded")]
     Superseded,
+    /// This attempt was not applied. The coordinator passes the id to `Replication::exceed_process_id`
+    /// and fails the request.
+    #[error("an earlier process of the coordinator used the higher id {process_id}")]
+    ProcessIdTooLow { process_id: u64 },
     /// Nothing was proposed. A retry fails until space is freed.
     #[error("the disks of too many replicas are full")]
     DiskFull,

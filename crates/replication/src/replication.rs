@@ -226,8 +226,15 @@ impl Replication {
         let context = &self.0.context;
         self.0.request_ids.allocate_id(
             context.transport.get_node_id(),
-            context.stamps.get_own_stamp().process_id,
+            context.stamps.get_request_process_id(),
         )
+    }
+
+    /// Makes later request ids supersede those of `used_id`. An earlier process has a higher id if
+    /// it could not store that id and the clock has been set back.
+    pub fn exceed_process_id(&self, used_id: u64) {
+        let context = &self.0.context;
+        context.stamps.exceed_process_id(&context.runtime, used_id);
     }
 
     /// For shutdown: hands over every leadership that has an eligible successor, and makes this

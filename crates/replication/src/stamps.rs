@@ -208,6 +208,18 @@ impl Stamps {
         }
     }
 
+    /// Equals the id in the own stamp, unless `exceed_process_id` has raised it.
+    pub fn get_request_process_id(&self) -> u64 {
+        self.file.lock().process_id
+    }
+
+    pub fn exceed_process_id(&self, runtime: &Runtime, used_id: u64) {
+        let mut file = self.file.lock();
+        if file.process_id < used_id {
+            file.process_id = generate_process_id(runtime, used_id);
+        }
+    }
+
     pub fn mark_as_behind(&self) {
         self.file.lock().is_behind = true;
         self.found_behind.cancel();

@@ -109,6 +109,10 @@ impl Client {
                     Err(refusal) => {
                         is_outcome_unknown |= refusal.is_outcome_unknown;
                         reason = format!("peer {target_id}: {}", refusal.reason);
+                        if let Some(process_id) = refusal.used_process_id {
+                            self.replication.exceed_process_id(process_id);
+                            break;
+                        }
                     }
                 }
             }

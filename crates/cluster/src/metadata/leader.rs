@@ -24,6 +24,8 @@ pub(crate) struct Refusal {
     pub reason: String,
     pub leader: Option<NodeId>,
     pub is_outcome_unknown: bool,
+    /// From `ProposeError::ProcessIdTooLow`.
+    pub used_process_id: Option<u64>,
 }
 
 impl Refusal {
@@ -32,6 +34,7 @@ impl Refusal {
             reason: reason.to_string(),
             leader: None,
             is_outcome_unknown: false,
+            used_process_id: None,
         }
     }
 }
@@ -96,6 +99,10 @@ pub(super) fn register_handlers(transport: &Transport, slot: &VoterSlot) {
             let result = voter.propose_command(Some(request.request_id), &request.command);
             result.await.map_err(|error| Refusal {
                 is_outcome_unknown: error == ProposeError::UnknownOutcome,
+                used_process_id: match error {
+                    ProposeError::ProcessIdTooLow { process_id } => Some(process_id),
+                    _ => None,
+                },
                 ..Refusal::new(error)
             })
         },

@@ -45,7 +45,9 @@ impl Workload {
         let outcome = match (&result, keys) {
             (Ok(_), _) => Outcome::Acknowledged,
             (Err(Error::Unavailable(_)), _)
-            | (Err(Error::NotFound(_) | Error::Overloaded(_)), [_]) => Outcome::Refused,
+            | (Err(Error::NotFound(_) | Error::Overloaded(_) | Error::DiskFull(_)), [_]) => {
+                Outcome::Refused
+            }
             (Err(_), _) => Outcome::Unknown,
         };
         let history = &mut self.state.lock().history;

@@ -81,6 +81,10 @@ pub(crate) async fn propose_to_shard(
         }
         hint = match failure {
             ProposalFailure::Propose(ProposeError::NotLeader { leader }) => leader,
+            ProposalFailure::Propose(ProposeError::ProcessIdTooLow { process_id }) => {
+                context.replication.exceed_process_id(process_id);
+                break failure;
+            }
             _ => failure.is_overload().then_some(node_id),
         };
         // The first failure is usually a redirect, which needs no delay.
