@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use liveshard_model::{
-    ClusterId, CollectionConfig, CollectionId, ContentHash, CreateCollection, Error, Result,
-    ShardId, VectorName,
+    ClusterId, CollectionConfig, CollectionId, ContentHash, CreateCollection, Error, Payload,
+    Result, ShardId, VectorName,
 };
 use liveshard_runtime::FileFormat;
 use liveshard_shard_map::CodebookInfo;
@@ -49,6 +49,12 @@ impl SnapshotIndex {
         let index: Self = (FORMAT.decode_value(bytes))
             .map_err(|error| build_format_error(format!("cannot decode the index: {error}")))?;
         let config = &index.config;
+        let field_tunings = config.payload_schema.values().map(|schema| &schema.tuning);
+        if !field_tunings.chain([&config.tuning]).all(Payload::is_valid) {
+            return Err(build_format_error(
+                "tuning parameters are not a JSON object",
+            ));
+        }
         index.to_create_request().validate()?;
         for (key, schema) in &config.payload_schema {
             config.validate_payload_index(key, schema)?;
@@ -120,9 +126,7 @@ fn validate_descriptor(file: &FileDescriptor) -> Result<()> {
         ..
     } = file;
     let chunk_count = file.get_chunk_count() as u64;
-    if (1..=MAX_CHUNK_BYTES).contains(chunk_bytes)
-        && chunk_count == size_bytes.div_ceil(u64::from(*chunk_bytes))
-    {
+    if file.has_valid_chunks() && *chunk_bytes <= MAX_CHUNK_BYTES {
         return Ok(());
     }
     Err(build_format_error(format!(

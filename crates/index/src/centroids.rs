@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::codes::{EntryTrailer, Residual, read_trailer};
+use crate::codes::{CodeLayout, EntryTrailer, Residual, read_trailer};
 use crate::kernels::{compute_dot, prefetch_slice, sum_selected};
 use crate::space::{QuantizedVectors, Query};
 
@@ -34,6 +34,10 @@ impl Centroids {
             vectors,
             squared_norms,
         }
+    }
+
+    fn has_valid_sizes(&self, dimension: usize) -> bool {
+        self.vectors.has_valid_sizes(dimension) && self.squared_norms.len() == self.vectors.len()
     }
 
     /// Sets the exact score of each element of `lists`.
@@ -112,6 +116,24 @@ impl CentroidTable {
         self.lists
             .squared_norms
             .resize(self.lists.vectors.len(), 0.0);
+    }
+
+    pub fn has_valid_sizes(&self, dimension: usize, ungrouped_count: usize) -> bool {
+        let layout = CodeLayout {
+            padded_dimension: dimension as u32,
+        };
+        let grouped_count = self.dot_biases.len();
+        let covered_count = self.group_lists.iter().try_fold(0, |start, lists| {
+            (lists.start == start && !lists.is_empty()).then_some(lists.end)
+        });
+        self.lists.has_valid_sizes(dimension)
+            && self.groups.has_valid_sizes(dimension)
+            && self.groups.vectors.len() == self.group_lists.len()
+            && covered_count == Some(grouped_count)
+            && grouped_count >= 2
+            && self.get_list_count() == grouped_count + ungrouped_count
+            && self.get_list_count() <= usize::from(ListId::MAX)
+            && self.entries.len() == grouped_count * layout.get_entry_bytes()
     }
 
     pub fn get_list_count(&self) -> usize {

@@ -105,7 +105,19 @@ impl Codebook {
         FormatError::check_equal("codebook magic", magic.to_le_bytes(), MAGIC)?;
         FormatError::check_equal("codebook format version", version, FORMAT_VERSION)?;
         FormatError::check_equal("codebook checksum", crc32fast::hash(body), checksum)?;
-        postcard::from_bytes(body).map_err(|error| FormatError(format!("codebook body: {error}")))
+        let codebook: Self = postcard::from_bytes(body)
+            .map_err(|error| FormatError(format!("codebook body: {error}")))?;
+        FormatError::check_consistency("codebook array sizes", codebook.has_valid_sizes())?;
+        Ok(codebook)
+    }
+
+    fn has_valid_sizes(&self) -> bool {
+        let dimension = self.space.get_padded_dimension();
+        self.space.has_valid_sizes()
+            && self
+                .table
+                .has_valid_sizes(dimension, self.length_thresholds.len())
+            && self.centroid_lengths.len() == self.get_list_count()
     }
 }
 

@@ -43,6 +43,12 @@ const _: () = assert!(cfg!(target_endian = "little"));
 pub struct FormatError(String);
 
 impl FormatError {
+    fn check_consistency(part: &str, is_consistent: bool) -> Result<(), Self> {
+        is_consistent
+            .then_some(())
+            .ok_or_else(|| Self(format!("inconsistent {part}")))
+    }
+
     fn check_equal<T: PartialEq + std::fmt::Debug>(
         field: &str,
         actual: T,

@@ -3,6 +3,8 @@
 //! Entries are sorted by list. The entries of one list form a *run*. Most lists of a small segment
 //! are empty, so only runs take space, and a bitmap with ranks maps a list to its run.
 
+mod validation;
+
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, cast_slice};
@@ -262,7 +264,9 @@ impl PostingSegment {
         if !bytes.as_ptr().cast::<u64>().is_aligned() {
             bytes = create_aligned_bytes(bytes.len(), |output| output.copy_from_slice(&bytes));
         }
-        Ok(Self { header, bytes })
+        let segment = Self { header, bytes };
+        segment.validate_sections()?;
+        Ok(segment)
     }
 
     pub(crate) fn get_sections(&self) -> Sections<'_> {

@@ -38,6 +38,14 @@ impl Space {
         space
     }
 
+    pub fn has_valid_sizes(&self) -> bool {
+        let padded_dimension = self.center.len().next_multiple_of(BLOCK_DIMENSION);
+        padded_dimension > 0
+            && self.center.len() == self.params.dimension
+            && self.origin.len() == padded_dimension
+            && self.signs.len() == ROTATION_ROUND_COUNT * padded_dimension
+    }
+
     pub fn get_padded_dimension(&self) -> usize {
         self.signs.len() / ROTATION_ROUND_COUNT
     }
@@ -146,6 +154,10 @@ impl QuantizedVectors {
 
     pub fn len(&self) -> usize {
         self.steps.len()
+    }
+
+    pub fn has_valid_sizes(&self, dimension: usize) -> bool {
+        self.dimension == dimension && self.levels.len() == self.len() * dimension
     }
 
     pub fn get_levels(&self, index: usize) -> &[i8] {

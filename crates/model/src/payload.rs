@@ -29,6 +29,11 @@ impl Payload {
         &self.0
     }
 
+    /// Whether deserialized bytes are a JSON object, which the other methods require.
+    pub fn is_valid(&self) -> bool {
+        serde_json::from_slice::<JsonObject>(&self.0).is_ok()
+    }
+
     pub fn to_object(&self) -> JsonObject {
         serde_json::from_slice(&self.0).expect("a payload holds a JSON object")
     }

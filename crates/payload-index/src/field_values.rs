@@ -81,6 +81,14 @@ pub struct FieldValues {
     pub(crate) flags: RowFlags,
 }
 
+impl FieldValues {
+    /// Whether deserialized values have the properties that an index relies on.
+    pub fn is_valid(&self) -> bool {
+        self.terms.is_sorted_by(|left, right| left < right)
+            && self.terms.first().is_none_or(|term| term.key >= MIN_KEY)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RowFlags {
     /// The negation of `Predicate::IsEmpty`.

@@ -107,6 +107,12 @@ impl PointTable {
             .collect();
     }
 
+    pub fn has_distinct_ids(&self) -> bool {
+        let rows = self.leaves.values().flat_map(|leaf| leaf.iter());
+        rows.map(|&row| self.get_id(row))
+            .is_sorted_by(|left, right| left < right)
+    }
+
     /// The leaf in which `id` belongs, with its key. It is empty only if the table is.
     fn find_leaf(&self, id: PointId) -> (PointId, &[Row]) {
         let entry = self

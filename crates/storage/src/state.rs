@@ -31,9 +31,9 @@ impl RowAllocator {
     fn new(view: &View) -> Self {
         let live_rows = view.get_live_rows();
         let next_row = live_rows.iter().last().map_or(0, |row| row + 1);
-        let free_rows = (0..next_row)
-            .filter(|&row| !live_rows.contains(row))
-            .collect();
+        let mut free_rows = RoaringBitmap::new();
+        free_rows.insert_range(0..next_row);
+        free_rows -= RoaringBitmap::from_iter(live_rows.iter());
         Self {
             retired_rows: RoaringBitmap::new(),
             newly_retired_count: 0,

@@ -10,7 +10,7 @@ use std::{
     },
 };
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes, BytesMut};
 use futures::StreamExt;
 use liveshard_runtime::{ReadHalf, WriteHalf};
 use postcard::ser_flavors::Size;
@@ -19,13 +19,15 @@ use tokio::{
     io::{AsyncWriteExt, BufWriter},
     sync::mpsc,
 };
-use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+use tokio_util::codec::{Decoder, FramedRead};
 
 use crate::{MAX_FRAME_BYTES, RpcError};
 
 /// A send queue that holds this much refuses further frames.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 const SOCKET_BUFFER_BYTES: usize = 64 << 10;
+/// A length prefix alone allocates at most this much; the rest follows as the frame arrives.
+const MAX_RESERVED_BYTES: usize = 16 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Header {
@@ -103,16 +105,36 @@ impl From<postcard::Error> for RpcError {
     }
 }
 
-pub(crate) struct FrameReader(FramedRead<ReadHalf, LengthDelimitedCodec>);
+struct FrameDecoder;
+
+impl Decoder for FrameDecoder {
+    type Item = BytesMut;
+    type Error = io::Error;
+
+    fn decode(&mut self, buffer: &mut BytesMut) -> io::Result<Option<BytesMut>> {
+        let Some((prefix, content)) = buffer.split_first_chunk() else {
+            return Ok(None);
+        };
+        let byte_count = u32::from_be_bytes(*prefix) as usize;
+        if byte_count > MAX_FRAME_BYTES {
+            return Err(io::Error::other(RpcError::TooLarge { byte_count }));
+        }
+        if content.len() < byte_count {
+            buffer.reserve((byte_count - content.len()).min(MAX_RESERVED_BYTES));
+            return Ok(None);
+        }
+        buffer.advance(size_of::<u32>());
+        Ok(Some(buffer.split_to(byte_count)))
+    }
+}
+
+pub(crate) struct FrameReader(FramedRead<ReadHalf, FrameDecoder>);
 
 impl FrameReader {
     pub(crate) fn new(read_half: ReadHalf) -> Self {
-        let codec = LengthDelimitedCodec::builder()
-            .max_frame_length(MAX_FRAME_BYTES)
-            .new_codec();
         Self(FramedRead::with_capacity(
             read_half,
-            codec,
+            FrameDecoder,
             SOCKET_BUFFER_BYTES,
         ))
     }

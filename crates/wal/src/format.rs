@@ -29,6 +29,9 @@ const CHECKSUM_BYTES: usize = size_of::<u32>();
 /// An upper bound of the encoded size of a record or an entry, without its byte strings.
 const MAX_OVERHEAD_BYTES: usize = 40;
 
+/// No log reaches this index, sequence or batch number, and arithmetic below it cannot overflow.
+const MAX_NUMBER: u64 = 1 << 62;
+
 pub(crate) fn format_log_path(file_number: u64) -> PathBuf {
     format!("{DIRECTORY}/{file_number:020}.log").into()
 }
@@ -96,6 +99,27 @@ impl Record {
         }
     }
 
+    fn is_valid(&self) -> bool {
+        let are_entries_valid = self
+            .entries
+            .iter()
+            .all(|entry| (1..MAX_NUMBER).contains(&entry.index))
+            && self
+                .entries
+                .is_sorted_by(|left, right| left.index + 1 == right.index);
+        are_entries_valid
+            && match &self.mutation {
+                Mutation::Append(_) => !self.entries.is_empty(),
+                Mutation::Purge(_, position) | Mutation::Reset(_, position) => {
+                    position.index < MAX_NUMBER
+                }
+                Mutation::Checkpoint { groups, .. } => {
+                    groups.iter().all(|(.., purged)| purged.index < MAX_NUMBER)
+                }
+                Mutation::SetHardState(..) | Mutation::Remove(_) => true,
+            }
+    }
+
     pub fn estimate_bytes(&self) -> usize {
         self.entries.iter().fold(MAX_OVERHEAD_BYTES, |sum, entry| {
             sum + MAX_OVERHEAD_BYTES + entry.data.len()
@@ -152,6 +176,13 @@ pub(crate) struct DataExtent {
 }
 
 impl Batch {
+    /// Whether the writer can have produced this batch. Replay relies on that.
+    pub fn is_valid(&self) -> bool {
+        self.batch_number < MAX_NUMBER
+            && (1..MAX_NUMBER).contains(&self.first_sequence)
+            && self.records.iter().all(Record::is_valid)
+    }
+
     pub fn get_last_sequence(&self) -> WalSequence {
         self.first_sequence + self.records.len() as u64 - 1
     }

@@ -95,6 +95,11 @@ impl RecoveredLog {
         {
             let (batch, extents) = Batch::decode_content(&header, &content.slice(offset..))
                 .map_err(|error| format!("batch at offset {offset} is malformed: {error}"))?;
+            if !batch.is_valid() {
+                return Err(format!(
+                    "batch at offset {offset} has an invalid index or sequence"
+                ));
+            }
             self.state.active_file_number = file_number;
             self.state.submitted_sequence = batch.first_sequence - 1;
             for record in &batch.records {

@@ -16,6 +16,7 @@ use super::{
     Checkpoint, MANIFEST_FILE_NAME, Manifest,
     manifest::{ExtentContent, LogEntry},
     row_table::{FIELD_FORMAT, FieldFile, POINT_FORMAT, PointFile, RowFile, RowTables, TableKey},
+    validation::{check_invariant, validate_log, validate_view},
 };
 use crate::{
     StorageContext, StoredFile, VectorColumn, View,
@@ -83,6 +84,11 @@ pub(crate) async fn load_replica(
         for (path, (key, files, index)) in
             checkpoint.manifest.indexed_fields.keys().zip(field_tables)
         {
+            let mut rows = files.iter().flat_map(|file| &file.valid_rows);
+            check_invariant(
+                rows.all(|row| view.get_live_rows().contains(row)),
+                "a point for each indexed row",
+            )?;
             view.field_indexes.push((Arc::new(path.clone()), index));
             checkpoint.row_tables.insert(key, files);
         }
@@ -92,7 +98,15 @@ pub(crate) async fn load_replica(
                 codebook_hash,
             } = key
             {
+                let mut rows = RoaringBitmap::new();
                 for segment in segments {
+                    let vector_rows = &view.columns[column_index].rows;
+                    check_invariant(
+                        rows.is_disjoint(&segment.rows)
+                            && segment.rows.iter().all(|row| vector_rows.contains(row)),
+                        "a distinct vector for each posting",
+                    )?;
+                    rows |= &segment.rows;
                     view.get_column_mut(column_index)
                         .attach_segment(&checkpoint.codebooks[&codebook_hash], segment);
                 }
@@ -116,16 +130,18 @@ pub(crate) async fn load_replica(
                     row_sets[log_number].iter(),
                 )
             })
-            .collect();
-        Replica::new(
+            .collect::<io::Result<_>>()?;
+        validate_view(&view)?;
+        Ok(Replica::new(
             directory,
             State::new(context, view, layouts, now),
             checkpoint,
-        )
+        ))
     };
-    Ok(runtime
+    let result = runtime
         .run_blocking(Pool::Background, assemble_replica)
-        .await)
+        .await;
+    result.map_err(|error: io::Error| Error::Internal(format!("{}: {error}", path.display())))
 }
 
 /// The result has no row tables yet.
@@ -243,21 +259,31 @@ fn load_point_file(
     file.points
         .retain(|(row, ..)| !obsolete_rows.contains(*row));
     for &(row, id, version, payload_sequence) in &file.points {
+        check_invariant(
+            row < Row::MAX && !view.get_live_rows().contains(row),
+            "distinct rows",
+        )?;
         view.points.load_point(row, id, version);
         *view.payloads.sequences.get_mut(row) = payload_sequence;
     }
+    let rows: RoaringBitmap = file.points.iter().map(|(row, ..)| *row).collect();
+    check_invariant(
+        file.vectors.len() == view.columns.len(),
+        "vector rows for each column",
+    )?;
     for (column_index, vectors) in file.vectors.into_iter().enumerate() {
         let column = view.get_column_mut(column_index);
         for (row, sequence) in vectors
             .into_iter()
             .filter(|(row, _)| !obsolete_rows.contains(*row))
         {
+            check_invariant(rows.contains(row), "a point for each vector")?;
             column.rows.insert(row);
             column.unindexed_rows.insert(row);
             *column.log.sequences.get_mut(row) = sequence;
         }
     }
-    Ok(file.points.iter().map(|(row, ..)| *row).collect())
+    Ok(rows)
 }
 
 async fn load_field_table(
@@ -265,22 +291,28 @@ async fn load_field_table(
     path: &JsonPath,
     field_type: FieldType,
 ) -> Result<LoadedTable<FieldIndex>> {
-    load_table(
+    let (key, files, (index, _)) = load_table(
         checkpoint,
         TableKey::Field(path.clone()),
-        FieldIndex::new(field_type),
+        (FieldIndex::new(field_type), RoaringBitmap::new()),
         load_field_file,
     )
-    .await
+    .await?;
+    Ok((key, files, index))
 }
 
 fn load_field_file(
-    index: &mut FieldIndex,
+    (index, loaded_rows): &mut (FieldIndex, RoaringBitmap),
     content: Bytes,
     obsolete_rows: &RoaringBitmap,
 ) -> io::Result<RoaringBitmap> {
     let mut file: FieldFile = FIELD_FORMAT.decode_value(&content)?;
     file.retain(|(row, _)| !obsolete_rows.contains(*row));
+    check_invariant(
+        file.iter()
+            .all(|(row, values)| loaded_rows.insert(*row) && values.is_valid()),
+        "distinct rows with sorted values",
+    )?;
     index.insert_rows(&file);
     Ok(file.iter().map(|(row, _)| *row).collect())
 }
@@ -319,7 +351,7 @@ fn restore_log(
     entry: &LogEntry,
     files: Vec<Arc<RecordFile>>,
     live_rows: impl Iterator<Item = Row>,
-) -> Layout {
+) -> io::Result<Layout> {
     let extents = entry.extents.iter().map(|(content, mean_record_bytes)| {
         let sequences = match content {
             ExtentContent::File(position) => {
@@ -334,7 +366,9 @@ fn restore_log(
         tail_sequence: entry.tail_sequence,
         tail_bytes: entry.tail_bytes,
     };
+    let live_sequences: Vec<_> = live_rows.map(|row| log.get_sequence(row)).collect();
+    validate_log(entry, &files, &snapshot.extents, &live_sequences)?;
     log.files = Arc::new(files);
     log.active_buffer.sequences = entry.next_sequence..entry.next_sequence;
-    Layout::new(snapshot, live_rows.map(|row| log.get_sequence(row)))
+    Ok(Layout::new(snapshot, live_sequences.into_iter()))
 }

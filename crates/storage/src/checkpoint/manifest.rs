@@ -8,7 +8,7 @@ use liveshard_runtime::FileFormat;
 use roaring::{RoaringBitmap, RoaringTreemap};
 use serde::{Deserialize, Serialize};
 
-use super::row_table::TableKey;
+use super::{row_table::TableKey, validation::validate_manifest};
 use crate::FileDescriptor;
 
 /// The only file of a replica's directory that is not named by its content.
@@ -69,10 +69,11 @@ impl Manifest {
         }
     }
 
-    /// Verifies the magic, the format version and the checksum.
+    /// Verifies the magic, the format version, the checksum and the references between fields.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         FORMAT
             .decode_value(bytes)
+            .and_then(|manifest| validate_manifest(&manifest).map(|()| manifest))
             .map_err(|error| Error::Internal(format!("invalid manifest: {error}")))
     }
 

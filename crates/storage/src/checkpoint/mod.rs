@@ -4,6 +4,7 @@ mod loader;
 mod manifest;
 mod queue;
 mod row_table;
+mod validation;
 mod writer;
 
 use std::{collections::BTreeMap, sync::Arc};

@@ -32,6 +32,12 @@ impl FileDescriptor {
         self.chunk_checksums.len()
     }
 
+    /// Whether the chunks cover the file exactly.
+    pub fn has_valid_chunks(&self) -> bool {
+        self.chunk_bytes > 0
+            && self.get_chunk_count() as u64 == self.size_bytes.div_ceil(self.chunk_bytes.into())
+    }
+
     /// The range is empty if `chunk_index` lies past the end of the file.
     pub fn get_chunk_range(&self, chunk_index: usize) -> Range<u64> {
         let chunk_bytes = u64::from(self.chunk_bytes);

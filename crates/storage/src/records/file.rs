@@ -31,6 +31,17 @@ struct FooterEntry {
     checksum: u32,
 }
 
+/// Whether the sequences ascend and the records end at `footer_offset`.
+fn is_footer_valid(footer: &[FooterEntry], footer_offset: u64) -> bool {
+    let sum_field = |get_field: fn(&FooterEntry) -> u64| {
+        footer.iter().map(get_field).try_fold(0, u64::checked_add)
+    };
+    !footer.is_empty()
+        && footer[1..].iter().all(|entry| entry.sequence_increment > 0)
+        && sum_field(|entry| entry.sequence_increment).is_some()
+        && sum_field(|entry| entry.length_bytes) == Some(footer_offset)
+}
+
 /// A non-empty ascending list, at 0, 4 or 8 bytes per value.
 enum AscendingList {
     Arithmetic { first: u64, step: u64 },
@@ -168,6 +179,10 @@ impl RecordFile {
             let footer: Vec<FooterEntry> = FOOTER_FORMAT
                 .decode_value(&footer_bytes)
                 .map_err(|error| stored_file.report_error(error))?;
+            let footer_offset = stored_file.get_descriptor().size_bytes - footer_bytes.len() as u64;
+            if !is_footer_valid(&footer, footer_offset) {
+                return Err(stored_file.report_error("the footer does not describe the records"));
+            }
             let sequences =
                 AscendingList::from_increments(footer.iter().map(|entry| entry.sequence_increment));
             let lengths = footer.iter().map(|entry| entry.length_bytes);
@@ -190,6 +205,11 @@ impl RecordFile {
 
     pub fn get_footer_offset(&self) -> u64 {
         self.offsets.get_value(self.checksums.len())
+    }
+
+    pub fn iterate_record_lengths(&self) -> impl Iterator<Item = u64> {
+        (0..self.checksums.len())
+            .map(|index| self.offsets.get_value(index + 1) - self.offsets.get_value(index))
     }
 
     pub fn iterate_sequences(&self) -> impl Iterator<Item = u64> {

@@ -1,0 +1,75 @@
+//! Verifies that the arrays of a loaded segment agree, because searches index one by another.
+
+use bytemuck::cast_slice;
+use liveshard_rows::Row;
+
+use super::{PostingSegment, Sections, build_list_words};
+use crate::codes::{EntryTrailer, read_trailer};
+use crate::{Codebook, FormatError};
+
+impl PostingSegment {
+    /// Whether the codes have the layout of `codebook` and belong to its lists.
+    pub fn is_compatible_with(&self, codebook: &Codebook) -> bool {
+        self.get_sections().run_lists.last().is_none_or(|&list| {
+            usize::from(list) < codebook.get_list_count()
+                && self.header.layout == codebook.get_layout()
+        })
+    }
+
+    pub(super) fn validate_sections(&self) -> Result<(), FormatError> {
+        let sections = self.get_sections();
+        FormatError::check_consistency("posting rows", sections.has_valid_rows())?;
+        FormatError::check_consistency("posting runs", sections.has_valid_runs())?;
+        FormatError::check_consistency("posting entries", sections.has_valid_entries())
+    }
+}
+
+impl Sections<'_> {
+    fn has_valid_rows(&self) -> bool {
+        let row_count = self.row_words.iter().try_fold(0, |rank, word| {
+            (word.bits != 0 && word.rank as usize == rank && word.word_index <= Row::MAX / 64)
+                .then(|| rank + word.bits.count_ones() as usize)
+        });
+        row_count == Some(self.primary_lists.len())
+            && self
+                .row_words
+                .is_sorted_by(|left, right| left.word_index < right.word_index)
+    }
+
+    fn has_valid_runs(&self) -> bool {
+        self.run_lists.is_sorted_by(|left, right| left < right)
+            && self.run_starts.is_sorted_by(|left, right| left < right)
+            && self.run_starts[0] == 0
+            && self.run_starts[self.run_lists.len()] as usize == self.entry_rows.len()
+            && cast_slice::<_, u8>(self.list_words)
+                == cast_slice::<_, u8>(&build_list_words(self.run_lists))
+    }
+
+    /// Whether each row has one primary and one secondary entry. Requires valid rows and runs.
+    fn has_valid_entries(&self) -> bool {
+        let mut seen_slots = vec![[false; 2]; self.primary_lists.len()];
+        self.run_lists.iter().enumerate().all(|(run_index, &list)| {
+            self.get_run_entries(run_index).all(|entry_index| {
+                let row = self.entry_rows[entry_index];
+                self.search_ordinal(row).is_some_and(|ordinal| {
+                    let is_primary = self.primary_lists[ordinal] == list;
+                    is_primary == (self.primary_entries[ordinal] as usize == entry_index)
+                        && read_trailer::<EntryTrailer>(self.get_entry(entry_index)).row == row
+                        && !std::mem::replace(
+                            &mut seen_slots[ordinal][usize::from(is_primary)],
+                            true,
+                        )
+                })
+            })
+        })
+    }
+
+    /// Like `find_ordinal`, for a row that may be absent.
+    fn search_ordinal(&self, row: Row) -> Option<usize> {
+        let position = self
+            .row_words
+            .binary_search_by_key(&(row / 64), |word| word.word_index);
+        let word = self.row_words[position.ok()?];
+        (word.bits >> (row % 64) & 1 == 1).then(|| word.get_ordinal(row))
+    }
+}
