@@ -1,6 +1,8 @@
 //! The accepted range of every bounded request parameter.
 
-use crate::{Error, Result};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use crate::{Error, Record, Result, ScoredRecord};
 
 /// An inclusive range, with the name that error messages give to the parameter.
 #[derive(Clone, Copy, Debug)]
@@ -78,6 +80,12 @@ pub const FACET_VALUE_COUNT: Limit = Limit::new(
     0,
     1_000_000,
 );
+/// Applies to the nodes' partial results, before `offset` and `limit` select from them.
+pub const RESULT_BYTE_COUNT: Limit = Limit::new(
+    "the size in bytes of the vectors and payloads that one request reads",
+    0,
+    512 << 20,
+);
 
 pub const FILTER_DEPTH: Limit = Limit::new("the nesting depth of a filter", 0, 32);
 pub const FILTER_CONDITION_COUNT: Limit =
@@ -105,3 +113,30 @@ pub const MERGED_PAYLOAD_BYTE_COUNT: Limit = Limit::new(
 // An update writes a request payload at the end of a path and never moves stored values, so this
 // sum bounds the depth of every stored payload. `serde_json` parses a depth of up to 127.
 const _: () = assert!(PATH_STEP_COUNT.max + PAYLOAD_DEPTH.max < 128);
+
+/// The running total of one result.
+#[derive(Default)]
+pub struct ResultSize(AtomicUsize);
+
+impl ResultSize {
+    /// Fails once the total exceeds [`RESULT_BYTE_COUNT`].
+    pub fn add_records<'a>(&self, records: impl IntoIterator<Item = &'a Record>) -> Result<()> {
+        let byte_count = records.into_iter().map(count_record_bytes).sum();
+        RESULT_BYTE_COUNT.check_value(self.0.fetch_add(byte_count, Relaxed) + byte_count)
+    }
+
+    pub fn add_scored_records(&self, records: &[ScoredRecord]) -> Result<()> {
+        self.add_records(records.iter().map(|scored| &scored.record))
+    }
+}
+
+fn count_record_bytes(record: &Record) -> usize {
+    let payload_sizes = record
+        .payload
+        .iter()
+        .map(|payload| payload.as_bytes().len());
+    let vectors = record.vectors.iter().flatten();
+    payload_sizes
+        .chain(vectors.map(|(_, vector)| size_of_val(&vector[..])))
+        .sum()
+}

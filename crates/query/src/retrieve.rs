@@ -6,6 +6,7 @@ use itertools::Itertools;
 use liveshard_index::Candidate;
 use liveshard_model::{
     NamedVectors, PayloadSelector, PointId, Projection, Record, Result, VectorSelector,
+    limits::ResultSize,
 };
 use liveshard_payload_index::RowSource;
 
@@ -84,6 +85,7 @@ pub(crate) async fn read_records(
             }
     };
 
+    let result_size = ResultSize::default();
     let mut records = Vec::with_capacity(candidates.len());
     let mut batches = Batches::new(candidates.iter().copied());
     while let Some(batch) = batches.take_batch(get_byte_count).await {
@@ -105,6 +107,7 @@ pub(crate) async fn read_records(
         for name in &vector_names {
             attach_vectors(views, name, &batch, records).await?;
         }
+        result_size.add_records(&*records)?;
     }
     Ok(records)
 }

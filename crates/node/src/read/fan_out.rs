@@ -9,7 +9,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Either, select, try_join_all},
 };
-use liveshard_model::{Error, NodeId, ShardId};
+use liveshard_model::{Error, NodeId, ShardId, limits::ResultSize};
 use liveshard_transport::RpcError;
 use tokio::time::{Instant, timeout};
 
@@ -119,9 +119,15 @@ impl<O: ReadOperation> FanOut<'_, O> {
     ) -> BoxFuture<'a, StepResult<O::Output>> {
         async move {
             let assignments = self.assign_shards(shard_ids, exclusions)?;
-            let steps = assignments
-                .iter()
-                .map(|assignment| self.read_with_hedge(assignment, exclusions));
+            let result_size = &ResultSize::default();
+            let steps = assignments.iter().map(|assignment| async move {
+                let outputs = self.read_with_hedge(assignment, exclusions).await?;
+                for output in &outputs {
+                    O::measure_output(output, result_size)
+                        .map_err(|error| StepError::Target(error.into()))?;
+                }
+                Ok(outputs)
+            });
             Ok(try_join_all(steps).await?.into_iter().flatten().collect())
         }
         .boxed()
@@ -221,6 +227,10 @@ impl<O: ReadOperation> FanOut<'_, O> {
             Err(ReadRefusal::Node(ReplicaFailure::Rpc(error @ RpcError::TooLarge { .. }))) => {
                 let message = format!("The result is too large, so request fewer points: {error}");
                 return Err(StepError::Target(Error::OutOfRange(message).into()));
+            }
+            // Every replica would exceed the limit.
+            Err(ReadRefusal::Node(ReplicaFailure::Read(error @ Error::OutOfRange(_)))) => {
+                return Err(StepError::Target(error.into()));
             }
             Err(ReadRefusal::Node(cause)) => vec![exclude(None, cause)],
             Err(ReadRefusal::Shards(failures)) => failures

@@ -1,11 +1,11 @@
 //! The reads that a node executes on the views of its replicas.
 
-use std::ops::Bound;
+use std::{ops::Bound, sync::Arc};
 
 use futures::future::try_join_all;
 use liveshard_model::{
     FieldType, Filter, JsonPath, PointId, Projection, Record, Result, ScoredRecord, ScrollRequest,
-    Statistics,
+    Statistics, limits::ResultSize,
 };
 use liveshard_query::{
     self as query, FacetCounts, OrderRequest, PartialPage, SearchRequest, Views,
@@ -29,6 +29,11 @@ pub(crate) trait ReadOperation:
         false
     }
 
+    /// Adds the records of `output`, if it has any, to `size`.
+    fn measure_output(_output: &Self::Output, _size: &ResultSize) -> Result<()> {
+        Ok(())
+    }
+
     fn read_views(
         &self,
         runtime: &Runtime,
@@ -43,6 +48,12 @@ impl ReadOperation for Search {
     const NAME: &'static str = "node.search";
     type Output = Vec<Vec<ScoredRecord>>;
 
+    fn measure_output(output: &Self::Output, size: &ResultSize) -> Result<()> {
+        output
+            .iter()
+            .try_for_each(|records| size.add_scored_records(records))
+    }
+
     fn is_hedged(&self) -> bool {
         matches!(&self.0[..], [request] if request.effort != liveshard_model::SearchEffort::Exact)
     }
@@ -53,6 +64,7 @@ impl ReadOperation for Search {
                 query::search_points(runtime, views, request.clone()).await?,
             ]);
         }
+        let result_size = Arc::<ResultSize>::default();
         let tasks = self
             .0
             .chunks(self.0.len().div_ceil(MAX_BATCH_TASKS))
@@ -61,6 +73,7 @@ impl ReadOperation for Search {
                     runtime.clone(),
                     views.clone(),
                     requests.to_vec(),
+                    result_size.clone(),
                 ))
             });
         Ok(try_join_all(tasks).await?.into_iter().flatten().collect())
@@ -71,10 +84,13 @@ async fn search_sequentially(
     runtime: Runtime,
     views: Views,
     requests: Vec<SearchRequest>,
+    result_size: Arc<ResultSize>,
 ) -> Result<Vec<Vec<ScoredRecord>>> {
     let mut results = Vec::with_capacity(requests.len());
     for request in requests {
-        results.push(query::search_points(&runtime, &views, request).await?);
+        let records = query::search_points(&runtime, &views, request).await?;
+        result_size.add_scored_records(&records)?;
+        results.push(records);
         tokio::task::yield_now().await;
     }
     Ok(results)
@@ -90,6 +106,10 @@ impl ReadOperation for Retrieve {
     const NAME: &'static str = "node.retrieve";
     type Output = Vec<Record>;
 
+    fn measure_output(output: &Self::Output, size: &ResultSize) -> Result<()> {
+        size.add_records(output)
+    }
+
     async fn read_views(&self, _: &Runtime, views: &Views) -> Result<Self::Output> {
         query::retrieve_points(views, &self.ids, &self.projection).await
     }
@@ -101,6 +121,10 @@ pub(crate) struct Scroll(pub ScrollRequest);
 impl ReadOperation for Scroll {
     const NAME: &'static str = "node.scroll";
     type Output = PartialPage;
+
+    fn measure_output(output: &Self::Output, size: &ResultSize) -> Result<()> {
+        size.add_records(&output.records)
+    }
 
     async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
         query::scroll_points(runtime, views, &self.0).await
@@ -125,6 +149,10 @@ pub(crate) struct OrderPoints(pub OrderRequest);
 impl ReadOperation for OrderPoints {
     const NAME: &'static str = "node.order_points";
     type Output = Vec<Record>;
+
+    fn measure_output(output: &Self::Output, size: &ResultSize) -> Result<()> {
+        size.add_records(output)
+    }
 
     async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
         query::order_points(runtime, views, &self.0).await

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use liveshard_model::{
     Condition, Distance, OrderBy, Projection, QueryRequest, QueryTarget, Record, ScoredRecord,
     ScrollRequest, SearchEffort, Vector, VectorInput, VectorName, VectorSelector,
+    limits::ResultSize,
 };
 use liveshard_query::{
     OrderRequest, SearchRequest, merge_ordered_records, merge_search_results, select_diverse_hits,
@@ -69,6 +70,7 @@ pub(super) async fn execute_queries(
     requests: Vec<QueryRequest>,
 ) -> TargetResult<Vec<Vec<ScoredRecord>>> {
     let mut results = vec![Vec::new(); requests.len()];
+    let ordered_result_size = ResultSize::default();
     let (mut searches, mut merges) = (Vec::new(), Vec::new());
     for (index, mut request) in requests.into_iter().enumerate() {
         let vector = match &request.target {
@@ -91,10 +93,12 @@ pub(super) async fn execute_queries(
             }
             QueryTarget::IdOrder => {
                 results[index] = query_in_id_order(context, target, request).await?;
+                ordered_result_size.add_scored_records(&results[index])?;
                 continue;
             }
             QueryTarget::FieldOrder(order_by) => {
                 results[index] = query_in_field_order(context, target, &request, order_by).await?;
+                ordered_result_size.add_scored_records(&results[index])?;
                 continue;
             }
         };
