@@ -15,9 +15,11 @@ mod grpc;
 mod reads;
 mod requests;
 mod rest;
+mod server;
 
 pub use grpc::serve_grpc;
 pub use rest::serve_rest;
+pub use server::{ApiKeys, Server, ServerOptions, TlsIdentity};
 
 const SERVER_TITLE: &str = "liveshard";
 

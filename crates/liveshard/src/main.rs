@@ -7,7 +7,9 @@ mod demo;
 mod dev;
 mod recover;
 mod rest_client;
+mod security;
 mod serve;
+mod settings;
 
 use clap::Parser;
 
@@ -28,7 +30,7 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<()> {
-    match Command::parse() {
+    match settings::parse_command()? {
         Command::Serve(options) => serve::run_server(options),
         Command::Recover(options) => recover::run_recovery(options),
         Command::Dev(options) => dev::run_dev_cluster(options),

@@ -1,9 +1,9 @@
 //! The REST client of the operator commands.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
-use reqwest::{Client, Method, RequestBuilder, Url};
+use reqwest::{Certificate, Client, Method, RequestBuilder, Url, header::AUTHORIZATION};
 use serde_json::Value;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -21,11 +21,30 @@ pub struct ClientOptions {
         default_value = "http://127.0.0.1:6333"
     )]
     url: Url,
+    /// API key of the cluster
+    #[arg(long, global = true, value_name = "KEY", allow_hyphen_values = true)]
+    #[arg(env = "LIVESHARD_API_KEY", hide_env_values = true)]
+    api_key: Option<String>,
+    /// Certificates in PEM format to trust for an https:// --url, instead of the system's
+    #[arg(long, global = true, value_name = "FILE", env = "LIVESHARD_CA_CERT")]
+    ca_cert: Option<PathBuf>,
 }
 
 impl ClientOptions {
     pub fn run_command(self, command: impl AsyncFnOnce(RestClient) -> Result<()>) -> Result<()> {
-        let client = Client::builder()
+        let mut builder = Client::builder();
+        if let Some(key) = &self.api_key {
+            let value = format!("Bearer {key}")
+                .parse()
+                .context("invalid --api-key")?;
+            builder = builder.default_headers([(AUTHORIZATION, value)].into_iter().collect());
+        }
+        if let Some(path) = &self.ca_cert {
+            let content =
+                std::fs::read(path).with_context(|| format!("cannot read --ca-cert {path:?}"))?;
+            builder = builder.tls_certs_only(Certificate::from_pem_bundle(&content)?);
+        }
+        let client = builder
             .connect_timeout(CONNECT_TIMEOUT)
             .timeout(RESPONSE_TIMEOUT)
             .build()?;

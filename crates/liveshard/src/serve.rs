@@ -10,8 +10,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use liveshard_api::Server;
 use liveshard_node::{BackupOptions, BackupStore, ClusterOptions, Exit, Node, NodeOptions};
-use liveshard_peer_tls::TlsNetwork;
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::{ControllerPolicy, NodeLocation};
 use tokio::{
@@ -21,7 +21,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
-use crate::backup_store::open_backup_store;
+use crate::{backup_store::open_backup_store, security::SecurityOptions};
 
 /// How long requests in flight may take after SIGTERM.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -74,33 +74,12 @@ pub struct ServeOptions {
     /// If the write-ahead log is corrupt, join as a new peer and rebuild the replicas from other peers
     #[arg(long)]
     rejoin_if_wal_corrupt: bool,
-    /// Secret of at least 32 bytes, the same on all nodes, that authenticates and encrypts peer traffic
-    #[arg(
-        long,
-        value_name = "SECRET",
-        env = "LIVESHARD_CLUSTER_SECRET",
-        hide_env_values = true
-    )]
-    cluster_secret: Option<String>,
-    /// Allow addresses other than loopback, although no traffic is authenticated or encrypted
-    #[arg(long)]
-    insecure: bool,
+    #[command(flatten, next_help_heading = "Security and limits")]
+    security: SecurityOptions,
 }
 
 impl ServeOptions {
-    fn validate_addresses(&self) -> Result<()> {
-        for (flag, address) in [
-            ("--http-addr", &self.http_addr),
-            ("--grpc-addr", &self.grpc_addr),
-            ("--peer-addr", &self.peer_addr),
-        ] {
-            ensure!(
-                resolve_address(flag, address)?.all(|address| address.ip().is_loopback())
-                    || self.insecure,
-                "{flag} {address} is not a loopback address, and anyone who reaches it could read and delete all data. \
-                 Pass --insecure if the network is trusted"
-            );
-        }
+    fn validate_advertised_address(&self) -> Result<()> {
         ensure!(
             self.advertise_addr.is_some()
                 || resolve_address("--peer-addr", &self.peer_addr)?
@@ -148,14 +127,19 @@ impl ServeOptions {
     }
 }
 
-fn resolve_address(flag: &str, address: &str) -> Result<impl Iterator<Item = SocketAddr>> {
+pub fn resolve_address(flag: &str, address: &str) -> Result<impl Iterator<Item = SocketAddr>> {
     address
         .to_socket_addrs()
         .with_context(|| format!("cannot resolve {flag} {address}; expected HOST:PORT"))
 }
 
 pub fn run_server(options: ServeOptions) -> Result<()> {
-    options.validate_addresses()?;
+    let server_options = options.security.to_server_options(
+        &options.http_addr,
+        &options.grpc_addr,
+        &options.peer_addr,
+    )?;
+    options.validate_advertised_address()?;
     let filter = EnvFilter::builder()
         .with_default_directive(LevelFilter::INFO.into())
         .from_env()?;
@@ -169,7 +153,7 @@ pub fn run_server(options: ServeOptions) -> Result<()> {
     // Acknowledged writes are durable and startup always recovers from the log, so the node's tasks
     // need no orderly end. They run until the process exits.
     let executor = Box::leak(Box::new(tokio::runtime::Runtime::new()?));
-    match executor.block_on(serve_until_exit(&options))? {
+    match executor.block_on(serve_until_exit(&options, Server::new(server_options)))? {
         None => Ok(()),
         Some(Exit::Removed(message)) => bail!(message),
         Some(Exit::Rejoin) => {
@@ -182,17 +166,14 @@ pub fn run_server(options: ServeOptions) -> Result<()> {
 }
 
 /// Returns `None` after SIGTERM or SIGINT.
-async fn serve_until_exit(options: &ServeOptions) -> Result<Option<Exit>> {
+async fn serve_until_exit(options: &ServeOptions, server: Arc<Server>) -> Result<Option<Exit>> {
     let (mut terminate, mut interrupt) = (
         signal(SignalKind::terminate())?,
         signal(SignalKind::interrupt())?,
     );
-    let mut runtime = Runtime::from_host(&options.data_dir)
+    let runtime = Runtime::from_host(&options.data_dir)
         .with_context(|| format!("cannot open --data-dir {}", options.data_dir.display()))?;
-    if let Some(secret) = &options.cluster_secret {
-        let network = TlsNetwork::new(runtime.get_network().clone(), secret)?;
-        runtime = runtime.with_network(Arc::new(network));
-    }
+    let runtime = options.security.secure_network(runtime)?;
     runtime
         .get_bulk_io()
         .set_transfer_limit(options.max_transfer_rate);
@@ -205,11 +186,13 @@ async fn serve_until_exit(options: &ServeOptions) -> Result<Option<Exit>> {
     let rest = runtime.spawn_task(liveshard_api::serve_rest(
         bind(&options.http_addr).await?,
         node.clone(),
+        server.clone(),
         shutdown.clone(),
     ));
     let grpc = runtime.spawn_task(liveshard_api::serve_grpc(
         bind(&options.grpc_addr).await?,
         node.clone(),
+        server,
         shutdown.clone(),
     ));
     let stop_on_signal = async {

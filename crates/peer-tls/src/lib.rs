@@ -125,3 +125,25 @@ impl Listener for TlsListener {
         self.listener.get_local_address()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A node with another secret rejects the server first, so this client trusts the server.
+    #[tokio::test]
+    async fn server_authenticates_its_client() {
+        for client_secret in ["secret", "other"] {
+            let (server, mut client) = build_tls_configs("secret").unwrap();
+            let (_, identity) = build_tls_configs(client_secret).unwrap();
+            client.client_auth_cert_resolver = identity.client_auth_cert_resolver;
+            let (server_socket, client_socket) = tokio::io::duplex(1 << 16);
+            let name = ServerName::try_from(CERTIFICATE_NAME).unwrap();
+            let (result, _) = tokio::join!(
+                TlsAcceptor::from(Arc::new(server)).accept(server_socket),
+                TlsConnector::from(Arc::new(client)).connect(name, client_socket),
+            );
+            assert_eq!(result.is_ok(), client_secret == "secret");
+        }
+    }
+}

@@ -2,6 +2,7 @@
 
 mod collections;
 mod filters;
+mod introspection;
 mod points;
 mod queries;
 mod services;
@@ -17,18 +18,12 @@ use qdrant_client::qdrant::{
 };
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
-use tonic::{
-    Code, Status,
-    codec::CompressionEncoding,
-    transport::{Server, server::TcpIncoming},
-};
+use tonic::{Code, Status, codec::CompressionEncoding, service::Routes};
+
+use crate::server::{MAX_PUBLIC_BODY_BYTES, Protocol, Server, serve_connections};
 
 /// Applies after decompression.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
-
-/// The HTTP/2 default of 20 closes the connection, with all its requests, when a few client
-/// deadlines expire together.
-const MAX_PENDING_RESET_STREAMS: usize = 1024;
 
 /// A status message travels percent-encoded in a header, and clients limit headers to 8 KiB.
 const MAX_STATUS_MESSAGE_BYTES: usize = 2048;
@@ -38,6 +33,7 @@ const MAX_STATUS_MESSAGE_BYTES: usize = 2048;
 pub async fn serve_grpc(
     listener: TcpListener,
     service: Arc<dyn Service>,
+    server: Arc<Server>,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
     // Responses are not compressed: clients advertise gzip by default, so every search would pay.
@@ -49,16 +45,17 @@ pub async fn serve_grpc(
         };
     }
 
-    let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
-    Server::builder()
-        .http2_max_pending_accept_reset_streams(Some(MAX_PENDING_RESET_STREAMS))
-        .add_service(build_server!(QdrantServer))
+    let routes = Routes::default()
+        // tonic allocates the declared size of a message before its content arrives.
+        .add_service(build_server!(QdrantServer).max_decoding_message_size(MAX_PUBLIC_BODY_BYTES))
         .add_service(build_server!(CollectionsServer))
         .add_service(build_server!(PointsServer))
-        .add_service(build_server!(SnapshotsServer))
-        .serve_with_incoming_shutdown(incoming, shutdown.cancelled_owned())
-        .await
-        .map_err(io::Error::other)
+        .add_service(build_server!(SnapshotsServer));
+    let routes = introspection::add_introspection_services(routes, service, shutdown.clone())
+        .map_err(io::Error::other)?;
+    let router = Protocol::Grpc.guard_routes(routes.into_axum_router(), server.clone());
+    serve_connections(listener, Protocol::Grpc, router, server, shutdown).await;
+    Ok(())
 }
 
 fn encode_error(error: Error) -> Status {
@@ -72,10 +69,17 @@ fn encode_error(error: Error) -> Status {
         Error::UnknownOutcome(_) => Code::DeadlineExceeded,
         Error::Internal(_) => Code::Internal,
     };
-    let mut message = error.to_string();
+    build_status(
+        code,
+        error.to_string(),
+        matches!(error, Error::Overloaded(_)),
+    )
+}
+
+pub(crate) fn build_status(code: Code, mut message: String, is_overloaded: bool) -> Status {
     message.truncate(message.floor_char_boundary(MAX_STATUS_MESSAGE_BYTES));
     let mut status = Status::new(code, message);
-    if code == Code::ResourceExhausted {
+    if is_overloaded {
         status
             .metadata_mut()
             .insert("retry-after", crate::errors::RETRY_AFTER_SECONDS.into());

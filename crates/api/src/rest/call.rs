@@ -194,7 +194,11 @@ pub fn encode_error(error: &Error, time: f64) -> Response {
         Error::UnknownOutcome(_) => StatusCode::GATEWAY_TIMEOUT,
         Error::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,
     };
-    let body = json!({"status": {"error": error.to_string()}, "time": time});
+    build_error_response(status, error.to_string(), time)
+}
+
+pub fn build_error_response(status: StatusCode, message: String, time: f64) -> Response {
+    let body = json!({"status": {"error": message}, "time": time});
     let mut response = (status, Json(body)).into_response();
     if status == StatusCode::TOO_MANY_REQUESTS {
         response

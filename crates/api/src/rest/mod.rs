@@ -15,7 +15,6 @@ mod vectors;
 
 use std::{io, sync::Arc};
 
-use axum::serve::ListenerExt;
 use liveshard_model::Service;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -28,6 +27,9 @@ use tower_http::{
     decompression::RequestDecompressionLayer,
 };
 
+pub(crate) use self::call::build_error_response;
+use crate::server::{Protocol, Server, serve_connections};
+
 /// Clients advertise gzip by default. This threshold keeps it off typical search responses.
 const MIN_COMPRESSED_RESPONSE_BYTES: u16 = u16::MAX;
 
@@ -36,6 +38,7 @@ const MIN_COMPRESSED_RESPONSE_BYTES: u16 = u16::MAX;
 pub async fn serve_rest(
     listener: TcpListener,
     service: Arc<dyn Service>,
+    server: Arc<Server>,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
     let compression = CompressionLayer::new()
@@ -43,15 +46,11 @@ pub async fn serve_rest(
         .compress_when(SizeAbove::new(MIN_COMPRESSED_RESPONSE_BYTES).and(
             NotForContentType::const_new(snapshots::ARCHIVE_CONTENT_TYPE),
         ));
-    let router = routes::build_router()
+    let router = routes::build_router().with_state(service);
+    let router = Protocol::Rest
+        .guard_routes(router, server.clone())
         .layer(compression)
-        .layer(RequestDecompressionLayer::new())
-        .with_state(service);
-    let listener = listener.tap_io(|stream| {
-        // This fails only for a connection that is already closed, which its first read reports.
-        let _ = stream.set_nodelay(true);
-    });
-    axum::serve(listener, router.into_make_service())
-        .with_graceful_shutdown(shutdown.cancelled_owned())
-        .await
+        .layer(RequestDecompressionLayer::new());
+    serve_connections(listener, Protocol::Rest, router, server, shutdown).await;
+    Ok(())
 }

@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use liveshard_api::{serve_grpc, serve_rest};
+use liveshard_api::{Server, ServerOptions, serve_grpc, serve_rest};
 use qdrant_client::qdrant::{collections_client::CollectionsClient, points_client::PointsClient};
 use serde_json::Value;
 use tokio::{net::TcpListener, task::JoinSet};
@@ -18,12 +18,17 @@ pub struct Harness {
     pub collections: CollectionsClient<Channel>,
     pub shutdown: CancellationToken,
     pub servers: JoinSet<io::Result<()>>,
-    rest_url: String,
+    pub rest_url: String,
     http_client: reqwest::Client,
 }
 
 impl Harness {
     pub async fn new() -> Self {
+        Self::from_options(ServerOptions::default()).await
+    }
+
+    pub async fn from_options(options: ServerOptions) -> Self {
+        let server = Server::new(options);
         let rest_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let grpc_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let rest_url = format!("http://{}", rest_listener.local_addr().unwrap());
@@ -31,8 +36,18 @@ impl Harness {
         let service = Arc::new(RecordingService::default());
         let shutdown = CancellationToken::new();
         let mut servers = JoinSet::new();
-        servers.spawn(serve_rest(rest_listener, service.clone(), shutdown.clone()));
-        servers.spawn(serve_grpc(grpc_listener, service.clone(), shutdown.clone()));
+        servers.spawn(serve_rest(
+            rest_listener,
+            service.clone(),
+            server.clone(),
+            shutdown.clone(),
+        ));
+        servers.spawn(serve_grpc(
+            grpc_listener,
+            service.clone(),
+            server,
+            shutdown.clone(),
+        ));
         let channel = Channel::from_shared(grpc_url).unwrap().connect_lazy();
         Self {
             service,

@@ -1,0 +1,110 @@
+//! The limits on the time and the memory that request bodies take.
+
+use std::{mem, sync::Arc};
+
+use axum::body::{Body, BodyDataStream, Bytes};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use super::{Server, guard::Refusal};
+
+/// Keeps clients without a key from using up the memory for bodies.
+pub(crate) const MAX_PUBLIC_BODY_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum BodyKind {
+    /// The handler holds the content, in some form, until it responds.
+    Buffered,
+    /// The handler consumes each part before it reads the next.
+    Streamed,
+    /// The route needs no key.
+    Public,
+}
+
+/// Accounts for one body. Its bytes count as in flight until the meter is dropped.
+pub(super) struct BodyMeter {
+    server: Arc<Server>,
+    kind: BodyKind,
+    start_time: Instant,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    byte_count: usize,
+    refusal: Option<(Refusal, Body)>,
+}
+
+impl BodyMeter {
+    /// Replaces `body` with one that fails at a limit.
+    pub fn attach_meter(server: Arc<Server>, kind: BodyKind, body: &mut Body) -> Arc<Self> {
+        let meter = Arc::new(Self {
+            server,
+            kind,
+            start_time: Instant::now(),
+            state: Mutex::default(),
+        });
+        let initial_state = (meter.clone(), mem::take(body).into_data_stream());
+        let chunks = stream::unfold(initial_state, |(meter, mut chunks)| async move {
+            let chunk = meter.read_chunk(&mut chunks).await?;
+            Some((chunk, (meter, chunks)))
+        });
+        *body = Body::from_stream(chunks.fuse());
+        meter
+    }
+
+    /// Returns the limit at which the body failed, and the unread rest of the body.
+    pub fn take_refusal(&self) -> Option<(Refusal, Body)> {
+        self.state.lock().refusal.take()
+    }
+
+    async fn read_chunk(&self, chunks: &mut BodyDataStream) -> Option<Result<Bytes, axum::Error>> {
+        let body_timeout = self.server.options.body_timeout;
+        let remaining_time = match self.kind {
+            BodyKind::Streamed => body_timeout,
+            _ => body_timeout.saturating_sub(self.start_time.elapsed()),
+        };
+        let (refusal, rest) = match timeout(remaining_time, chunks.next()).await {
+            Err(_) => (Refusal::BodyTimeout(body_timeout), Body::empty()),
+            Ok(Some(Ok(chunk))) => match self.reserve_bytes(chunk.len()) {
+                Ok(()) => return Some(Ok(chunk)),
+                Err(refusal) => {
+                    let rest = mem::replace(chunks, Body::empty().into_data_stream());
+                    (refusal, Body::from_stream(rest))
+                }
+            },
+            Ok(end_or_error) => return end_or_error,
+        };
+        self.state.lock().refusal = Some((refusal, rest));
+        Some(Err(axum::Error::new(refusal)))
+    }
+
+    fn reserve_bytes(&self, byte_count: usize) -> Result<(), Refusal> {
+        let mut state = self.state.lock();
+        match self.kind {
+            BodyKind::Buffered => u32::try_from(byte_count)
+                .ok()
+                .and_then(|count| self.server.body_byte_permits.try_acquire_many(count).ok())
+                .ok_or(Refusal::InflightBytes(
+                    self.server.options.max_inflight_body_bytes.get(),
+                ))?
+                .forget(),
+            BodyKind::Public if state.byte_count + byte_count > MAX_PUBLIC_BODY_BYTES => {
+                return Err(Refusal::PublicBodyBytes(MAX_PUBLIC_BODY_BYTES));
+            }
+            _ => {}
+        }
+        state.byte_count += byte_count;
+        Ok(())
+    }
+}
+
+impl Drop for BodyMeter {
+    fn drop(&mut self) {
+        if self.kind == BodyKind::Buffered {
+            let byte_count = self.state.get_mut().byte_count;
+            self.server.body_byte_permits.add_permits(byte_count);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Accepts client connections and serves HTTP/1 and HTTP/2 on them.
+
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use axum::{Router, extract::Request, serve::Listener};
+use hyper::service::{Service, service_fn};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::conn::auto::Builder,
+    service::TowerToHyperService,
+};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+use tokio_util::{either::Either, sync::CancellationToken, task::TaskTracker};
+
+use super::{Protocol, Server, guard::Refusal};
+
+/// This many connections above the limit stay open briefly, to receive an error that names the
+/// limit. Further ones are closed at once.
+const MAX_REFUSED_CONNECTIONS: usize = 256;
+const REFUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+
+const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
+
+/// The HTTP/2 default of 20 closes the connection, with all its requests, when a few client
+/// deadlines expire together.
+const MAX_PENDING_RESET_STREAMS: usize = 1024;
+
+/// Returns when `shutdown` is cancelled and the requests in flight have finished.
+pub(crate) async fn serve_connections(
+    mut listener: TcpListener,
+    protocol: Protocol,
+    router: Router,
+    server: Arc<Server>,
+    shutdown: CancellationToken,
+) {
+    // This builds the service of each route once, instead of per request.
+    let router = router.with_state(());
+    let tasks = TaskTracker::new();
+    let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS));
+    while let Some((socket, _)) = shutdown
+        .run_until_cancelled(Listener::accept(&mut listener))
+        .await
+    {
+        let (server, close) = (server.clone(), shutdown.child_token());
+        if let Ok(permit) = server.connection_permits.clone().try_acquire_owned() {
+            let router = router.clone();
+            tasks.spawn(async move {
+                serve_connection(socket, router, &server, close).await;
+                drop(permit);
+            });
+        } else if let Ok(permit) = refusal_permits.clone().try_acquire_owned() {
+            tasks.spawn(async move {
+                refuse_connection(socket, protocol, &server, close).await;
+                drop(permit);
+            });
+        }
+    }
+    drop(listener);
+    tasks.close();
+    tasks.wait().await;
+}
+
+async fn refuse_connection(
+    socket: TcpStream,
+    protocol: Protocol,
+    server: &Server,
+    close: CancellationToken,
+) {
+    let refusal = Refusal::Connections(server.options.max_connections.get());
+    let router = Router::new().fallback({
+        let close = close.clone();
+        move |request: Request| {
+            close.cancel();
+            protocol.refuse_request(refusal, request.version(), request.into_body())
+        }
+    });
+    let connection = serve_connection(socket, router, server, close);
+    let _ = timeout(REFUSED_CONNECTION_TIMEOUT, connection).await;
+}
+
+/// Connection errors are the client's to report, so they are not logged.
+async fn serve_connection(
+    socket: TcpStream,
+    router: Router,
+    server: &Server,
+    close: CancellationToken,
+) {
+    let header_timeout = server.options.header_timeout;
+    // This fails only for a connection that is already closed, which its first read reports.
+    let _ = socket.set_nodelay(true);
+    let stream = match &server.options.tls {
+        None => Either::Left(socket),
+        Some(tls) => {
+            let handshake = timeout(header_timeout, tls.0.accept(socket));
+            let Some(Ok(Ok(stream))) = close.run_until_cancelled(handshake).await else {
+                return;
+            };
+            Either::Right(stream)
+        }
+    };
+
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(header_timeout);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(header_timeout)
+        .keep_alive_timeout(header_timeout)
+        .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+        .max_pending_accept_reset_streams(MAX_PENDING_RESET_STREAMS);
+    let (router, has_request) = (TowerToHyperService::new(router), AtomicBool::new(false));
+    let service = service_fn(|request| {
+        has_request.store(true, Relaxed);
+        router.call(request)
+    });
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    // hyper's own timeouts start only when the first bytes have identified the HTTP version.
+    let is_unused = async {
+        sleep(header_timeout).await;
+        !has_request.load(Relaxed)
+    };
+    tokio::select! {
+        _ = &mut connection => return,
+        true = is_unused => {}
+        () = close.cancelled() => {}
+    }
+    connection.as_mut().graceful_shutdown();
+    let _ = connection.await;
+}

@@ -1,0 +1,69 @@
+//! What REST and gRPC share: connections, TLS, access control and limits.
+
+mod access;
+mod body;
+mod browser;
+mod connections;
+mod guard;
+mod tls;
+
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+
+use tokio::sync::Semaphore;
+
+pub use self::{access::ApiKeys, tls::TlsIdentity};
+pub(crate) use self::{
+    body::MAX_PUBLIC_BODY_BYTES, connections::serve_connections, guard::Protocol,
+};
+
+#[derive(Clone)]
+pub struct ServerOptions {
+    pub api_keys: ApiKeys,
+    pub tls: Option<TlsIdentity>,
+    /// The host names that a server without keys answers to, besides `localhost` and IP addresses.
+    /// `None` allows every name.
+    pub allowed_host_names: Option<Vec<String>>,
+    pub max_connections: NonZeroUsize,
+    /// The limit on the sum of the body sizes of all unanswered requests.
+    pub max_inflight_body_bytes: NonZeroUsize,
+    /// Applies to the TLS handshake and to request headers, so it also closes idle HTTP/1
+    /// connections.
+    pub header_timeout: Duration,
+    /// Applies to a whole request body, or to each part of a streamed one.
+    pub body_timeout: Duration,
+}
+
+impl Default for ServerOptions {
+    fn default() -> Self {
+        Self {
+            api_keys: ApiKeys::default(),
+            tls: None,
+            allowed_host_names: Some(Vec::new()),
+            max_connections: const { NonZeroUsize::new(10_000).unwrap() },
+            max_inflight_body_bytes: const { NonZeroUsize::new(1 << 30).unwrap() },
+            // Longer than the idle timeouts of common connection pools and load balancers, whose
+            // requests would otherwise race with the close.
+            header_timeout: Duration::from_secs(120),
+            body_timeout: Duration::from_secs(120),
+        }
+    }
+}
+
+/// The state that the REST and gRPC listeners of a node share.
+pub struct Server {
+    options: ServerOptions,
+    connection_permits: Arc<Semaphore>,
+    body_byte_permits: Semaphore,
+}
+
+impl Server {
+    pub fn new(options: ServerOptions) -> Arc<Self> {
+        let create_semaphore =
+            |limit: NonZeroUsize| Semaphore::new(limit.get().min(Semaphore::MAX_PERMITS));
+        Arc::new(Self {
+            connection_permits: Arc::new(create_semaphore(options.max_connections)),
+            body_byte_permits: create_semaphore(options.max_inflight_body_bytes),
+            options,
+        })
+    }
+}

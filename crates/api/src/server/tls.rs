@@ -1,0 +1,34 @@
+//! The certificate that the server presents to clients.
+
+use std::{io, path::Path, sync::Arc};
+
+use tokio_rustls::{
+    TlsAcceptor,
+    rustls::{
+        ServerConfig,
+        crypto::aws_lc_rs,
+        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    },
+};
+
+#[derive(Clone)]
+pub struct TlsIdentity(pub(super) TlsAcceptor);
+
+impl TlsIdentity {
+    pub fn from_pem_files(certificate_path: &Path, key_path: &Path) -> io::Result<Self> {
+        // PEM errors quote the input, which may be key material, so they are not passed on.
+        let chain = CertificateDer::pem_slice_iter(&std::fs::read(certificate_path)?)
+            .collect::<Result<Vec<_>, _>>()
+            .ok()
+            .filter(|chain| !chain.is_empty())
+            .ok_or_else(|| io::Error::other("expected a certificate chain in PEM format"))?;
+        let key = PrivateKeyDer::from_pem_slice(&std::fs::read(key_path)?)
+            .map_err(|_| io::Error::other("expected an unencrypted private key in PEM format"))?;
+        let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+            .map_err(io::Error::other)?;
+        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        Ok(Self(Arc::new(config).into()))
+    }
+}

@@ -1,0 +1,109 @@
+//! Makes each flag of `serve` also an environment variable and a key of the configuration file.
+//! A flag overrides the environment, which overrides the file.
+
+use std::{
+    ffi::OsString,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, anyhow, bail};
+use clap::{
+    Arg, ArgAction, ArgMatches, Command, Parser, builder::BoolishValueParser, parser::ValueSource,
+};
+use toml::{Table, Value};
+
+const SUBCOMMAND_NAME: &str = "serve";
+const CONFIG_FLAG: &str = "config";
+
+/// Like `Parser::parse`, with the settings of the environment and the configuration file.
+pub fn parse_command<T: Parser>() -> Result<T> {
+    let command = T::command().mut_subcommand(SUBCOMMAND_NAME, |serve| {
+        let config = Arg::new(CONFIG_FLAG)
+            .long(CONFIG_FLAG)
+            .value_name("FILE")
+            .value_parser(clap::value_parser!(PathBuf))
+            .help_heading(None)
+            .help(
+                "TOML file with any of these settings, such as data_dir = \"/var/lib/liveshard\"",
+            );
+        serve.arg(config).mut_args(bind_environment_variable)
+    });
+    let mut arguments: Vec<OsString> = std::env::args_os().collect();
+    // The file may hold required settings, so errors are reported only by the second pass.
+    let first_pass = command.clone().ignore_errors(true);
+    if let Ok(matches) = first_pass.try_get_matches_from(&arguments)
+        && let Some(matches) = matches.subcommand_matches(SUBCOMMAND_NAME)
+        && let Some(path) = matches.get_one::<PathBuf>(CONFIG_FLAG)
+    {
+        let serve = command
+            .find_subcommand(SUBCOMMAND_NAME)
+            .expect("the subcommand matched");
+        let flags = read_flags(path, serve, matches)
+            .with_context(|| format!("cannot load --config {}", path.display()))?;
+        // Appending lets the second pass report an invalid flag before any of its consequences.
+        arguments.extend(flags.into_iter().map(OsString::from));
+    }
+    Ok(T::from_arg_matches(&command.get_matches_from(arguments))?)
+}
+
+fn bind_environment_variable(argument: Arg) -> Arg {
+    let flag = argument.get_long().expect("every setting has a flag");
+    let variable = format!("LIVESHARD_{}", flag.to_uppercase().replace('-', "_"));
+    let argument = argument.env(variable).hide_env_values(true);
+    match argument.get_action() {
+        ArgAction::SetTrue => argument.value_parser(BoolishValueParser::new()),
+        _ => argument,
+    }
+}
+
+/// Returns the file's settings as flags, except those that `matches` already has.
+fn read_flags(path: &Path, serve: &Command, matches: &ArgMatches) -> Result<Vec<String>> {
+    let text = std::fs::read_to_string(path)?;
+    // The error's `Display` quotes the line, which may hold a secret.
+    let table = text.parse::<Table>().map_err(|error| {
+        let offset = error.span().unwrap_or_default().start;
+        let line_number = 1 + text
+            .bytes()
+            .take(offset)
+            .filter(|&byte| byte == b'\n')
+            .count();
+        anyhow!("invalid TOML in line {line_number}: {}", error.message())
+    })?;
+    let mut flags = Vec::new();
+    for (key, value) in table {
+        let flag = key.replace('_', "-");
+        let argument = serve
+            .get_arguments()
+            .find(|argument| argument.get_long() == Some(&flag) && flag != CONFIG_FLAG)
+            .with_context(|| {
+                format!("unknown setting `{key}`; expected a top-level key named like a flag in `liveshard serve --help`")
+            })?;
+        let converted = convert_setting(&flag, argument.get_action(), &value)
+            .with_context(|| format!("invalid setting `{key}`"))?;
+        let source = matches.value_source(argument.get_id().as_str());
+        if source.is_none_or(|source| source == ValueSource::DefaultValue) {
+            flags.extend(converted);
+        }
+    }
+    Ok(flags)
+}
+
+fn convert_setting(flag: &str, action: &ArgAction, value: &Value) -> Result<Vec<String>> {
+    let convert_scalar = |value: &Value| match value {
+        Value::String(text) => Ok(format!("--{flag}={text}")),
+        Value::Integer(number) => Ok(format!("--{flag}={number}")),
+        Value::Float(number) => Ok(format!("--{flag}={number}")),
+        Value::Boolean(is_set) => Ok(format!("--{flag}={is_set}")),
+        _ => bail!(
+            "expected a string or a number, got type {}",
+            value.type_str()
+        ),
+    };
+    match (action, value) {
+        (ArgAction::SetTrue, Value::Boolean(true)) => Ok(vec![format!("--{flag}")]),
+        (ArgAction::SetTrue, Value::Boolean(false)) => Ok(Vec::new()),
+        (ArgAction::SetTrue, _) => bail!("expected true or false, got type {}", value.type_str()),
+        (ArgAction::Append, Value::Array(values)) => values.iter().map(convert_scalar).collect(),
+        _ => Ok(vec![convert_scalar(value)?]),
+    }
+}

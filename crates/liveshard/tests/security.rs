@@ -1,0 +1,187 @@
+//! Settings and credentials of real `liveshard serve` processes.
+#![allow(clippy::disallowed_methods)]
+
+use std::{fs, process::Command, sync::Arc, time::Duration};
+
+use liveshard_testkit::{ClusterOptions, LiveshardLauncher, LocalCluster, wait_until};
+use qdrant_client::qdrant::{ListCollectionsRequest, collections_client::CollectionsClient};
+use serde_json::json;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig};
+
+const BINARY_PATH: &str = env!("CARGO_BIN_EXE_liveshard");
+/// Every secret of these tests contains this text, and no output may.
+const SECRET: &str = "confidential";
+const TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Returns the output of a server that exits at the latest when it opens its data directory,
+/// which is below a file.
+fn run_failing_server(config: &str, variables: &[(&str, &str)], flags: &[&str]) -> String {
+    let directory = tempfile::tempdir().unwrap();
+    let content = format!("data_dir = 'node.toml/from-file'\n{config}");
+    fs::write(directory.path().join("node.toml"), content).unwrap();
+    let output = Command::new(BINARY_PATH)
+        .current_dir(&directory)
+        .env("LIVESHARD_CONFIG", "node.toml")
+        .envs(variables.iter().copied())
+        .arg("serve")
+        .args(flags)
+        .output()
+        .unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(!text.contains(SECRET), "{text}");
+    text
+}
+
+#[test]
+fn flag_overrides_environment_which_overrides_file() {
+    let variables = [
+        ("LIVESHARD_DATA_DIR", "node.toml/from-environment"),
+        ("LIVESHARD_API_KEY", SECRET),
+    ];
+    assert!(run_failing_server("", &[], &[]).contains("from-file"));
+    assert!(run_failing_server("", &variables, &[]).contains("from-environment"));
+    assert!(
+        run_failing_server("", &variables, &["--data-dir=node.toml/from-flag"])
+            .contains("from-flag")
+    );
+    assert!(run_failing_server("", &variables, &["--help"]).contains("LIVESHARD_API_KEY"));
+    let config = "http_addr = '0.0.0.0:0'\ninsecure = true";
+    assert!(run_failing_server(config, &[], &[]).contains("from-file"));
+    assert!(
+        run_failing_server(config, &[("LIVESHARD_INSECURE", "0")], &[]).contains("Set --api-key")
+    );
+}
+
+#[test]
+fn invalid_settings_are_named() {
+    for (config, expected) in [
+        ("grpc_addr = '0.0.0.0:0'", "Set --api-key"),
+        (
+            "peer_addr = '0.0.0.0:0'\napi_key = 'confidential'",
+            "Set --cluster-secret",
+        ),
+        ("api_key = ''", "invalid --api-key"),
+        ("api_key = 'confidential '", "invalid --api-key"),
+        ("api_key = confidential", "line 2"),
+        ("api_key = ['confidential']", "invalid setting `api_key`"),
+        ("api_keys = 'confidential'", "unknown setting `api_keys`"),
+        ("read_only_api_key = 'confidential'", "--api-key"),
+        (
+            "api_key = 'confidential'\nread_only_api_key = 'confidential'",
+            "must differ",
+        ),
+        ("insecure = 'false'", "expected true or false"),
+        ("rebuild_delay = 60", "--rebuild-delay"),
+        ("tls_cert = 'node.toml'\ntls_key = 'node.toml'", "PEM"),
+    ] {
+        let output = run_failing_server(config, &[], &[]);
+        assert!(output.contains(expected), "{config}: {output}");
+    }
+}
+
+#[tokio::test]
+async fn cluster_serves_with_keys_and_tls_and_names_a_wrong_secret() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let [config_path, certificate_path, key_path] =
+        ["node.toml", "cert.pem", "key.pem"].map(|name| directory.path().join(name));
+    let credentials = format!("api_key = '{SECRET}'\ncluster_secret = '{SECRET:-<32}'\n");
+    fs::write(&config_path, &credentials)?;
+    let launcher = Arc::new(LiveshardLauncher {
+        binary_path: BINARY_PATH.into(),
+        extra_arguments: vec![format!("--config={}", config_path.display())],
+    });
+    let mut cluster =
+        LocalCluster::start_nodes(launcher, ClusterOptions::new(directory.path(), 3)).await?;
+    let nodes = cluster.get_nodes_mut();
+
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+    let certificate = identity.cert.pem();
+    fs::write(&certificate_path, &certificate)?;
+    fs::write(&key_path, identity.signing_key.serialize_pem())?;
+    fs::write(
+        &config_path,
+        format!("{credentials}tls_cert = {certificate_path:?}\ntls_key = {key_path:?}"),
+    )?;
+    nodes[1].kill_process();
+    nodes[1].start_process()?;
+    let config = nodes[1].get_config();
+    let client = reqwest::Client::builder()
+        .no_proxy()
+        .tls_certs_only([reqwest::Certificate::from_pem(certificate.as_bytes())?])
+        .build()?;
+    let url = format!("https://{}", config.http_address);
+    wait_until("readiness over TLS", TIMEOUT, POLL_INTERVAL, async || {
+        let response = client.get(format!("{url}/readyz")).send().await;
+        Ok(response.is_ok_and(|response| response.status() == 200))
+    })
+    .await?;
+    for (key, expected_status) in [("other", 401), (SECRET, 200)] {
+        let request = client
+            .put(format!("{url}/collections/c"))
+            .header("api-key", key);
+        let body = json!({"vectors": {"size": 2, "distance": "Dot"}});
+        assert_eq!(request.json(&body).send().await?.status(), expected_status);
+    }
+    let channel = Channel::from_shared(format!("https://{}", config.grpc_address))?
+        .tls_config(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(certificate)))?
+        .connect_lazy();
+    let mut request = tonic::Request::new(ListCollectionsRequest {});
+    request.metadata_mut().insert("api-key", SECRET.parse()?);
+    let response = CollectionsClient::new(channel).list(request).await?;
+    assert_eq!(response.get_ref().collections[0].name, "c");
+
+    fs::write(&config_path, credentials.replace('-', "+"))?;
+    nodes[2].kill_process();
+    nodes[2].start_process()?;
+    for node in nodes {
+        wait_until(
+            "a warning about the secret",
+            TIMEOUT,
+            POLL_INTERVAL,
+            async || {
+                let log = fs::read_to_string(&node.get_config().log_path)?;
+                assert!(!log.contains(SECRET));
+                Ok(log.contains("a different cluster secret"))
+            },
+        )
+        .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn oversized_result_is_refused() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let launcher = Arc::new(LiveshardLauncher {
+        binary_path: BINARY_PATH.into(),
+        extra_arguments: Vec::new(),
+    });
+    let cluster =
+        LocalCluster::start_nodes(launcher, ClusterOptions::new(directory.path(), 1)).await?;
+    let url = format!("{}/collections/c", cluster.get_nodes()[0].get_http_url());
+    let client = reqwest::Client::builder().no_proxy().build()?;
+    let point = json!({"id": 1, "vector": [1], "payload": {"text": "x".repeat(8 << 20)}});
+    for (path, body) in [
+        ("", json!({"vectors": {"size": 1, "distance": "Dot"}})),
+        ("/points", json!({"points": [point]})),
+    ] {
+        client
+            .put(format!("{url}{path}"))
+            .json(&body)
+            .send()
+            .await?
+            .error_for_status()?;
+    }
+    for query in [json!([1]), json!(null)] {
+        let body = json!({"searches": vec![json!({"query": query, "with_payload": true}); 70]});
+        let response = client
+            .post(format!("{url}/points/query/batch"))
+            .json(&body)
+            .send()
+            .await?;
+        assert_eq!(response.status(), 422);
+        assert!(response.text().await?.contains("536870912"));
+    }
+    Ok(())
+}
