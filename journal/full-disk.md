@@ -39,3 +39,9 @@ These were found by the simulation tests.
   no checkpoint fit. The WAL now purges eagerly when space is low, and adds no file to the last 2 MiB.
 - After half of the points were deleted, the row files kept their size: a checkpoint collects only files
   that are more than half obsolete. At low space the threshold is a quarter, and checkpoints repeat.
+- A follower that fell behind never received the deletions, and the smaller checkpoint did not fit beside
+  its files. It now deletes them first, which is safe because a majority has committed without it.
+
+A run of three processes on 160 MiB file systems found one more: above the reserve, an idle replica kept
+the inputs of its last compactions, and the scrub did not see their outputs. Compaction now makes an idle
+checkpoint due at any level.

@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_model::{Error, NodeId, Result, SpaceLevel};
-use liveshard_replica::ShardReplica;
+use liveshard_model::{Error, NodeId, Result, SpaceLevel, compute_reserve_bytes};
+
 use liveshard_shard_map::{ShardMap, Transfer};
 use liveshard_storage::{Manifest, StoredCodebook};
 use tokio::time::{Instant, sleep};
@@ -32,6 +32,8 @@ pub(crate) struct Installer {
     codebooks: Vec<Arc<StoredCodebook>>,
     /// Selects the source of the next manifest.
     attempt_count: usize,
+    /// By how much the latest manifest exceeds the running replica, if one was running.
+    growth_bytes: Option<u64>,
     failure_count: u32,
     /// When the sources became unavailable, and the staged byte count at that time.
     outage: Option<(Instant, u64)>,
@@ -51,6 +53,7 @@ impl Installer {
             staging,
             codebooks: Vec::new(),
             attempt_count: 0,
+            growth_bytes: None,
             failure_count: 0,
             outage: None,
         }
@@ -81,17 +84,15 @@ impl Installer {
         let (checkpoint, manifest) =
             PeerCheckpoint::acquire_lease(context, source_id, self.target, min_log_index).await?;
         let (log_index, size_bytes) = (manifest.get_log_index(), manifest.get_size_bytes());
-        let get_local_bytes = |replica: Arc<ShardReplica>| {
+        let local_bytes = (context.find_replica(self.target.shard_key)).map(|replica| {
             replica
                 .get_store()
                 .get_checkpoint()
                 .get_manifest()
                 .get_size_bytes()
-        };
-        if context.storage.get_space_level() == SpaceLevel::Exhausted
-            && context
-                .find_replica(self.target.shard_key)
-                .is_some_and(|replica| get_local_bytes(replica) < size_bytes)
+        });
+        self.growth_bytes = local_bytes.map(|local_bytes| size_bytes.saturating_sub(local_bytes));
+        if context.storage.get_space_level() == SpaceLevel::Exhausted && self.growth_bytes > Some(0)
         {
             return Err(Error::DiskFull(format!(
                 "the disk is too full for the replica to grow to {size_bytes} bytes"
@@ -119,6 +120,19 @@ impl Installer {
         }
         tracing::info!(duration = ?start_time.elapsed(), "staged the checkpoint");
         Ok(manifest)
+    }
+
+    /// Whether the latest manifest would fit on the disk without the running replica's files.
+    pub async fn fits_without_old_files(&self) -> bool {
+        let space = self.context.runtime.get_disk().get_space().await.ok();
+        space
+            .zip(self.growth_bytes)
+            .is_some_and(|(space, growth_bytes)| {
+                growth_bytes
+                    <= space
+                        .free_bytes
+                        .saturating_sub(compute_reserve_bytes(space.total_bytes))
+            })
     }
 
     /// Reports that the replica is open. A transfer keeps its failure count until it is decided.

@@ -229,6 +229,18 @@ impl Supervisor {
             manifest = self.stage_replacement(replica.get_group(), needs_checkpoint.subscribe()) => manifest,
         };
         self.stop_replica().await;
+        let Some(manifest) = manifest else {
+            // The purged entries committed without this replica, so a majority has all its writes (G1).
+            tracing::warn!(
+                "deleting the outdated files, because the checkpoint does not fit beside them"
+            );
+            let directory = self.staging.get_replica_directory();
+            return Ok(context
+                .runtime
+                .get_reclaimer()
+                .move_to_trash(directory)
+                .await?);
+        };
         let (progress, is_corrupt) = (
             replica.get_group().get_progress(),
             *needs_checkpoint.borrow(),
@@ -248,7 +260,7 @@ impl Supervisor {
         &mut self,
         group: &Group,
         mut corruption: watch::Receiver<bool>,
-    ) -> Manifest {
+    ) -> Option<Manifest> {
         loop {
             tokio::select! {
                 biased;
@@ -260,13 +272,14 @@ impl Supervisor {
                 _ = corruption.wait_for(|is_corrupt| !is_corrupt) => continue,
             };
             match result {
-                Ok(manifest) => return manifest,
+                Ok(manifest) => return Some(manifest),
                 Err(error) => self.installer.handle_failure(error).await,
             }
         }
     }
 
-    async fn stage_when_behind(&mut self, group: &Group) -> Manifest {
+    /// Returns `None` if the checkpoint fits on the disk only without the replica's files.
+    async fn stage_when_behind(&mut self, group: &Group) -> Option<Manifest> {
         let mut statuses = group.subscribe_status();
         let mut may_have_staged_files = true;
         let mut has_counted_failure = false;
@@ -298,7 +311,10 @@ impl Supervisor {
                 }) => continue,
             };
             match result {
-                Ok(manifest) => return manifest,
+                Ok(manifest) => return Some(manifest),
+                Err(Error::DiskFull(_)) if self.installer.fits_without_old_files().await => {
+                    return None;
+                }
                 Err(error) => self.installer.handle_failure(error).await,
             }
         }

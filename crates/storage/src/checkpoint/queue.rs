@@ -40,7 +40,9 @@ pub(crate) struct CheckpointQueue {
     pub changes: RowChanges,
     /// Whether a write was applied since the last request.
     pub has_new_writes: bool,
-    /// Whether a checkpoint at low disk space would free compacted files or collect row files.
+    /// Whether a checkpoint at low disk space would collect row files.
+    pub has_collectible_rows: bool,
+    /// Whether compaction has dropped files that the last request still references.
     pub has_obsolete_files: bool,
     /// The request that has not started yet. A later one supersedes it.
     pub request: Option<CheckpointRequest>,
@@ -58,6 +60,7 @@ impl CheckpointQueue {
             changes: RowChanges::default(),
             has_new_writes: false,
             has_obsolete_files: false,
+            has_collectible_rows: false,
             request: None,
             is_running: false,
             unsaved_bytes: 0,
@@ -104,8 +107,10 @@ impl State {
         let idle_delay = self.context.options.idle_delay * IDLE_DELAY_FACTOR;
         queue.is_idle()
             && (queue.is_interval_reached
-                || queue.has_obsolete_files && self.context.get_space_level() >= SpaceLevel::Low
-                || queue.has_new_writes && self.last_write_time.elapsed() >= idle_delay)
+                || (queue.has_obsolete_files || queue.has_collectible_rows)
+                    && self.context.get_space_level() >= SpaceLevel::Low
+                || (queue.has_new_writes || queue.has_obsolete_files)
+                    && self.last_write_time.elapsed() >= idle_delay)
     }
 
     pub fn request_checkpoint(

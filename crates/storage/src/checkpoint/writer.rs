@@ -66,7 +66,7 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
     replica
         .submit_update(move |state| {
             state.checkpoints.is_running = false;
-            state.checkpoints.has_obsolete_files |= has_garbage;
+            state.checkpoints.has_collectible_rows = has_garbage;
         })
         .await;
     for waiter in waiters {

@@ -162,7 +162,7 @@ impl Staging {
         }));
         let available_bytes = self.runtime.get_disk().get_space().await?.free_bytes;
         if required_bytes > available_bytes {
-            return Err(Error::Internal(format!(
+            return Err(Error::DiskFull(format!(
                 "staging requires {required_bytes} bytes, but {available_bytes} bytes are available"
             )));
         }
