@@ -147,6 +147,12 @@ impl Installer {
     /// Waits before the next attempt, and aborts a transfer that has exhausted its retries. A voter
     /// has no transfer to abort, so it retries until the map removes it.
     pub async fn handle_failure(&mut self, error: Error) {
+        // The files of an install that cannot finish must not keep the disk full.
+        if let Error::DiskFull(_) = error
+            && let Err(error) = self.staging.discard_files().await
+        {
+            tracing::warn!(%error, "cannot delete the staged files");
+        }
         let mut outage_duration = Duration::ZERO;
         if let Error::Unavailable(_) = error {
             let staged_byte_count = self.staging.get_progress().staged_byte_count;
