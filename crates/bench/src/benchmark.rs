@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
@@ -131,7 +131,7 @@ impl fmt::Display for RunReport {
 pub struct Benchmark {
     pub deployment: Deployment,
     options: CommonOptions,
-    workload: Arc<Workload>,
+    pub workload: Arc<Workload>,
     tuning_queries: Option<QuerySet>,
     load_count: u64,
     report: RunReport,
@@ -146,7 +146,7 @@ impl Benchmark {
             options.traffic.query_count
         );
         let task_options = options.clone();
-        let (workload, tuning_queries) =
+        let workload =
             tokio::task::spawn_blocking(move || prepare_workload(&task_options, client)).await??;
         let report = RunReport {
             dimension: workload.catalog.dimension,
@@ -161,7 +161,7 @@ impl Benchmark {
             deployment,
             options,
             workload,
-            tuning_queries,
+            tuning_queries: None,
             load_count: 0,
             report,
         })
@@ -169,18 +169,41 @@ impl Benchmark {
 
     pub async fn select_effort(&mut self, filter_kinds: &[FilterKind]) -> Result<SearchEffort> {
         let traffic = &self.options.traffic;
-        match self.tuning_queries.as_ref().zip(traffic.target_recall) {
-            Some((queries, target_recall)) => {
+        self.select_effort_for_target(filter_kinds, traffic.limit.get(), traffic.target_recall)
+            .await
+    }
+
+    /// Without `target_recall`, returns the effort of the options.
+    pub async fn select_effort_for_target(
+        &mut self,
+        filter_kinds: &[FilterKind],
+        limit: usize,
+        target_recall: Option<f64>,
+    ) -> Result<SearchEffort> {
+        let traffic = &self.options.traffic;
+        match target_recall {
+            Some(target_recall) => {
+                let queries = match &mut self.tuning_queries {
+                    Some(queries) => queries,
+                    queries => queries.insert(QuerySet::new(
+                        &self.workload.catalog,
+                        QueryPurpose::Tuning,
+                        TUNING_QUERY_COUNT,
+                        traffic.limit.get(),
+                    )?),
+                };
                 tune_effort(
                     &self.workload,
                     queries,
                     filter_kinds,
+                    limit,
                     target_recall,
                     &mut self.report.violations,
                 )
                 .await
             }
             None => Ok(SearchEffort {
+                limit,
                 hnsw_ef: traffic.hnsw_ef,
                 oversampling: traffic.oversampling,
             }),
@@ -189,6 +212,15 @@ impl Benchmark {
 
     /// Throttles the disks, starts the load and returns after its warmup.
     pub async fn start_load(&mut self, mix: TrafficMix) -> Result<Load> {
+        self.start_load_with_warmup(mix, self.options.traffic.warmup)
+            .await
+    }
+
+    pub async fn start_load_with_warmup(
+        &mut self,
+        mix: TrafficMix,
+        warmup: Duration,
+    ) -> Result<Load> {
         self.deployment.throttle_disks()?;
         self.load_count += 1;
         let rng = create_rng(
@@ -196,8 +228,7 @@ impl Benchmark {
             &[self.options.collection.seed, self.load_count],
         );
         let mut load = Load::start_traffic(self.workload.clone(), mix, rng);
-        load.report_progress_for("warmup", self.options.traffic.warmup)
-            .await;
+        load.report_progress_for("warmup", warmup).await;
         Ok(load)
     }
 
@@ -229,12 +260,21 @@ impl Benchmark {
 
     /// Checks the final state of every point, and stops the cluster.
     pub async fn finish_run(mut self) -> Result<RunReport> {
+        self.verify_points().await?;
+        self.stop_cluster()
+    }
+
+    pub async fn verify_points(&mut self) -> Result<()> {
         self.deployment.unthrottle_disks();
         self.report
             .violations
             .merge_violations(verify_catalog(&self.workload).await?);
         self.report.acknowledged_write_count =
             self.workload.ledger.read().count_acknowledged_writes();
+        Ok(())
+    }
+
+    pub fn stop_cluster(mut self) -> Result<RunReport> {
         self.deployment.check_processes()?;
         Ok(self.report)
     }
@@ -257,11 +297,7 @@ impl Benchmark {
     }
 }
 
-/// Returns the workload, and the tuning queries if there is a target recall.
-fn prepare_workload(
-    options: &CommonOptions,
-    client: Client,
-) -> Result<(Arc<Workload>, Option<QuerySet>)> {
+fn prepare_workload(options: &CommonOptions, client: Client) -> Result<Arc<Workload>> {
     let CommonOptions {
         collection,
         traffic,
@@ -272,15 +308,11 @@ fn prepare_workload(
         Some(directory) => Catalog::from_dataset(directory, point_count)?,
         None => Catalog::from_seed(collection.seed, point_count, collection.dimension.get()),
     };
-    let build_queries =
-        |purpose, row_count| QuerySet::new(&catalog, purpose, row_count, traffic.limit.get());
-    let queries = build_queries(QueryPurpose::Reporting, traffic.query_count.get())?;
-    let tuning_queries = traffic
-        .target_recall
-        .map(|_| build_queries(QueryPurpose::Tuning, TUNING_QUERY_COUNT))
-        .transpose()?;
-    Ok((
-        Arc::new(Workload::new(catalog, queries, client, traffic)?),
-        tuning_queries,
-    ))
+    let queries = QuerySet::new(
+        &catalog,
+        QueryPurpose::Reporting,
+        traffic.query_count.get(),
+        traffic.limit.get(),
+    )?;
+    Ok(Arc::new(Workload::new(catalog, queries, client, traffic)?))
 }

@@ -41,6 +41,27 @@ pub async fn ingest_catalog(
 ) -> Result<IngestReport> {
     create_collection(deployment, workload.catalog.dimension, options).await?;
     let started_at = Instant::now();
+    upload_points(workload).await?;
+    let upload_seconds = started_at.elapsed().as_secs_f64();
+
+    eprintln!("Waiting for indexing to finish");
+    if options.deployment.system == System::Qdrant {
+        deployment.admins[0]
+            .set_optimizer_parameter("indexing_threshold", qdrant::INDEXING_THRESHOLD_KB)
+            .await?;
+    }
+    let green_at = wait_until_green(deployment).await?;
+    Ok(IngestReport {
+        upload_seconds,
+        seconds_until_green: (green_at - started_at).as_secs_f64(),
+        server_cpu_seconds: deployment
+            .read_resource_usage()?
+            .map(|usage| usage.cpu_time.as_secs_f64()),
+    })
+}
+
+/// Writes version 0 of every point.
+pub async fn upload_points(workload: &Arc<Workload>) -> Result<()> {
     process_batches("Loaded", workload, |workload, ids| async move {
         let (workload, ids) = (&workload, &ids);
         let upsert = workload.client.send_bulk_request(|mut points| async move {
@@ -58,14 +79,11 @@ pub async fn ingest_catalog(
             .map(drop)
     })
     .await?;
-    let upload_seconds = started_at.elapsed().as_secs_f64();
+    Ok(())
+}
 
-    eprintln!("Waiting for indexing to finish");
-    if options.deployment.system == System::Qdrant {
-        deployment.admins[0]
-            .set_optimizer_parameter("indexing_threshold", qdrant::INDEXING_THRESHOLD_KB)
-            .await?;
-    }
+/// Returns the time since which every node has reported the status `green`.
+pub async fn wait_until_green(deployment: &Deployment) -> Result<Instant> {
     let mut green_since = None;
     wait_until(
         "the status green on all nodes",
@@ -87,14 +105,7 @@ pub async fn ingest_catalog(
         },
     )
     .await?;
-    Ok(IngestReport {
-        upload_seconds,
-        seconds_until_green: (green_since.expect("the wait ends only when green") - started_at)
-            .as_secs_f64(),
-        server_cpu_seconds: deployment
-            .read_resource_usage()?
-            .map(|usage| usage.cpu_time.as_secs_f64()),
-    })
+    Ok(green_since.expect("the wait ends only when green"))
 }
 
 async fn create_collection(

@@ -12,6 +12,7 @@ mod deployment;
 mod ingest;
 mod ledger;
 mod load;
+mod operations;
 mod options;
 mod qdrant;
 mod queries;

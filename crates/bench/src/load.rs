@@ -37,6 +37,7 @@ pub struct Record {
 }
 
 /// The rates and kinds of requests during one run of the load.
+#[derive(Clone)]
 pub struct TrafficMix {
     pub searches_per_second: u32,
     pub filter_kinds: Vec<FilterKind>,
@@ -83,10 +84,12 @@ impl Workload {
         })
     }
 
-    fn draw_query(&self, filter_kinds: &[FilterKind], rng: &mut impl Rng) -> QueryKey {
+    fn draw_query(&self, mix: &TrafficMix, rng: &mut impl Rng) -> QueryKey {
         QueryKey {
             row: (rng.sample(self.query_ranks) as usize).min(self.queries.get_row_count()) - 1,
-            filter_kind: *filter_kinds
+            limit: mix.effort.limit,
+            filter_kind: *mix
+                .filter_kinds
                 .choose(rng)
                 .expect("a mix has at least one filter kind"),
         }
@@ -208,7 +211,7 @@ impl Load {
                 }
                 let (workload, sender) = (workload.clone(), record_sender.clone());
                 if rng.random_bool(requests_per_search.recip()) {
-                    let key = workload.draw_query(&mix.filter_kinds, &mut rng);
+                    let key = workload.draw_query(&mix, &mut rng);
                     runtime.spawn(async move {
                         sender
                             .send(workload.send_search(key, mix.effort, scheduled_at).await)

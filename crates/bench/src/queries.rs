@@ -13,12 +13,15 @@ use crate::catalog::{
 
 /// Neighbors kept per requested result. The surplus replaces neighbors that writes remove.
 const NEIGHBORS_PER_RESULT: usize = 3;
+/// Every query has the exact neighbors for this limit too.
+pub const LARGE_LIMIT: usize = 100;
 const BLOCK_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct QueryKey {
     pub row: usize,
     pub filter_kind: FilterKind,
+    pub limit: usize,
 }
 
 pub struct Neighbor {
@@ -55,7 +58,6 @@ impl FilteredQuery {
 
 /// Each query vector with one filter of each kind.
 pub struct QuerySet {
-    pub limit: usize,
     vectors: Array2<f32>,
     /// Indexed by row, then by `FilterKind`.
     queries: Vec<Vec<FilteredQuery>>,
@@ -86,6 +88,7 @@ impl QuerySet {
             })
             .collect();
 
+        let neighbor_count = LARGE_LIMIT.max(limit * NEIGHBORS_PER_RESULT);
         catalog
             .split_ids(BLOCK_BYTES)
             .into_par_iter()
@@ -102,12 +105,11 @@ impl QuerySet {
                         .as_slice()
                         .expect("rows in standard layout are contiguous");
                     for query in queries.lock().iter_mut() {
-                        query.add_block(ids.start, scores, &products, limit * NEIGHBORS_PER_RESULT);
+                        query.add_block(ids.start, scores, &products, neighbor_count);
                     }
                 }
             });
         Ok(Self {
-            limit,
             vectors,
             queries: queries.into_iter().map(Mutex::into_inner).collect(),
         })
@@ -149,6 +151,7 @@ mod tests {
             let query = queries.get_query(QueryKey {
                 row: 1,
                 filter_kind,
+                limit: 10,
             });
             let expected_ids = (0..catalog.point_count)
                 .filter(|&id| query.filter.is_match(&Product::new(id, 0)))
@@ -160,7 +163,7 @@ mod tests {
                 })
                 .sorted_by(|left, right| right.1.total_cmp(&left.1))
                 .map(|(id, _)| id)
-                .take(10 * NEIGHBORS_PER_RESULT);
+                .take(LARGE_LIMIT);
             assert!(!query.neighbors.is_empty());
             itertools::assert_equal(
                 query.neighbors.iter().map(|neighbor| neighbor.id),

@@ -20,6 +20,7 @@ use crate::queries::{QueryKey, QuerySet};
 /// Search parameters; `None` leaves the server's default.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct SearchEffort {
+    pub limit: usize,
     pub hnsw_ef: Option<u64>,
     pub oversampling: Option<f64>,
 }
@@ -63,7 +64,7 @@ impl RequestBuilder {
                 }),
                 ..SearchParams::default()
             }),
-            limit: Some(queries.limit as u64),
+            limit: Some(key.limit as u64),
             with_payload: Some(true.into()),
             read_consistency: self.read_consistency,
             ..QueryPoints::default()

@@ -16,7 +16,7 @@ pub const TUNING_QUERY_COUNT: usize = 600;
 const CONCURRENT_SEARCH_COUNT: usize = 16;
 
 /// `hnsw_ef` as a multiple of the limit, and the oversampling factor, by ascending cost.
-const EFFORT_LEVELS: [(f64, f64); 15] = [
+const EFFORT_LEVELS: [(f64, f64); 16] = [
     (1.0, 1.0),
     (1.3, 1.0),
     (1.6, 1.0),
@@ -32,25 +32,40 @@ const EFFORT_LEVELS: [(f64, f64); 15] = [
     (20.0, 16.0),
     (32.0, 24.0),
     (64.0, 48.0),
+    (160.0, 120.0),
 ];
+
+pub fn iterate_effort_levels(limit: usize) -> impl Iterator<Item = SearchEffort> {
+    let to_effort = move |(ef_factor, oversampling): (f64, f64)| SearchEffort {
+        limit,
+        hnsw_ef: Some((ef_factor * limit as f64).round() as u64),
+        oversampling: Some(oversampling),
+    };
+    EFFORT_LEVELS.into_iter().map(to_effort)
+}
 
 pub async fn tune_effort(
     workload: &Workload,
     queries: &QuerySet,
     filter_kinds: &[FilterKind],
+    limit: usize,
     target_recall: f64,
     violations: &mut Violations,
 ) -> Result<SearchEffort> {
-    for (ef_factor, oversampling) in EFFORT_LEVELS {
-        let hnsw_ef = (ef_factor * queries.limit as f64).round() as u64;
-        let effort = SearchEffort {
-            hnsw_ef: Some(hnsw_ef),
-            oversampling: Some(oversampling),
-        };
+    for effort in iterate_effort_levels(limit) {
         let keys = (0..queries.get_row_count()).zip(filter_kinds.iter().cycle());
         let answers: Vec<_> = futures::stream::iter(keys)
             .map(|(row, &filter_kind)| {
-                fetch_answer(workload, queries, QueryKey { row, filter_kind }, effort)
+                fetch_answer(
+                    workload,
+                    queries,
+                    QueryKey {
+                        row,
+                        filter_kind,
+                        limit,
+                    },
+                    effort,
+                )
             })
             .buffer_unordered(CONCURRENT_SEARCH_COUNT)
             .try_collect()
@@ -62,10 +77,7 @@ pub async fn tune_effort(
             &answers.iter().collect_vec(),
         );
         violations.merge_violations(new_violations);
-        eprintln!(
-            "Tuning: hnsw_ef {hnsw_ef}, oversampling {oversampling}: recall {:.4}",
-            recall.mean
-        );
+        eprintln!("Tuning: {effort:?}: recall {:.4}", recall.mean);
         if recall.mean >= target_recall {
             return Ok(effort);
         }

@@ -278,7 +278,7 @@ impl SearchChecker<'_> {
     fn check_coverage(&mut self, answer: &SearchAnswer) -> f64 {
         let omitted_scores = self.list_omitted_scores(answer);
         let hit_count = answer.hits.len();
-        let expected_count = self.queries.limit.min(hit_count + omitted_scores.len());
+        let expected_count = answer.key.limit.min(hit_count + omitted_scores.len());
         if hit_count != expected_count {
             self.add_violation(
                 ViolationKind::WrongLength,

@@ -11,6 +11,7 @@ use crate::catalog::QueryPurpose;
 use crate::ledger::WriteKind;
 
 const KEY: QueryKey = QueryKey {
+    limit: 10,
     row: 0,
     filter_kind: FilterKind::Category,
 };
