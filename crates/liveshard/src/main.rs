@@ -20,7 +20,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(version, about)]
 enum Command {
     /// Run one node of a cluster
-    Serve(serve::ServeOptions),
+    Serve(Box<serve::ServeOptions>),
     /// Run a local cluster in the foreground, for development
     Dev(dev::DevOptions),
     /// Continue a shard or the metadata group that has permanently lost its majority
@@ -31,7 +31,7 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     match settings::parse_command()? {
-        Command::Serve(options) => serve::run_server(options),
+        Command::Serve(options) => serve::run_server(*options),
         Command::Recover(options) => recover::run_recovery(options),
         Command::Dev(options) => dev::run_dev_cluster(options),
         Command::Demo => demo::run_demo(),

@@ -1,4 +1,5 @@
 //! Tests of both servers over loopback sockets, in front of a service that records its calls.
+#![allow(clippy::disallowed_methods)]
 
 mod administration;
 mod errors;
