@@ -28,6 +28,25 @@ behind the request in flight to the same peer, for up to 1 ms, which batches the
 wakes once, when its last peer has answered. After 5 ms it asks every voter, and it follows a failover
 to the new leader.
 
+## Reads without the leader
+
+Every search needs every shard, so a barrier that needs the leader stalls all searches until a silent
+leader is detected and replaced, 300 ms or more. Answers therefore also carry the index of the member's
+last non-empty entry. If no member of a quorum has such an entry beyond the asker's commit index, that
+commit index covers every acknowledged write, whoever leads. Two conditions apply: the asker's effective
+configuration is its committed one, and a member whose log is below its vote floor reports no index. A
+read takes this path when there is no leader or the leader's answer is 5 ms overdue.
+
+It does not help a shard that had a write in flight when its leader failed; those reads wait for the
+election. Letting two followers infer the commit of an entry that both have synced was rejected: a
+leader that is only slow would then report a lower commit index to a later read.
+
+Wrong guess: that elections caused the search p99 of 16 to 27 ms, against a baseline of 8 ms, in the
+simulated test that cuts over 24 shards at once. With this path it was still 23 ms (one
+seed). A trace showed two other causes. A read that overlaps the joint entry needs a third voter and so
+a second round trip, and a read on the replica that is being removed is refused and repeated elsewhere.
+Answers now survive a change of configuration; those two round trips remain.
+
 ## Cost
 
 `examples/replication_cost.rs`: three nodes in one process, loopback TCP, 4 tokio workers. CPU time

@@ -19,6 +19,8 @@ pub struct Log {
     commit_index: u64,
     pub(crate) durable_index: u64,
     last_index: u64,
+    /// Every entry after this index is empty.
+    pub(crate) last_data_index: u64,
 }
 
 impl Log {
@@ -43,6 +45,7 @@ impl Log {
             commit_index: applied_index,
             durable_index: last_index,
             last_index: purged_id.index,
+            last_data_index: last_index,
         };
         ids.for_each(|(index, &term)| log.push_id(LogId { term, index }));
         log
@@ -149,6 +152,9 @@ impl Log {
 
     pub(crate) fn push_entry(&mut self, entry: Entry) {
         self.push_id(entry.id);
+        if !entry.payload.0.is_empty() {
+            self.last_data_index = entry.id.index;
+        }
         self.configurations.extend(entry.to_configuration());
         self.cached_bytes += entry.get_byte_count();
         self.cache.push_back(entry);
@@ -180,6 +186,7 @@ impl Log {
             self.cached_bytes -= entry.get_byte_count();
         }
         self.durable_index = self.durable_index.min(index);
+        self.last_data_index = self.last_data_index.min(index);
         self.last_index = index;
     }
 

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use crate::{
     BarrierError, Group, GroupStatus,
     applier::Outcome,
-    barrier::ReadState,
+    barrier::{LogBounds, ReadState},
     checkpoint::{HARD_STATE_FORMAT, ReplicationState, read_entries},
     retention::Retention,
 };
@@ -309,6 +309,10 @@ impl Group {
                 .then(|| raft.get_log().get_commit_index()),
             configuration_id: raft.get_log().get_last_configuration().id,
             configuration: raft.get_configuration().clone(),
+            log_bounds: LogBounds {
+                settled_commit_index: raft.get_settled_commit_index(),
+                last_data_index: raft.get_last_data_index(),
+            },
             error: driver.get_read_error(member),
         });
         if state != driver.published_read_state {

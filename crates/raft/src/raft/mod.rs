@@ -169,6 +169,19 @@ impl Raft {
         self.log.get_commit_id().term == self.get_term()
     }
 
+    /// Returns a bound on the indexes of the commands and configurations that this replica has
+    /// helped to commit, or `None` while it may have forgotten some (G8).
+    pub fn get_last_data_index(&self) -> Option<u64> {
+        (self.get_vote_floor() == Some(LogId::default())).then_some(self.log.last_data_index)
+    }
+
+    /// Returns the commit index if the effective configuration is the one at that index. Every
+    /// quorum of that configuration then has a member that holds the next committed entry.
+    pub fn get_settled_commit_index(&self) -> Option<u64> {
+        (self.configuration == self.log.get_committed_configuration().configuration)
+            .then(|| self.log.get_commit_index())
+    }
+
     /// Returns the index through which every member is known to have the log.
     pub fn get_replicated_index(&self) -> u64 {
         self.replicated_index

@@ -4,7 +4,10 @@
 //! quorum of the leader's configuration. If none of those terms is higher, no later leader existed
 //! when the read arrived, so the commit index covers every write acknowledged by then. The order of
 //! these observations does not matter, so they are made in parallel, and the answering node keeps no
-//! state. With three voters, the asking replica and one other suffice. See
+//! state. With three voters, the asking replica and one other suffice.
+//!
+//! A read needs no leader if no member of a quorum holds a command or a configuration beyond the
+//! local commit index. Most reads therefore wait for neither a failover nor a handover. See
 //! `journal/read-barrier.md`.
 
 mod peer_queue;
@@ -23,7 +26,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-pub(crate) use self::slot::ReadState;
+pub(crate) use self::slot::{LogBounds, ReadState};
 use self::{
     peer_queue::OutgoingRequest,
     slot::Answer,

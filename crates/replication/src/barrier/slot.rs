@@ -19,8 +19,16 @@ pub(crate) struct ReadState {
     /// The id of the last configuration in the log.
     pub configuration_id: LogId,
     pub configuration: Arc<Configuration>,
+    pub log_bounds: LogBounds,
     /// Why local reads fail. The replica still answers other replicas.
     pub error: Option<BarrierError>,
+}
+
+/// The values of the `Raft` getters of the same names.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct LogBounds {
+    pub settled_commit_index: Option<u64>,
+    pub last_data_index: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -28,6 +36,7 @@ pub(super) struct Answer {
     pub term: u64,
     /// From the leader of `term`: its commit index and its configuration id.
     leader_state: Option<(u64, LogId)>,
+    last_data_index: Option<u64>,
 }
 
 impl Answer {
@@ -35,6 +44,7 @@ impl Answer {
     pub const ABSENT: Self = Self {
         term: u64::MAX,
         leader_state: None,
+        last_data_index: None,
     };
 }
 
@@ -50,7 +60,7 @@ pub(super) struct Observation {
     pub queued_after: Option<Ticket>,
 }
 
-/// Rebuilt whenever more than the value of the commit index changes.
+/// Rebuilt whenever more than the values of the log indexes change.
 pub(super) struct Slot {
     pub member: Member,
     pub state: ReadState,
@@ -99,6 +109,18 @@ impl Slot {
         }
     }
 
+    /// Answers and confirmations stay true when the leader or the configuration changes, so reads in
+    /// progress need not ask again.
+    pub fn inherit_observations(&mut self, previous: &Self, current_ticket: Ticket) {
+        for observation in &mut self.observations {
+            (observation.ticket, observation.answer) =
+                previous.get_observation(observation.member, current_ticket);
+        }
+        (self.confirmed_ticket, self.confirmed_index) =
+            (previous.confirmed_ticket, previous.confirmed_index);
+        self.confirm_read_index(current_ticket);
+    }
+
     pub fn is_leader(&self) -> bool {
         self.state.leader == Some(self.member)
     }
@@ -108,6 +130,7 @@ impl Slot {
         Answer {
             term: self.state.term,
             leader_state: commit_index.map(|index| (index, self.state.configuration_id)),
+            last_data_index: self.state.log_bounds.last_data_index,
         }
     }
 
@@ -122,43 +145,72 @@ impl Slot {
 
     /// Advances `confirmed_ticket`. The local state counts as observed at `current_ticket`.
     pub fn confirm_read_index(&mut self, current_ticket: Ticket) {
-        let get_observation = |member| {
-            if member == self.member {
-                return (current_ticket, self.get_answer());
+        let confirmations = [
+            self.confirm_with_leader(current_ticket),
+            self.confirm_without_leader(current_ticket),
+        ];
+        for (ticket, index) in confirmations.into_iter().flatten() {
+            if ticket > self.confirmed_ticket {
+                (self.confirmed_ticket, self.confirmed_index) = (ticket, index);
             }
-            let observation = self
-                .observations
-                .iter()
-                .find(|observation| observation.member == member);
-            observation
-                .map(|observation| (observation.ticket, observation.answer))
-                .unwrap_or_default()
-        };
-        let state = &self.state;
-        let Some((
-            leader_ticket,
+        }
+    }
+
+    fn confirm_with_leader(&self, current_ticket: Ticket) -> Option<(Ticket, u64)> {
+        let (
+            mut ticket,
             Answer {
-                term,
-                leader_state: Some((index, configuration_id)),
+                term, leader_state, ..
             },
-        )) = state.leader.map(get_observation)
-        else {
-            return;
-        };
+        ) = self.get_observation(self.state.leader?, current_ticket);
+        let (index, configuration_id) = leader_state?;
         // A quorum of an older configuration need not intersect the quorums that can elect.
-        if term != state.term || configuration_id != state.configuration_id {
-            return;
+        if term != self.state.term || configuration_id != self.state.configuration_id {
+            return None;
         }
-        let mut ticket = leader_ticket;
         if !self.is_leader_sufficient {
-            ticket = ticket.min(state.configuration.get_quorum_value(|voter| {
-                let (ticket, answer) = get_observation(voter);
-                if answer.term <= term { ticket } else { 0 }
-            }));
+            ticket =
+                ticket.min(self.get_quorum_ticket(current_ticket, |answer| answer.term <= term));
         }
-        if ticket > self.confirmed_ticket {
-            (self.confirmed_ticket, self.confirmed_index) = (ticket, index);
+        Some((ticket, index))
+    }
+
+    fn confirm_without_leader(&self, current_ticket: Ticket) -> Option<(Ticket, u64)> {
+        let commit_index = self.state.log_bounds.settled_commit_index?;
+        let has_no_later_data = |answer: Answer| {
+            answer
+                .last_data_index
+                .is_some_and(|index| index <= commit_index)
+        };
+        Some((
+            self.get_quorum_ticket(current_ticket, has_no_later_data),
+            commit_index,
+        ))
+    }
+
+    /// Returns the latest ticket from which on a quorum has given answers that satisfy `is_valid`.
+    fn get_quorum_ticket(
+        &self,
+        current_ticket: Ticket,
+        is_valid: impl Fn(Answer) -> bool,
+    ) -> Ticket {
+        self.state.configuration.get_quorum_value(|voter| {
+            let (ticket, answer) = self.get_observation(voter, current_ticket);
+            if is_valid(answer) { ticket } else { 0 }
+        })
+    }
+
+    fn get_observation(&self, member: Member, current_ticket: Ticket) -> (Ticket, Answer) {
+        if member == self.member {
+            return (current_ticket, self.get_answer());
         }
+        let observation = self
+            .observations
+            .iter()
+            .find(|observation| observation.member == member);
+        observation
+            .map(|observation| (observation.ticket, observation.answer))
+            .unwrap_or_default()
     }
 }
 
@@ -174,6 +226,7 @@ mod tests {
     const LEADER_ANSWER: Answer = Answer {
         term: TERM,
         leader_state: Some((42, CONFIGURATION_ID)),
+        last_data_index: None,
     };
 
     /// Returns the read index of follower 0, given the answers of leader 1, then of voters 2 and up.
@@ -190,6 +243,10 @@ mod tests {
             configuration: Arc::new(Configuration::from_voters(
                 (0..voter_count).map(get_member).collect(),
             )),
+            log_bounds: LogBounds {
+                settled_commit_index: Some(1),
+                last_data_index: Some(1),
+            },
             error: None,
         };
         let mut slot = Slot::new(get_member(0), state, |_| 0);
@@ -227,13 +284,29 @@ mod tests {
                 &[(
                     READ_TICKET,
                     Answer {
-                        term: TERM,
-                        leader_state
+                        leader_state,
+                        ..LEADER_ANSWER
                     }
                 )]
             ),
             None
         );
+    }
+
+    #[test]
+    fn a_quorum_without_later_data_needs_no_leader() {
+        let find_with_follower = |voter_count, ticket, last_data_index| {
+            let answer = Answer {
+                last_data_index,
+                ..Answer::ABSENT
+            };
+            find_read_index(voter_count, &[(0, LEADER_ANSWER), (ticket, answer)])
+        };
+        assert_eq!(find_with_follower(3, READ_TICKET, Some(1)), Some(1));
+        assert_eq!(find_with_follower(3, READ_TICKET, Some(2)), None);
+        assert_eq!(find_with_follower(3, READ_TICKET, None), None);
+        assert_eq!(find_with_follower(3, READ_TICKET - 1, Some(1)), None);
+        assert_eq!(find_with_follower(5, READ_TICKET, Some(1)), None);
     }
 
     #[test]
@@ -247,7 +320,7 @@ mod tests {
                         ticket,
                         Answer {
                             term,
-                            leader_state: None,
+                            ..Answer::ABSENT
                         },
                     ),
                 ],

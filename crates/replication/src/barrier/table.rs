@@ -64,7 +64,7 @@ pub(super) struct Table {
 }
 
 impl Table {
-    /// Returns whether more than the value of the commit index has changed.
+    /// Returns whether more than the values of the log indexes have changed.
     pub fn set_state(&mut self, member: Member, state: Option<ReadState>) -> bool {
         let Some(state) = state else {
             return self.slots.remove(&member.replica_id).is_some();
@@ -73,17 +73,20 @@ impl Table {
             && slot.state.commit_index.is_some()
         {
             slot.state.commit_index = state.commit_index;
+            slot.state.log_bounds = state.log_bounds;
             if slot.state == state {
                 return false;
             }
         }
-        // Pending reads wake up and ask again, so earlier observations need not be kept.
-        let slot = Slot::new(member, state, |node_id| {
+        let mut slot = Slot::new(member, state, |node_id| {
             *self.peer_indexes.entry(node_id).or_insert_with(|| {
                 self.peers.push(PeerQueue::new(node_id));
                 self.peers.len() - 1
             })
         });
+        if let Some(previous_slot) = self.slots.get(&member.replica_id) {
+            slot.inherit_observations(previous_slot, self.last_ticket);
+        }
         self.slots.insert(member.replica_id, slot);
         true
     }
@@ -127,7 +130,7 @@ impl Table {
                 slot.confirm_read_index(self.last_ticket);
             }
             *outcome = slot.get_outcome(read_ticket);
-            if *outcome != PENDING || slot.state.leader.is_none() {
+            if *outcome != PENDING || attempt.ask_without_leader(peers, slot, latch, now) {
                 continue;
             }
             if !slot.is_leader() {
@@ -213,6 +216,32 @@ impl Attempt {
                 to: observation.member.replica_id,
             });
         }
+    }
+
+    /// Returns false, and asks nobody, if the read should wait for the leader. Otherwise asks all
+    /// voters, and `latch` waits for those that have no overdue request.
+    fn ask_without_leader(
+        &mut self,
+        peers: &mut [PeerQueue],
+        slot: &mut Slot,
+        latch: &Latch,
+        now: Instant,
+    ) -> bool {
+        let is_responsive = |member| {
+            !(slot.observations.iter()).any(|observation| {
+                observation.member == member && peers[observation.peer_index].is_overdue(now)
+            })
+        };
+        if let Some(leader) = slot.state.leader
+            && (is_responsive(leader) || !slot.state.configuration.is_quorum(is_responsive))
+        {
+            return false;
+        }
+        for position in 0..slot.observations.len() {
+            let is_overdue = peers[slot.observations[position].peer_index].is_overdue(now);
+            self.ask_member(peers, slot, position, (!is_overdue).then_some(latch));
+        }
+        true
     }
 
     /// Asks voters until they form a quorum with the local replica and the leader. A dead or slow

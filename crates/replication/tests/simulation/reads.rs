@@ -67,6 +67,42 @@ fn a_silent_follower_does_not_delay_reads_until_its_failure_is_detected() {
 }
 
 #[test]
+fn a_silent_leader_does_not_delay_reads_until_its_failure_is_detected() {
+    run_cluster_test(3, 3, async |cluster| {
+        cluster.append_value(0, 7).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+        cluster.nodes[0].pause_process();
+        let (start_time, term) = (Instant::now(), cluster.get_status(1).term);
+        assert_eq!(cluster.read_values(1).await, Ok(vec![7]));
+        assert!(start_time.elapsed() < Duration::from_millis(50));
+        assert_eq!(cluster.get_status(1).term, term);
+    });
+}
+
+#[test]
+fn a_read_without_the_leader_sees_a_write_whose_commit_was_not_announced() {
+    run_cluster_test(3, 3, async |cluster| {
+        let network = cluster.simulation.get_network();
+        let block_announcement = async {
+            let last_index = cluster.get_replica(1).group.get_progress().last_index;
+            while cluster.get_replica(1).group.get_progress().last_index == last_index {
+                sleep(Duration::from_millis(1)).await;
+            }
+            (1..3).for_each(|index| network.block_link(&cluster.nodes[0], &cluster.nodes[index]));
+        };
+        cluster
+            .nodes
+            .iter()
+            .for_each(|node| node.get_disk().set_sync_latency_ms(20..=20));
+        let (_, outcome) = tokio::join!(block_announcement, cluster.append_value(0, 7));
+        outcome.unwrap();
+        let progress = cluster.get_replica(1).group.get_progress();
+        assert!(progress.commit_index < progress.last_index, "{progress:?}");
+        assert_eq!(cluster.read_values(1).await, Ok(vec![7]));
+    });
+}
+
+#[test]
 fn a_barrier_over_many_groups_takes_one_round_trip_and_is_shared_by_concurrent_reads() {
     const GROUP_COUNT: usize = 30;
     const LATENCY_MS: u64 = 1;
