@@ -28,6 +28,9 @@ fn f18_removed_replica_is_not_recreated_by_an_outdated_voter() {
         learner.abort_transfer().await;
         learner.assert_abort().await;
         drop(probe);
+        // A node may delete a replica only after it has received the map that retires it.
+        let retiring_version = scenario.load_latest_map().version;
+        wait_for_condition(|| removed_host.load_map().unwrap().version >= retiring_version).await;
 
         // The outdated voter first reaches only the node with which it had a majority.
         scenario.get_network().heal_partitions();
