@@ -21,8 +21,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::{Report, Workload, WorkloadOptions, proxy::PeerProxies, topology::retry_until_success};
 
-const NODE_COUNT: usize = 5;
-const MINORITY_NODE_COUNT: usize = 2;
+const SERVER_COUNT: usize = 5;
+const MINORITY_SERVER_COUNT: usize = 2;
 /// A fault lasts up to twice as long, so about half of them start rebuilds.
 const REBUILD_DELAY: Duration = Duration::from_secs(2);
 const G7_TIMEOUT: Duration = Duration::from_secs(2);
@@ -82,7 +82,7 @@ pub struct FaultOptions {
 
 /// Starts a cluster, and injects `options.faults` in order under the workload.
 pub async fn run_faults(options: FaultOptions) -> Result<Report> {
-    let proxies = PeerProxies::start_listeners(NODE_COUNT).await?;
+    let proxies = PeerProxies::start_listeners(SERVER_COUNT).await?;
     let launcher = ProxiedLauncher {
         launcher: LiveshardLauncher {
             binary_path: options.binary_path.clone(),
@@ -95,7 +95,7 @@ pub async fn run_faults(options: FaultOptions) -> Result<Report> {
     };
     let cluster_options = ClusterOptions {
         disk: options.disk_speed.map(|_| DISK_OPTIONS),
-        ..ClusterOptions::new(&options.directory, NODE_COUNT)
+        ..ClusterOptions::new(&options.directory, SERVER_COUNT)
     };
     let mut cluster = LocalCluster::spawn_nodes(Arc::new(launcher), cluster_options).await?;
     for node in cluster.get_nodes() {
@@ -165,7 +165,7 @@ impl Injector {
     async fn inject_faults(&mut self) -> Result<()> {
         for fault in self.options.faults.clone() {
             sleep(random_range(REBUILD_DELAY / 4..REBUILD_DELAY)).await;
-            let mut indexes = (0..NODE_COUNT).collect_vec();
+            let mut indexes = (0..SERVER_COUNT).collect_vec();
             indexes.shuffle(&mut rand::rng());
             let time_us = self.workload.recorder.get_time_us();
             let time = humantime::format_rfc3339_millis(std::time::SystemTime::now());
@@ -215,7 +215,7 @@ impl Injector {
             }
             Fault::OldDisk => self.roll_back_disk(indexes[0]).await?,
             Fault::Partition => {
-                let (minority, majority) = indexes.split_at(MINORITY_NODE_COUNT);
+                let (minority, majority) = indexes.split_at(MINORITY_SERVER_COUNT);
                 let links = iproduct!(minority, majority).flat_map(|(&a, &b)| [(a, b), (b, a)]);
                 // While a node has two ids or none, two nodes need not be a minority.
                 self.workload.wait_until_healthy().await?;
@@ -223,7 +223,7 @@ impl Injector {
                 self.check_minority_refuses_writes(minority).await?;
             }
             Fault::OneWayPartition => {
-                let links = iproduct!(0..NODE_COUNT, 0..NODE_COUNT);
+                let links = iproduct!(0..SERVER_COUNT, 0..SERVER_COUNT);
                 self.proxies
                     .set_blocked_links(links.filter(|_| rand::random_ratio(1, 3)));
             }
