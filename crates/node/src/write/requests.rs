@@ -1,6 +1,10 @@
 //! Executes the steps of a client's write on their shards.
 
-use std::{collections::VecDeque, ops::Bound};
+use std::{
+    collections::VecDeque,
+    ops::Bound,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use futures::{StreamExt, stream};
 use liveshard_model::{Error, Result, ShardId, WriteRequest};
@@ -30,21 +34,36 @@ pub(crate) async fn write_points(
     context.cluster.require_node_majority().await?;
     let mut target = context.resolve_target(name).await?;
     let mut pending_work = None;
+    // 0 until a part of the request has been applied.
+    let max_index = AtomicU64::new(0);
     loop {
         let attempt = async {
             let work = match &mut pending_work {
                 Some(work) => work,
                 None => pending_work.insert(plan_write(context, &target, request.clone()).await?),
             };
-            execute_work(context, &target, work).await
+            execute_work(context, &target, work, &max_index).await
         };
         let error = match attempt.await {
-            Ok(index) => return Ok(index),
+            Ok(()) => return Ok(max_index.load(Relaxed)),
             Err(error) => error,
         };
         // If the name is still bound to the same collection, only the refused parts are repeated.
-        let next_target = context.refresh_target(name, &target, error).await?;
+        let is_partly_applied = max_index.load(Relaxed) > 0;
+        let next_target = match error {
+            TargetError::StaleMap { .. } if is_partly_applied => {
+                let next_target = context.refresh_target(name, &target, error).await;
+                next_target.map_err(mark_as_partial)?
+            }
+            error => context.refresh_target(name, &target, error).await?,
+        };
         if next_target.collection.id != target.collection.id {
+            if is_partly_applied {
+                // A repetition would apply those parts twice, and could overwrite later writes.
+                return Err(mark_as_partial(Error::Unavailable(format!(
+                    "`{name}` was bound to another collection during the write"
+                ))));
+            }
             pending_work = None;
         }
         target = next_target;
@@ -56,21 +75,22 @@ async fn execute_work(
     context: &Context,
     target: &Target,
     pending_work: &mut PendingWork,
-) -> TargetResult<u64> {
-    let is_atomic = is_atomic(pending_work);
+    max_index: &AtomicU64,
+) -> TargetResult<()> {
+    let is_atomic = is_atomic(pending_work) && max_index.load(Relaxed) == 0;
     let mut outcomes = stream::iter(std::mem::take(pending_work))
         .map(|(shard_id, mut work)| async move {
             (
-                execute_steps(context, target, shard_id, &mut work).await,
+                execute_steps(context, target, shard_id, &mut work, max_index).await,
                 shard_id,
                 work,
             )
         })
         .buffer_unordered(MAX_CONCURRENT_SHARDS);
-    let (mut max_index, mut stale_version, mut first_error) = (0, None, None);
+    let (mut stale_version, mut first_error) = (None, None);
     while let Some((result, shard_id, work)) = outcomes.next().await {
         match result {
-            Ok(index) => max_index = max_index.max(index),
+            Ok(()) => {}
             Err(TargetError::StaleMap { minimum_version }) => {
                 stale_version = stale_version.max(Some(minimum_version));
                 pending_work.insert(shard_id, work);
@@ -82,7 +102,7 @@ async fn execute_work(
         (Some(error), _) if is_atomic => Err(error.into()),
         (Some(error), _) => Err(mark_as_partial(error).into()),
         (None, Some(minimum_version)) => Err(TargetError::StaleMap { minimum_version }),
-        (None, None) => Ok(max_index),
+        (None, None) => Ok(()),
     }
 }
 
@@ -102,13 +122,13 @@ async fn execute_steps(
     target: &Target,
     shard_id: ShardId,
     steps: &mut VecDeque<Step>,
-) -> TargetResult<u64> {
-    let mut max_index = 0;
+    max_index: &AtomicU64,
+) -> TargetResult<()> {
     while let Some(step) = steps.front_mut() {
-        max_index = max_index.max(execute_step(context, target, shard_id, step).await?);
+        execute_step(context, target, shard_id, step, max_index).await?;
         steps.pop_front();
     }
-    Ok(max_index)
+    Ok(())
 }
 
 async fn execute_step(
@@ -116,13 +136,16 @@ async fn execute_step(
     target: &Target,
     shard_id: ShardId,
     step: &mut Step,
-) -> TargetResult<u64> {
-    let propose_write = |write| {
+    max_index: &AtomicU64,
+) -> TargetResult<()> {
+    let propose_write = |write| async move {
         let command = ShardCommand::Write {
             map_version: target.map_version,
             write,
         };
-        propose_to_shard(context, target, shard_id, command)
+        let index = propose_to_shard(context, target, shard_id, command).await?;
+        max_index.fetch_max(index, Relaxed);
+        TargetResult::Ok(())
     };
     let (filter, change, start) = match step {
         Step::Write(write) => return propose_write(write.clone()).await,
@@ -132,7 +155,6 @@ async fn execute_step(
             start,
         } => (&**filter, change, start),
     };
-    let mut last_index = 0;
     loop {
         let operation = FindIds {
             filter: filter.clone(),
@@ -144,7 +166,7 @@ async fn execute_step(
             .concat();
         let is_last_batch = ids.len() < FILTER_BATCH_POINT_COUNT;
         if let Some(&last_id) = ids.last() {
-            last_index = propose_write(ShardWrite::Change {
+            propose_write(ShardWrite::Change {
                 ids,
                 filter: Some(filter.clone()),
                 change: change.clone(),
@@ -153,7 +175,7 @@ async fn execute_step(
             *start = Bound::Excluded(last_id);
         }
         if is_last_batch {
-            return Ok(last_index);
+            return Ok(());
         }
     }
 }

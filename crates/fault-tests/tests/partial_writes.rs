@@ -1,0 +1,70 @@
+//! A batch of which one shard applies its part before an alias is rebound, and the other refuses its
+//! part afterwards.
+
+use std::time::Duration;
+
+use liveshard_fault_tests::{Host, TestCluster, Workload};
+use liveshard_history::Write;
+use liveshard_model::{Alias, AliasOperation, Error, Service};
+use liveshard_simulator::run_simulation;
+use tokio::time::sleep;
+
+const ALIAS_NAME: &str = "current";
+
+async fn bind_alias(host: &Host, collection_name: &str) {
+    let operation = AliasOperation::Create(Alias {
+        alias_name: ALIAS_NAME.into(),
+        collection_name: collection_name.into(),
+    });
+    host.run_request(|node| async move { node.update_aliases(vec![operation], false).await })
+        .await
+        .unwrap();
+}
+
+fn check_partial_write(is_coordinator_map_held: bool) {
+    run_simulation(1, async move |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let old_collection = Workload::create_collection(&cluster, "old", 2, 1).await;
+        let new_collection = Workload::create_collection(&cluster, "new", 2, 3).await;
+        let shards = &cluster.get_collection("old").shards;
+        let [coordinator, delayed_host] = [0, 1].map(|index| {
+            cluster
+                .find_host(shards[index].replicas[0].node_id)
+                .unwrap()
+        });
+        let operator = cluster.get_host(3 - coordinator.index - delayed_host.index);
+        bind_alias(&operator, "old").await;
+        cluster.wait_for_convergence().await;
+
+        let failpoints = coordinator.machine.get_failpoints();
+        let _failpoint =
+            is_coordinator_map_held.then(|| failpoints.hold_failpoint("cluster.publish_map"));
+        let network = simulation.get_network();
+        network.set_link_latency_ms(&coordinator.machine, &delayed_host.machine, 200..=200);
+        let rebind_alias = async {
+            sleep(Duration::from_millis(50)).await;
+            assert!(old_collection.count_keys(&operator, None).await.unwrap() > 0);
+            bind_alias(&operator, "new").await;
+        };
+        let (alias, keys) = (Workload::new(&cluster, ALIAS_NAME), Vec::from_iter(0..16));
+        let (result, ()) = tokio::join!(
+            alias.write_keys(&coordinator, &keys, Write::Upsert(1)),
+            rebind_alias
+        );
+        assert!(
+            matches!(result, Err(Error::UnknownOutcome(_))),
+            "{result:?}"
+        );
+        assert_eq!(new_collection.count_keys(&operator, None).await, Ok(0));
+    });
+}
+
+#[test]
+fn partly_applied_batch_is_not_repeated_after_a_rebind() {
+    check_partial_write(false);
+}
+
+#[test]
+fn partly_applied_batch_is_not_reported_as_refused_when_the_map_is_late() {
+    check_partial_write(true);
+}
