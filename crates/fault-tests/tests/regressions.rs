@@ -114,6 +114,26 @@ fn disk_of_a_former_sole_voter_does_not_elect_itself() {
 }
 
 #[test]
+fn isolated_sole_voter_with_an_old_disk_serves_no_read() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = Workload::create_collection(&cluster, NAME, 1, 1).await;
+        workload.load_static_points(10).await;
+        cluster.wait_for_convergence().await;
+        let host = list_replica_hosts(&cluster).remove(0);
+        sleep(Duration::from_secs(1)).await;
+        let image = host.machine.get_disk().save_image();
+        workload.load_static_points(10).await;
+
+        simulation.get_network().isolate_nodes([&host.machine]);
+        restart_with_image(&host, &image);
+        sleep(RECOVERY_TIMEOUT).await;
+        let result = workload.count_keys(&host, None).await;
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    });
+}
+
+#[test]
 fn old_disk_is_detected_after_the_clock_was_set_back() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;

@@ -201,7 +201,8 @@ impl Stamps {
         if self.found_behind.is_cancelled() {
             false
         } else if node_id == self.transport.get_node_id() {
-            silent_peers.all(is_down)
+            // To an isolated node all peers are down, so their silence alone proves nothing.
+            2 * silent_peers.clone().count() <= peers.len() + 1 && silent_peers.all(is_down)
         } else {
             let is_dead = verification.dead_nodes.contains(&node_id) && is_down(node_id);
             (is_dead || wait_time >= self.rebuild_delay) && 2 * silent_peers.count() <= peers.len()
