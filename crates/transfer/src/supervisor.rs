@@ -192,11 +192,10 @@ impl Supervisor {
             if is_authoritative(&map, target)
                 && !self.shard.founding_replicas.contains(&self.member)
             {
-                return Err(Error::Internal(format!(
-                    "replica {} has lost its files, its log and its vote, so it cannot restart \
-                     under its id; move it to another peer or drop it",
-                    target.replica_id
-                )));
+                // A replica is published only after it has written to the WAL (G8).
+                tracing::error!("the WAL has no log and no vote of the replica, so it is outdated");
+                context.replication.mark_as_behind();
+                return pending().await;
             }
         }
         let is_obsolete = |map: &ShardMap| {
