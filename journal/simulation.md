@@ -17,10 +17,18 @@ shared, heavily loaded machine and the dev profile. Seed numbers apply only to t
 | A process that could not store its id, and a clock that was set back, gave the next process a lower id. Every group then rejected all its writes. | Convergence | The rejection names the used id, and the node exceeds it. One request fails. |
 | The disk of an earlier incarnation made its node exit as removed, and wait for an operator. | G8 | It rejoins if a member's address leads to it. |
 | A cancelled move to the trash, or a disk error of over 3 s, leaked files until the next restart. | Convergence | The reclaimer retries, and rescans the trash. |
+| An undetected old disk lacked a replica that the map had published, which then never started. | Convergence | That proves the rollback, so the node rejoins. |
 | A failed removal of a staging directory was repeated only when the group's status changed. | Convergence | It is retried every second. |
 | After a transient error at open, a replica installed a checkpoint older than its own purged log, and never started again. | Convergence | Installs require the purged index. This was fixed independently at the same time. |
 
 `crates/fault-tests/tests/regressions.rs` has a scripted test for each of the first seven.
+
+## Open defect
+
+An old disk went undetected for 7 s, until a peer with a higher stamp heard from it. By then, its node held
+a new, valid replica of a shard with two replicas. The rejoin quarantined that replica, and the shard lost
+its majority. A possible fix is to let a process whose replicas have all caught up override older stamps.
+That changes the detection protocol, and has not been tried.
 
 ## Failures that are limits of the design
 
@@ -86,4 +94,5 @@ and requires of the moving shards that no request fails.
 ## One process per seed
 
 A node's components reference each other and are freed only when the process ends. The sweep therefore
-starts one process per seed, which also survives `panic = "abort"`.
+starts one process per seed. The release profile cannot run it, because the simulator stops a node by
+unwinding; the `simulation` profile can.

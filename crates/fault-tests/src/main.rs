@@ -30,6 +30,10 @@ enum Arguments {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
+    anyhow::ensure!(
+        cfg!(panic = "unwind"),
+        "the simulator requires unwinding; build with `--profile simulation`"
+    );
     match Arguments::parse() {
         Arguments::Replay { seed } => {
             println!("{:?}", liveshard_fault_tests::run_random_faults(seed))
