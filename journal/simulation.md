@@ -43,10 +43,6 @@ These were not fixed. The test's fault model now excludes them.
   of half of its peers, and the empty nodes cannot join without it. Nothing wrong is served, but an
   operator is needed.
 
-One more limit comes from reading the code. A batch over several shards that races with a rebind is
-repeated whole in the new collection, so part of it can be applied in both. The rebind checks send
-single-key writes.
-
 ## Planted bugs
 
 Each bug was planted temporarily, and seeds ran in order from 0.
