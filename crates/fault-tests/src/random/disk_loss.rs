@@ -3,7 +3,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_model::{NodeId, Service};
+use liveshard_model::{Error, NodeId, Service};
+use liveshard_node::Node;
 use liveshard_shard_map::{Replica, Shard};
 use liveshard_simulator::DiskImage;
 use tokio::time::sleep;
@@ -114,7 +115,13 @@ impl Run {
     /// A collection that is created on fewer than three nodes, after one of them has lost its disk
     /// and before the cluster knows, never has a majority. The operator deletes it.
     pub(super) async fn delete_collections_founded_on_lost_disks(&self) {
-        for collection in self.cluster.load_latest_map().collections.values() {
+        // A creation with an unknown outcome can commit once the metadata group has a leader again.
+        let read_map = async |node: Arc<Node>| match node.get_cluster() {
+            Some(cluster) => cluster.read_linearizable_map().await,
+            None => Err(Error::Unavailable("the node has not joined".into())),
+        };
+        let map = self.cluster.retry_request(read_map).await;
+        for collection in map.collections.values() {
             let lacks_majority = |shard: &Arc<Shard>| {
                 shard.replicas == shard.founding_replicas
                     && !self.has_intact_majority(&shard.replicas, None)
