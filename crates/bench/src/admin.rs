@@ -31,6 +31,18 @@ pub struct Transfer {
     pub from: u64,
     pub to: u64,
     pub comment: Option<String>,
+    /// Only liveshard reports this field and the following ones.
+    stage: Option<String>,
+    #[serde(default)]
+    pub staged_bytes: u64,
+    #[serde(default)]
+    pub total_bytes: u64,
+}
+
+impl Transfer {
+    pub fn is_queued(&self) -> bool {
+        self.stage.as_deref() == Some("queued")
+    }
 }
 
 /// The collection's replicas and transfers, as known to the node `peer_id`.
@@ -67,6 +79,7 @@ impl Placement {
 pub struct AdminClient {
     client: reqwest::Client,
     base_url: String,
+    timeout: Option<Duration>,
 }
 
 impl AdminClient {
@@ -79,10 +92,17 @@ impl AdminClient {
             client: reqwest::Client::builder()
                 .no_proxy()
                 .default_headers(headers)
-                .timeout(REQUEST_TIMEOUT)
                 .build()?,
             base_url: base_url.trim_end_matches('/').into(),
+            timeout: Some(REQUEST_TIMEOUT),
         })
+    }
+
+    pub fn without_timeout(self) -> Self {
+        Self {
+            timeout: None,
+            ..self
+        }
     }
 
     /// Returns the `result` field of a successful response.
@@ -94,6 +114,9 @@ impl AdminClient {
     ) -> Result<Value> {
         let url = format!("{}{path}", self.base_url);
         let mut request = self.client.request(method.clone(), &url);
+        if let Some(timeout) = self.timeout {
+            request = request.timeout(timeout);
+        }
         if let Some(body) = body {
             request = request.json(&body);
         }
@@ -143,6 +166,12 @@ impl AdminClient {
         self.send_collection_request(Method::PATCH, "", Some(body))
             .await
             .map(drop)
+    }
+
+    pub async fn get_metadata_leader_id(&self) -> Result<u64> {
+        let cluster = self.send_request(Method::GET, "/cluster", None).await?;
+        let leader_id = cluster["raft_info"]["leader"].as_u64();
+        leader_id.with_context(|| format!("no leader in {cluster}"))
     }
 
     pub async fn list_peer_ids(&self) -> Result<Vec<u64>> {

@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use liveshard_testkit::{
-    ClusterOptions, DiskOptions, DiskSpeed, DiskTraffic, Launcher, LiveshardLauncher, LocalCluster,
-    LocalNode, ResourceUsage, ThrottledDisk, list_allowed_cpus, wait_until,
+    CacheEvictor, ClusterOptions, DiskOptions, DiskSpeed, DiskTraffic, Launcher, LiveshardLauncher,
+    LocalCluster, LocalNode, ResourceUsage, ThrottledDisk, list_allowed_cpus, wait_until,
 };
+use parking_lot::Mutex;
 use tempfile::TempDir;
 
-use crate::admin::AdminClient;
+use crate::admin::{AdminClient, Placement};
 use crate::options::{DeploymentOptions, System};
 use crate::qdrant::QdrantLauncher;
 
@@ -30,7 +32,8 @@ pub fn assign_cpus(options: &DeploymentOptions) -> Result<(Vec<Vec<usize>>, &'st
     let Some(cpus_per_node) = options.cpus_per_node else {
         return Ok((Vec::new(), &ALLOWED_CPUS));
     };
-    let server_cpu_count = cpus_per_node.saturating_mul(options.node_count).get();
+    let node_count = options.node_count.saturating_add(options.spare_node_count);
+    let server_cpu_count = cpus_per_node.saturating_mul(node_count).get();
     ensure!(
         server_cpu_count < ALLOWED_CPUS.len(),
         "the nodes need {server_cpu_count} CPUs and the benchmark needs 1, but {} are available",
@@ -50,6 +53,8 @@ pub struct Deployment {
     pub grpc_urls: Vec<String>,
     /// One client per node, by node index.
     pub admins: Vec<AdminClient>,
+    /// One per disk while the disks are throttled. Dropped before `cluster`, whose files they open.
+    evictors: Mutex<Vec<CacheEvictor>>,
     /// `None` for a cluster that was already running. Dropped before `_directory`.
     pub cluster: Option<LocalCluster>,
     _directory: Option<TempDir>,
@@ -66,6 +71,7 @@ impl Deployment {
                     .iter()
                     .map(|url| AdminClient::new(url, options.api_key.as_deref()))
                     .collect::<Result<_>>()?,
+                evictors: Mutex::default(),
                 cluster: None,
                 _directory: None,
                 options,
@@ -115,27 +121,72 @@ impl Deployment {
                 .map(LocalNode::get_grpc_url)
                 .collect(),
             admins,
+            evictors: Mutex::default(),
             cluster: Some(cluster),
             _directory: Some(directory),
             options,
         })
     }
 
+    /// The load sends no requests to these nodes.
+    pub async fn add_spare_nodes(&mut self, rack: Option<&str>) -> Result<()> {
+        let cluster = self.cluster.as_mut().expect("the options name a binary");
+        cluster
+            .add_nodes(self.options.spare_node_count, rack)
+            .await?;
+        for node in &cluster.get_nodes()[self.admins.len()..] {
+            self.admins.push(AdminClient::new(
+                &node.get_http_url(),
+                self.options.api_key.as_deref(),
+            )?);
+        }
+        Ok(())
+    }
+
+    pub fn get_node_mut(&mut self, node_index: usize) -> &mut LocalNode {
+        let cluster = self.cluster.as_mut().expect("the options name a binary");
+        &mut cluster.get_nodes_mut()[node_index]
+    }
+
+    /// Returns each node's view of the collection, by node index.
+    pub async fn list_placements(&self) -> Result<Vec<Placement>> {
+        try_join_all(self.admins.iter().map(AdminClient::get_placement)).await
+    }
+
     /// Writes dirty pages first, so that a window does not measure the writeback of the ingestion.
     pub fn throttle_disks(&self) -> Result<()> {
-        let speed = self
-            .options
-            .disk_mib_per_second
-            .map(|mib_per_second| DiskSpeed {
-                bytes_per_second: u64::from(mib_per_second.get()) << 20,
-                operations_per_second: self.options.disk_iops.get(),
-            });
-        self.iter_disks()
-            .try_for_each(|disk| disk.sync_filesystem().map(|()| disk.set_speed(speed)))
+        let mut evictors = Vec::new();
+        for disk in self.iter_disks() {
+            disk.sync_filesystem()?;
+            disk.set_speed(self.compute_disk_speed(1));
+            let interval = self.options.eviction_interval;
+            evictors.extend(
+                interval.map(|interval| CacheEvictor::new(disk.get_mount_point().into(), interval)),
+            );
+        }
+        *self.evictors.lock() = evictors;
+        Ok(())
     }
 
     pub fn unthrottle_disks(&self) {
+        self.evictors.lock().clear();
         self.iter_disks().for_each(|disk| disk.set_speed(None));
+    }
+
+    pub fn slow_disk(&self, node_index: usize, slowdown_factor: u32) {
+        let disk = self
+            .iter_disks()
+            .nth(node_index)
+            .expect("the node has a throttled disk");
+        disk.set_speed(self.compute_disk_speed(slowdown_factor));
+    }
+
+    fn compute_disk_speed(&self, slowdown_factor: u32) -> Option<DiskSpeed> {
+        let bytes_per_second = u64::from(self.options.disk_mib_per_second?.get()) << 20;
+        Some(DiskSpeed {
+            bytes_per_second: bytes_per_second / u64::from(slowdown_factor),
+            operations_per_second: self.options.disk_iops.get().div_ceil(slowdown_factor),
+        })
     }
 
     /// Returns one entry per node, or none without throttled disks.

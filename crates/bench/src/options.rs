@@ -51,6 +51,9 @@ pub(crate) struct DeploymentOptions {
     /// Number of server processes
     #[arg(long = "nodes", default_value = "6")]
     pub node_count: NonZeroUsize,
+    /// Number of empty nodes that `rebuild` adds to the failed node's rack before the load
+    #[arg(long = "spare-nodes", default_value_t = 0, requires = "binary_path")]
+    pub spare_node_count: usize,
     /// Spread the nodes over this many racks; 0 names no racks
     #[arg(long = "racks", default_value_t = 0)]
     pub rack_count: usize,
@@ -63,6 +66,9 @@ pub(crate) struct DeploymentOptions {
     /// Operations per second of each throttled disk
     #[arg(long, default_value = "20000", requires = "disk_mib_per_second")]
     pub disk_iops: NonZeroU32,
+    /// Evict each data file from the page cache once per interval, as too little memory would
+    #[arg(long, requires = "disk_mib_per_second", value_parser = humantime::parse_duration)]
+    pub eviction_interval: Option<Duration>,
     /// Parent of the temporary directory that holds the nodes' data
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     pub work_directory: PathBuf,

@@ -75,15 +75,15 @@ pub fn build_collection_settings() -> [(String, Value); 3] {
     ]
 }
 
-/// Performs the operator's next step, if any: removes the failed peer, or requests one replica.
+/// Performs the operator's next step, if any: removes a failed peer, or requests one replica.
 pub async fn advance_repair(
     admin: &AdminClient,
     placement: &Placement,
-    failed_peer_id: u64,
+    failed_peer_ids: &[u64],
     replication_factor: usize,
 ) -> Result<()> {
     let peer_ids = admin.list_peer_ids().await?;
-    if peer_ids.contains(&failed_peer_id) {
+    if let Some(failed_peer_id) = failed_peer_ids.iter().find(|id| peer_ids.contains(id)) {
         // A proposal sent to a dead leader is lost; the default timeout would delay the retry by 10 s.
         let path = format!("/cluster/peer/{failed_peer_id}?force=true&timeout=2");
         admin.send_request(Method::DELETE, &path, None).await?;

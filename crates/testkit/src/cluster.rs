@@ -80,18 +80,23 @@ impl LocalCluster {
             options,
             launcher,
         };
-        cluster.spawn_additional_nodes(node_count).await?;
+        cluster.spawn_additional_nodes(node_count, None).await?;
         Ok(cluster)
     }
 
     /// Starts `node_count` more nodes with the next indexes, and waits until they are ready.
-    pub async fn add_nodes(&mut self, node_count: usize) -> Result<()> {
+    /// `rack` replaces the rack that their indexes imply.
+    pub async fn add_nodes(&mut self, node_count: usize, rack: Option<&str>) -> Result<()> {
         let first_index = self.nodes.len();
-        self.spawn_additional_nodes(node_count).await?;
+        self.spawn_additional_nodes(node_count, rack).await?;
         wait_until_nodes_ready(self.nodes[first_index..].iter_mut().collect()).await
     }
 
-    async fn spawn_additional_nodes(&mut self, node_count: usize) -> Result<()> {
+    async fn spawn_additional_nodes(
+        &mut self,
+        node_count: usize,
+        rack: Option<&str>,
+    ) -> Result<()> {
         let options = &self.options;
         let first_index = self.nodes.len();
         let mut configs: Vec<_> = self.nodes.iter().map(|node| node.config.clone()).collect();
@@ -117,9 +122,9 @@ impl LocalCluster {
                 http_address: ports[0].address,
                 grpc_address: ports[1].address,
                 peer_address: ports[2].address,
-                rack: index
+                rack: rack.map(String::from).or(index
                     .checked_rem(options.rack_count)
-                    .map(|rack| format!("rack-{rack}")),
+                    .map(|rack| format!("rack-{rack}"))),
                 cpus: options.cpus_by_node.get(index).cloned().unwrap_or_default(),
             });
             resources.push((index, ports, disk));

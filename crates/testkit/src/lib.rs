@@ -4,6 +4,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "never simulated")]
 
+mod cache_evictor;
 mod cluster;
 mod disk;
 mod launcher;
@@ -12,6 +13,7 @@ mod ports;
 mod process;
 mod wait;
 
+pub use cache_evictor::CacheEvictor;
 pub use cluster::{ClusterOptions, LocalCluster};
 pub use disk::{DiskOptions, DiskSpeed, DiskTraffic, ThrottledDisk};
 pub use launcher::{Launcher, LiveshardLauncher, NodeConfig};

@@ -1,0 +1,136 @@
+//! The options of the `rebuild` scenario.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+
+use crate::options::{CommonOptions, System};
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(super) enum Fault {
+    /// SIGKILL: the node's connections are reset
+    Kill,
+    /// SIGSTOP: the node's connections stay open and silent
+    Pause,
+    /// Move all replicas off the node
+    Drain,
+    /// Add a replica of shard 0 from a snapshot that was taken before the load
+    RestoreSnapshot,
+    /// Restore a backup of the collection into a second collection
+    RestoreBackup,
+    /// Restart each node with SIGTERM, as soon as the previous one is ready
+    RollingRestart,
+    /// Add points until the codebook is outgrown, and measure until the collection is reindexed
+    Retrain,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub(super) enum TransferFault {
+    KillSource,
+    KillTarget,
+    KillMetadataLeader,
+    /// Make the disk of a transfer's source 10 times slower
+    SlowSource,
+    /// Make the disk of a transfer's target 10 times slower
+    SlowTarget,
+}
+
+#[derive(Clone, clap::Parser, Serialize)]
+#[command(args_override_self = true)]
+pub struct RebuildOptions {
+    /// Searches per second, in equal shares without a filter and with each of --filters
+    #[arg(long, default_value = "200")]
+    pub(super) search_rate: NonZeroU32,
+    /// Duration of the window before the fault
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    pub(super) steady_duration: Duration,
+    /// The failure or operation that starts the second window
+    #[arg(long, value_enum, default_value = "kill")]
+    pub(super) fault: Fault,
+    /// Index of the node to kill, pause or drain [default: the first node with the most replicas]
+    #[arg(long = "failed-node")]
+    pub(super) failed_node_index: Option<usize>,
+    /// Kill, pause or drain all nodes in the rack of --failed-node
+    #[arg(long = "whole-rack")]
+    pub(super) is_whole_rack: bool,
+    /// A second fault, during the transfers
+    #[arg(long, value_enum)]
+    pub(super) transfer_fault: Option<TransferFault>,
+    /// Time from the first transfer until --transfer-fault
+    #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
+    pub(super) transfer_fault_delay: Duration,
+    /// Time from a node's failure until the rebuild may start
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    pub(super) rebuild_delay: Duration,
+    /// End the run when the rebuild would start, to measure the effect of the lost capacity alone
+    #[arg(long = "control", conflicts_with = "transfer_fault")]
+    pub(super) is_control: bool,
+    /// Time from the fault after which the run fails if redundancy is not restored
+    #[arg(long, default_value = "30m", value_parser = humantime::parse_duration)]
+    pub(super) rebuild_timeout: Duration,
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub common: CommonOptions,
+}
+
+impl RebuildOptions {
+    pub(super) fn validate_options(&self) -> Result<()> {
+        let deployment = &self.common.deployment;
+        let node_count = deployment.node_count.get();
+        let replication_factor = self.common.collection.replication_factor.get();
+        ensure!(
+            deployment.binary_path.is_some(),
+            "this scenario stops a process, so it requires --binary"
+        );
+        ensure!(
+            (2..node_count).contains(&replication_factor),
+            "--replication-factor is {replication_factor}, expected at least 2 and less than --nodes {node_count}"
+        );
+        if let Some(index) = self.failed_node_index {
+            ensure!(
+                index < node_count,
+                "--failed-node is {index}, expected less than --nodes {node_count}"
+            );
+        }
+        ensure!(
+            !self.is_whole_rack || deployment.rack_count >= 2,
+            "--racks is {}, expected at least 2 with --whole-rack",
+            deployment.rack_count
+        );
+        let is_node_failure = matches!(self.fault, Fault::Kill | Fault::Pause);
+        ensure!(
+            is_node_failure || !self.is_control,
+            "--control requires --fault kill or pause"
+        );
+        ensure!(
+            deployment.system == System::Liveshard
+                || (is_node_failure && self.transfer_fault.is_none()),
+            "--system qdrant supports only --fault kill or pause, without --transfer-fault"
+        );
+        if let Some(fault) = self.transfer_fault {
+            ensure!(
+                is_node_failure || self.fault == Fault::Drain,
+                "--transfer-fault requires --fault kill, pause or drain"
+            );
+            ensure!(
+                deployment.disk_mib_per_second.is_some()
+                    || !matches!(fault, TransferFault::SlowSource | TransferFault::SlowTarget),
+                "a slow disk requires --disk-mib-per-second"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the number of seconds after the fault in which clients may not have noticed it yet.
+    pub(super) fn get_failover_seconds(&self) -> usize {
+        match self.fault {
+            Fault::Kill => 1,
+            Fault::Pause => 1 + self.common.traffic.request_timeout.as_secs() as usize,
+            _ => 0,
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! The figures of the `rebuild` scenario. `docs/benchmarks.md` defines them.
+
+use std::fmt;
+use std::ops::Range;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use liveshard_testkit::DiskTraffic;
+use serde::Serialize;
+
+use super::monitor::TargetHistory;
+use super::options::RebuildOptions;
+use crate::benchmark::{Report, RunReport, WindowReport};
+use crate::deployment::Deployment;
+use crate::requests::SearchEffort;
+use crate::statistics::WindowSummary;
+
+const MIB: f64 = (1 << 20) as f64;
+
+/// The traffic of one node's throttled disk during a window.
+#[derive(Serialize)]
+pub(super) struct DiskReport {
+    read_bytes: u64,
+    written_bytes: u64,
+}
+
+impl DiskReport {
+    pub fn list_traffic_since(earlier: &[DiskTraffic], deployment: &Deployment) -> Vec<Self> {
+        std::iter::zip(earlier, deployment.list_disk_traffic())
+            .map(|(before, after)| Self {
+                read_bytes: after.read_bytes - before.read_bytes,
+                written_bytes: after.written_bytes - before.written_bytes,
+            })
+            .collect()
+    }
+}
+
+/// The replicas that one node received. Qdrant reports no sizes, so its `replica_mib` is 0.
+#[derive(Serialize)]
+pub(super) struct TargetReport {
+    node_index: usize,
+    replica_count: usize,
+    replica_mib: f64,
+    /// From the start of a transfer to its end, so it includes catch-up and cutover.
+    mib_per_second: f64,
+    /// `mib_per_second` divided by the bandwidth that the disk had left in the steady window.
+    spare_bandwidth_share: Option<f64>,
+    /// The bytes written beyond the rate of the steady window, divided by the replicas' size.
+    write_amplification: Option<f64>,
+    /// The peak growth of the resident set while the first replicas were staged.
+    staging_memory_mib: f64,
+}
+
+impl TargetReport {
+    /// `disk` and `windows` are for the steady window and for the window after the fault.
+    pub fn new(
+        options: &RebuildOptions,
+        node_index: usize,
+        history: &TargetHistory,
+        disk: Option<(&DiskReport, &DiskReport)>,
+        windows: [&WindowSummary; 2],
+    ) -> Self {
+        let [steady_seconds, rebuild_seconds] = windows.map(|window| window.duration_seconds);
+        let replica_mib = history.replica_bytes_by_shard.values().sum::<u64>() as f64 / MIB;
+        let mib_per_second = replica_mib / history.transfer_duration.as_secs_f64();
+        let bandwidth = options.common.deployment.disk_mib_per_second;
+        let resident_bytes = &history.resident_bytes;
+        Self {
+            node_index,
+            replica_count: history.replica_bytes_by_shard.len(),
+            replica_mib,
+            mib_per_second,
+            spare_bandwidth_share: disk.zip(bandwidth).map(|((steady, _), bandwidth)| {
+                let used_mib = (steady.read_bytes + steady.written_bytes) as f64 / MIB;
+                mib_per_second / (f64::from(bandwidth.get()) - used_mib / steady_seconds)
+            }),
+            write_amplification: disk.map(|(steady, rebuild)| {
+                let usual_bytes = steady.written_bytes as f64 / steady_seconds * rebuild_seconds;
+                (rebuild.written_bytes as f64 - usual_bytes) / MIB / replica_mib
+            }),
+            staging_memory_mib: resident_bytes
+                .iter()
+                .max()
+                .map_or(0, |peak| peak - resident_bytes[0]) as f64
+                / MIB,
+        }
+    }
+}
+
+impl fmt::Display for TargetReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{} replicas, {:.0} MiB at {:.1} MiB/s",
+            self.replica_count, self.replica_mib, self.mib_per_second
+        )?;
+        if let Some((share, amplification)) =
+            self.spare_bandwidth_share.zip(self.write_amplification)
+        {
+            let percentage = 100.0 * share;
+            write!(
+                formatter,
+                " ({percentage:.0}% of spare bandwidth), {amplification:.2}x written"
+            )?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the latency of the slowest write in the seconds that overlap `cutover_intervals`.
+pub(super) fn find_slowest_cutover_write_ms(
+    window: &WindowSummary,
+    started_at: Instant,
+    cutover_intervals: &[Range<Instant>],
+) -> Option<f64> {
+    let to_second =
+        |time: Instant| ((time - started_at).as_secs() as usize).min(window.timeline.len() - 1);
+    cutover_intervals
+        .iter()
+        .flat_map(|interval| &window.timeline[to_second(interval.start)..=to_second(interval.end)])
+        .map(|second| second.writes.max_ms)
+        .reduce(f64::max)
+}
+
+#[derive(Serialize)]
+pub struct RebuildReport {
+    pub(super) options: RebuildOptions,
+    #[serde(flatten)]
+    pub(super) run: RunReport,
+    pub(super) effort: SearchEffort,
+    /// From the fault, including the rebuild delay. Infinite after a timeout.
+    pub(super) seconds_until_redundancy: f64,
+    pub(super) search_p99_ratio: f64,
+    pub(super) write_p99_ratio: f64,
+    pub(super) worst_second_after_failover_ms: f64,
+    /// An upper bound on the pause of writes at a cutover.
+    pub(super) slowest_cutover_write_ms: Option<f64>,
+    pub(super) max_concurrent_transfer_count: usize,
+    /// For each collection change, the time until all live nodes showed it. Infinite if it failed.
+    pub(super) collection_change_ms: Vec<f64>,
+    pub(super) targets: Vec<TargetReport>,
+    pub(super) steady_disks: Vec<DiskReport>,
+    pub(super) disks: Vec<DiskReport>,
+    pub(super) steady: WindowReport,
+    pub(super) rebuild: WindowReport,
+}
+
+impl RebuildReport {
+    pub fn get_failed_request_count(&self) -> usize {
+        let failed_changes = self
+            .collection_change_ms
+            .iter()
+            .filter(|duration| duration.is_infinite());
+        self.run.failed_request_count + failed_changes.count()
+    }
+}
+
+impl Report for RebuildReport {
+    fn check_success(&self) -> Result<()> {
+        self.run.check_violations()?;
+        ensure!(
+            self.seconds_until_redundancy.is_finite(),
+            "redundancy was not restored within {:?}",
+            self.options.rebuild_timeout
+        );
+        Ok(())
+    }
+}
+
+impl fmt::Display for RebuildReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (steady, rebuild) = (&self.steady.traffic, &self.rebuild.traffic);
+        writeln!(formatter, "Before the fault     {}", self.steady)?;
+        writeln!(formatter, "Fault to redundancy  {}", self.rebuild)?;
+        writeln!(
+            formatter,
+            "Search p99 ratio     {:.2}x",
+            self.search_p99_ratio
+        )?;
+        writeln!(
+            formatter,
+            "Worst 1-second p99   {:.1} ms ({:.1} ms before the fault)",
+            rebuild.worst_second_search_p99_ms, steady.worst_second_search_p99_ms
+        )?;
+        writeln!(
+            formatter,
+            "Longest stall        {:.1} ms ({:.1} ms before the fault)",
+            rebuild.longest_search_stall_ms, steady.longest_search_stall_ms
+        )?;
+        if self.options.is_control {
+            return write!(formatter, "{}", self.run);
+        }
+        writeln!(
+            formatter,
+            "Time to redundancy   {:.1} s, with up to {} concurrent transfers",
+            self.seconds_until_redundancy, self.max_concurrent_transfer_count
+        )?;
+        for target in self
+            .targets
+            .iter()
+            .filter(|target| target.replica_mib > 0.0)
+        {
+            writeln!(
+                formatter,
+                "Received by node {:<3} {target}",
+                target.node_index
+            )?;
+        }
+        if let Some(slowest_ms) = self.collection_change_ms.iter().copied().reduce(f64::max) {
+            let change_count = self.collection_change_ms.len();
+            writeln!(
+                formatter,
+                "Collection change    on all live nodes in {slowest_ms:.1} ms (slowest of {change_count})"
+            )?;
+        }
+        write!(formatter, "{}", self.run)
+    }
+}

@@ -1,0 +1,133 @@
+#!/usr/bin/env python3
+"""Run named scenarios of `liveshard-bench rebuild`, and print their figures as a Markdown table.
+
+Requires root, for the throttled disks. Arguments after `--` are passed to every run, and replace
+the scenario's own values. Without scenario names, it only tabulates the existing reports.
+"""
+
+import argparse
+import json
+import math
+import subprocess
+import sys
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any
+
+Report = dict[str, Any]
+
+RELEASE_DIRECTORY = Path(__file__).resolve().parent.parent / "target" / "release"
+COMMON_ARGUMENTS = (
+    "--nodes=6 --shards=12 --points=600000 --cpus-per-node=1 --disk-mib-per-second=20 "
+    "--search-rate=500 --rebuild-timeout=10m --work-directory=/dev/shm"
+)
+RACK_REPLACEMENT = "--fault=drain --whole-rack --nodes=15 --racks=3 --spare-nodes=5 --shards=20"
+EVICTION = "--eviction-interval=10s --disk-mib-per-second=60"
+SCENARIOS = {
+    "control": "--control --rebuild-delay=30s",
+    "kill": "",
+    "kill-2gb": "--shards=2 --points=660000 --dimension=1536 --cpus-per-node=2",
+    "kill-evicted": EVICTION,
+    "pause": "--fault=pause",
+    "kill-rack": "--whole-rack --racks=3",
+    "replace-rack": RACK_REPLACEMENT,
+    "replace-rack-evicted": f"{RACK_REPLACEMENT} {EVICTION}",
+    "snapshot-2gb": (
+        "--fault=restore-snapshot --nodes=4 --shards=1 --points=330000 --dimension=1536 "
+        "--cpus-per-node=2 --disk-mib-per-second=16"
+    ),
+    "backup": "--fault=restore-backup",
+    "kill-source": "--fault=drain --transfer-fault=kill-source",
+    "kill-target": "--fault=drain --transfer-fault=kill-target",
+    "kill-leader": "--fault=drain --transfer-fault=kill-metadata-leader --failed-node=1",
+    "slow-source": "--transfer-fault=slow-source",
+    "slow-target": "--transfer-fault=slow-target",
+    "restart": "--fault=rolling-restart --rebuild-delay=1m",
+    "retrain": "--fault=retrain --points=200000",
+}
+
+
+def list_target_values(report: Report, name: str) -> list[float]:
+    return [target[name] for target in report["targets"] if target["replica_mib"] > 0]
+
+
+def get_steady_p99_ms(report: Report) -> float:
+    return float(report["steady"]["searches"]["p99_ms"] or math.inf)
+
+
+def compute_worst_second_ratio(report: Report) -> float:
+    return (report["worst_second_after_failover_ms"] or math.inf) / get_steady_p99_ms(report)
+
+
+Column = tuple[Callable[[Iterable[float]], float], str, Callable[[Report], Iterable[float | None]]]
+# The function that selects the worst value, its format, and the values of one run.
+COLUMNS: dict[str, Column] = {
+    "Steady p99, ms": (max, ".1f", lambda run: [get_steady_p99_ms(run)]),
+    "Search p99 ratio": (max, ".2f", lambda run: [run["search_p99_ratio"]]),
+    "Worst second ratio": (max, ".1f", lambda run: [compute_worst_second_ratio(run)]),
+    "Write p99 ratio": (max, ".2f", lambda run: [run["write_p99_ratio"]]),
+    "Failed": (sum, ".0f", lambda run: [run["failed_request_count"]]),
+    "Stall, ms": (max, ".0f", lambda run: [run["rebuild"]["longest_search_stall_ms"]]),
+    "Cutover write, ms": (max, ".0f", lambda run: filter(None, [run["slowest_cutover_write_ms"]])),
+    "Change, ms": (max, ".0f", lambda run: run["collection_change_ms"]),
+    "Seconds": (max, ".0f", lambda run: [run["seconds_until_redundancy"]]),
+    "Bandwidth": (min, ".0%", lambda run: list_target_values(run, "spare_bandwidth_share")),
+    "Written": (max, ".2f", lambda run: list_target_values(run, "write_amplification")),
+    "Memory, MiB": (max, ".0f", lambda run: list_target_values(run, "staging_memory_mib")),
+}
+
+
+def run_scenario(name: str, output_directory: Path, extra_arguments: list[str]) -> None:
+    run_index = len(list(output_directory.glob(f"{name}.*.log")))
+    prefix = output_directory / f"{name}.{run_index}"
+    command = [
+        str(RELEASE_DIRECTORY / "liveshard-bench"),
+        "rebuild",
+        f"--binary={RELEASE_DIRECTORY / 'liveshard'}",
+        f"--output={prefix}.json",
+        *f"{COMMON_ARGUMENTS} {SCENARIOS[name]}".split(),
+        *extra_arguments,
+    ]
+    with Path(f"{prefix}.log").open("x") as log:
+        subprocess.run(command, stdout=log, stderr=log, check=True)
+
+
+def format_cell(column: Column, reports: list[Report]) -> str:
+    select_worst, number_format, list_values = column
+    # JSON has no infinity, so the benchmark writes null.
+    values = [math.inf if value is None else value for run in reports for value in list_values(run)]
+    return format(select_worst(values), number_format) if values else ""
+
+
+def print_table(output_directory: Path) -> None:
+    reports_by_scenario = defaultdict(list)
+    for path in sorted(output_directory.glob("*.json")):
+        if content := path.read_text():
+            reports_by_scenario[path.name.split(".")[0]].append(json.loads(content))
+        else:
+            print(f"{path} is empty: its run is unfinished or has failed", file=sys.stderr)
+    rows = [["Scenario", "Runs", *COLUMNS], ["---"] * (2 + len(COLUMNS))]
+    for name, reports in reports_by_scenario.items():
+        cells = [format_cell(column, reports) for column in COLUMNS.values()]
+        rows.append([name, str(len(reports)), *cells])
+    for row in rows:
+        print("|", " | ".join(row), "|")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path, help="receives a report and a log per run")
+    parser.add_argument("scenarios", nargs="*", help=f"any of: {', '.join(SCENARIOS)}")
+    separator_index = [*sys.argv, "--"].index("--")
+    arguments = parser.parse_args(sys.argv[1:separator_index])
+    if unknown_names := set(arguments.scenarios) - set(SCENARIOS):
+        parser.error(f"unknown scenarios: {', '.join(sorted(unknown_names))}")
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    for name in arguments.scenarios:
+        run_scenario(name, arguments.output_directory, sys.argv[separator_index + 1 :])
+    print_table(arguments.output_directory)
+
+
+if __name__ == "__main__":
+    main()
