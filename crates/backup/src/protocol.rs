@@ -84,12 +84,9 @@ async fn read_range(Repository { runtime, .. }: Repository, request: ReadRange) 
         get_file_path(request.snapshot_id, request.hash),
         request.range,
     );
-    let reader = runtime
-        .get_bulk_io()
-        .open_reader(&path, BulkClass::Transfer)
-        .await?;
-    Ok(reader
-        .read_at(range.start, (range.end - range.start) as usize)
+    let bulk_io = runtime.get_bulk_io();
+    Ok(bulk_io
+        .read_range(&path, range, BulkClass::Transfer)
         .await?)
 }
 

@@ -3,7 +3,7 @@
 //! They use [`IoPriority::Bulk`], so the disk splits them into small requests and paces them behind
 //! foreground I/O. See `journal/bulk-io-pacing.md`.
 
-use std::{io, mem, num::NonZeroU64, path::Path, sync::Arc, time::Duration};
+use std::{io, mem, num::NonZeroU64, ops::Range, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -103,10 +103,28 @@ impl BulkIo {
         })
     }
 
-    /// Reads a whole file, bypassing the page cache.
+    /// Reads `range` from the page cache if all of it is there, and otherwise bypasses the cache.
+    pub async fn read_range(
+        &self,
+        path: &Path,
+        range: Range<u64>,
+        class: BulkClass,
+    ) -> io::Result<Bytes> {
+        let mut source = self
+            .open_file(path, OpenMode::Read, class, CachePolicy::Retain)
+            .await?;
+        if !source.file.is_cached(range.clone()).await? {
+            source = self.open_reader(path, class).await?.source;
+        }
+        source
+            .read_at(range.start, (range.end - range.start) as usize)
+            .await
+    }
+
+    /// Like [`Self::read_range`], for a whole file that is not replaced during the call.
     pub async fn read_file(&self, path: &Path, class: BulkClass) -> io::Result<Bytes> {
-        let reader = self.open_reader(path, class).await?;
-        reader.read_at(0, reader.get_len() as usize).await
+        let length = self.open_reader(path, class).await?.get_len();
+        self.read_range(path, 0..length, class).await
     }
 
     /// Loads `path` into the page cache.
@@ -116,9 +134,10 @@ impl BulkIo {
             .await?;
         let length = source.file.get_len().await?;
         for offset in (0..length).step_by(BUFFER_BYTES) {
-            source
-                .read_at(offset, BUFFER_BYTES.min((length - offset) as usize))
-                .await?;
+            let end = length.min(offset + BUFFER_BYTES as u64);
+            if !source.file.is_cached(offset..end).await? {
+                source.read_at(offset, (end - offset) as usize).await?;
+            }
         }
         Ok(())
     }

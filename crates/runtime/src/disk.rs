@@ -138,6 +138,11 @@ pub trait File: Send + Sync {
     /// Returns the content of each byte range, in order. Cache misses are read in parallel.
     async fn read_batch(&self, ranges: &[Range<u64>]) -> io::Result<Vec<Bytes>>;
 
+    /// Returns whether all of `range` is known to be in the page cache. Starts no read.
+    async fn is_cached(&self, _range: Range<u64>) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// Writes all of `data`, extending the file if necessary.
     async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()>;
 

@@ -47,6 +47,26 @@ async fn second_user_of_a_data_directory_is_refused() {
 }
 
 #[tokio::test]
+async fn bulk_read_does_not_change_whether_a_range_is_cached() {
+    let (runtime, _directory) = create_runtime();
+    let (path, content) = (Path::new("file"), generate_content(100_000));
+    for cache_policy in [CachePolicy::Bypass, CachePolicy::Retain] {
+        write_bulk_file(&runtime, path, &content, cache_policy).await;
+        let file = runtime.get_disk().open_file(path).await.unwrap();
+        // On tmpfs, a file is cached under either policy.
+        let was_cached = file.is_cached(5_000..90_000).await.unwrap();
+        assert!(was_cached || cache_policy == CachePolicy::Bypass);
+        let data = runtime
+            .get_bulk_io()
+            .read_range(path, 5_000..90_000, CLASS)
+            .await;
+        assert!(data.unwrap() == content[5_000..90_000]);
+        assert_eq!(file.is_cached(5_000..90_000).await.unwrap(), was_cached);
+        assert!(!file.is_cached(5_000..9_000_000).await.unwrap());
+    }
+}
+
+#[tokio::test]
 async fn files_of_any_length_are_read_back_by_every_reader() {
     let (runtime, _directory) = create_runtime();
     let path = Path::new("file");

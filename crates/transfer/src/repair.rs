@@ -62,7 +62,7 @@ async fn repair_file(context: &Context, target: Target, file: &StoredFile) -> Re
     // The apply loop may be waiting, so the reads have the highest bulk priority.
     let descriptor = file.get_descriptor();
     for chunk_index in 0..descriptor.get_chunk_count() {
-        if let Err(error) = file.read_chunk(chunk_index, BulkClass::Flush).await {
+        if let Err(error) = file.verify_chunk(chunk_index, BulkClass::Flush).await {
             let chunk = source.read_chunk(descriptor, chunk_index).await?;
             context
                 .runtime

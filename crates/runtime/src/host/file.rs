@@ -13,6 +13,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::{Bytes, BytesMut};
 use futures::future::try_join_all;
+use memmap2::MmapOptions;
 use rustix::{
     fs::{Advice, OFlags},
     io::{ReadWriteFlags, preadv2, pwritev2},
@@ -115,8 +116,13 @@ impl HostFile {
     }
 
     async fn read_uncached(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        let mut read = BlockRead::new(self.get_file().clone(), offset, length);
+        let read = BlockRead::new(self.get_file().clone(), offset, length);
+        let range = offset..offset + length as u64;
         let read = match self.options.priority {
+            // The pacer would charge the read to the disk, and mistake its speed for the disk's.
+            IoPriority::Bulk(_) if !self.options.is_direct && self.is_cached(range).await? => {
+                self.run_operation(|_| read.read_blocks()).await?
+            }
             IoPriority::Bulk(class) => {
                 let operation = if self.options.is_direct {
                     BulkOperation::DirectRead
@@ -135,13 +141,9 @@ impl HostFile {
                     .await?
             }
             IoPriority::Foreground => {
-                let read_blocks =
-                    move |_: &fs::File| read.read_range(0..read.get_padded_bytes()).map(|()| read);
-                self.run_measured(
-                    &self.context.read_pool,
-                    ForegroundOperation::Read,
-                    read_blocks,
-                )
+                self.run_measured(&self.context.read_pool, ForegroundOperation::Read, |_| {
+                    read.read_blocks()
+                })
                 .await?
             }
         };
@@ -211,6 +213,11 @@ impl File for HostFile {
             results[index] = data;
         }
         Ok(results)
+    }
+
+    async fn is_cached(&self, range: Range<u64>) -> io::Result<bool> {
+        self.run_operation(|file| is_range_cached(file, range))
+            .await
     }
 
     async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()> {
@@ -373,6 +380,10 @@ impl BlockRead {
         self.requested_range.end.next_multiple_of(BLOCK_BYTES)
     }
 
+    fn read_blocks(mut self) -> io::Result<Self> {
+        self.read_range(0..self.get_padded_bytes()).map(|()| self)
+    }
+
     /// Fills the next `range` of the buffer. Only padding may lie beyond the end of the file.
     fn read_range(&mut self, mut range: Range<usize>) -> io::Result<()> {
         if range.start == 0 {
@@ -390,6 +401,26 @@ impl BlockRead {
             }
         }
         Ok(())
+    }
+}
+
+/// A read with `RWF_NOWAIT` cannot test this, because a miss starts an unpaced read of the range.
+fn is_range_cached(file: &fs::File, range: Range<u64>) -> io::Result<bool> {
+    let page_bytes = rustix::param::page_size();
+    let offset = range.start - range.start % page_bytes as u64;
+    let length = (range.end - offset) as usize;
+    let mapping = MmapOptions::new()
+        .offset(offset)
+        .len(length)
+        .map_raw_read_only(file)?;
+    let mut page_flags = vec![0; length.div_ceil(page_bytes)];
+    // SAFETY: the mapping has `length` bytes and is not accessed; `page_flags` has a byte per page.
+    let result =
+        unsafe { libc::mincore(mapping.as_mut_ptr().cast(), length, page_flags.as_mut_ptr()) };
+    if result == 0 {
+        Ok(page_flags.iter().all(|flags| flags & 1 == 1))
+    } else {
+        Err(io::Error::last_os_error())
     }
 }
 

@@ -33,20 +33,37 @@ impl StoredFile {
         self.directory.path.join(self.descriptor.get_file_name())
     }
 
-    /// Reads one chunk through `BulkIo` and verifies it.
+    /// Reads one chunk, from the page cache if it is there, and verifies it.
     pub async fn read_chunk(&self, chunk_index: usize, class: BulkClass) -> Result<Bytes> {
-        let range = self.descriptor.get_chunk_range(chunk_index);
+        let (path, range) = (
+            self.get_path(),
+            self.descriptor.get_chunk_range(chunk_index),
+        );
+        let bulk_io = self.get_runtime().get_bulk_io();
+        self.check_chunk(chunk_index, bulk_io.read_range(&path, range, class).await)
+    }
+
+    /// Verifies the device's copy of one chunk.
+    pub async fn verify_chunk(&self, chunk_index: usize, class: BulkClass) -> Result<()> {
+        let (path, range) = (
+            self.get_path(),
+            self.descriptor.get_chunk_range(chunk_index),
+        );
         let read = async {
             let reader = self
                 .get_runtime()
                 .get_bulk_io()
-                .open_reader(&self.get_path(), class)
+                .open_reader(&path, class)
                 .await?;
             reader
                 .read_at(range.start, (range.end - range.start) as usize)
                 .await
         };
-        let chunk = read.await.map_err(|error| self.report_error(error))?;
+        self.check_chunk(chunk_index, read.await).map(drop)
+    }
+
+    fn check_chunk(&self, chunk_index: usize, result: io::Result<Bytes>) -> Result<Bytes> {
+        let chunk = result.map_err(|error| self.report_error(error))?;
         (self.descriptor.verify_chunk(chunk_index, &chunk))
             .map_err(|error| self.report_error(error))?;
         Ok(chunk)

@@ -49,7 +49,7 @@ impl StoredFile {
     /// Reads the file from the device. After an error the file is a suspect, and otherwise not.
     pub async fn verify_content(&self, class: BulkClass) -> Result<()> {
         for chunk_index in 0..self.get_descriptor().get_chunk_count() {
-            self.read_chunk(chunk_index, class).await?;
+            self.verify_chunk(chunk_index, class).await?;
         }
         let bulk_io = self.get_runtime().get_bulk_io();
         let reader = bulk_io.open_reader(&self.get_path(), class).await;

@@ -251,10 +251,13 @@ impl RangeRead<'_> {
             ReadPriority::Bulk => {
                 Box::pin(async {
                     let bulk_io = stored_file.get_runtime().get_bulk_io();
-                    let reader = bulk_io
-                        .open_reader(&stored_file.get_path(), BulkClass::Compaction)
-                        .await?;
-                    reader.read_at(offset, length).await
+                    bulk_io
+                        .read_range(
+                            &stored_file.get_path(),
+                            self.range.clone(),
+                            BulkClass::Compaction,
+                        )
+                        .await
                 })
                 .await
             }
