@@ -177,7 +177,7 @@ async fn restart_node(node: &mut LocalNode) -> Result<()> {
 }
 
 /// Adds points, on unthrottled disks, until the collection's status is no longer green. They have
-/// no payload and the negated vectors of the catalog, so no search of the load returns them.
+/// the negated vectors of the catalog and no payload, so they match no filter.
 pub async fn grow_collection(benchmark: &Benchmark) -> Result<()> {
     let Benchmark {
         deployment,

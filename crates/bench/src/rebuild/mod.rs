@@ -43,7 +43,11 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
             backup_directory.path().display()
         ));
     }
-    let filter_kinds = [&[FilterKind::None], &common.traffic.filters[..]].concat();
+    let mut filter_kinds = common.traffic.filters.clone();
+    // An unfiltered search could return the added points, which the checker does not know.
+    if options.fault != Fault::Retrain {
+        filter_kinds.insert(0, FilterKind::None);
+    }
     let mut benchmark = Benchmark::from_options(common).await?;
     let effort = benchmark.select_effort(&filter_kinds).await?;
     let plan = FaultPlan::prepare_fault(options, &mut benchmark.deployment).await?;
