@@ -10,7 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::FutureExt;
 use liveshard_api::Server;
+use liveshard_model::Service;
 use liveshard_node::{BackupOptions, BackupStore, ClusterOptions, Exit, Node, NodeOptions};
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::{ControllerPolicy, NodeLocation};
@@ -25,6 +27,7 @@ use crate::{backup_store::open_backup_store, security::SecurityOptions};
 
 /// How long requests in flight may take after SIGTERM.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(clap::Args)]
 pub struct ServeOptions {
@@ -189,12 +192,15 @@ async fn serve_until_exit(options: &ServeOptions, server: Arc<Server>) -> Result
         server.clone(),
         shutdown.clone(),
     ));
-    let grpc = runtime.spawn_task(liveshard_api::serve_grpc(
-        bind(&options.grpc_addr).await?,
-        node.clone(),
-        server,
-        shutdown.clone(),
-    ));
+    let grpc_listener = bind(&options.grpc_addr).await?;
+    let grpc = async {
+        shutdown
+            .run_until_cancelled(close_connections_until_ready(&grpc_listener, &node))
+            .await;
+        let serve =
+            liveshard_api::serve_grpc(grpc_listener, node.clone(), server, shutdown.clone());
+        runtime.spawn_task(serve).await
+    };
     let stop_on_signal = async {
         tokio::select! {
             _ = terminate.recv() => {}
@@ -207,8 +213,18 @@ async fn serve_until_exit(options: &ServeOptions, server: Arc<Server>) -> Result
         tracing::warn!("requests are still running after {DRAIN_TIMEOUT:?}");
     };
     tokio::select! {
-        exit = node.run_until_exit(runtime, options.to_node_options()) => Ok(Some(exit?)),
+        exit = node.run_until_exit(runtime.clone(), options.to_node_options()) => Ok(Some(exit?)),
         result = async { tokio::try_join!(rest, grpc) } => Ok(result.map(|_| None)?),
         () = stop_on_signal => Ok(None),
+    }
+}
+
+/// A gRPC client sends requests to every node that accepts its connection, and a starting node
+/// would fail them. Runs on the task that makes `node` ready, so it closes no later connection.
+async fn close_connections_until_ready(listener: &TcpListener, node: &Node) {
+    while !node.is_ready() {
+        if !matches!(listener.accept().now_or_never(), Some(Ok(_))) {
+            tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+        }
     }
 }

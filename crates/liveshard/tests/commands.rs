@@ -67,13 +67,23 @@ async fn nodes_do_not_outlive_a_killed_dev_process() {
     assert!(!stop_dev_cluster(Signal::KILL, 11_000).await);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn rebuild_scenario_has_no_failed_request_or_violation() {
+async fn check_rebuild_scenario(fault_arguments: &[&str]) {
     let arguments = "rebuild --nodes=4 --shards=4 --points=3000 --dimension=32 --queries=50 \
-        --search-rate=40 --warmup=0s --steady-duration=1s --rebuild-delay=2s \
+        --search-rate=40 --warmup=0s --steady-duration=1s \
         --rebuild-timeout=3m --request-timeout=2m --binary";
-    let options = RebuildOptions::parse_from(arguments.split(' ').chain([BINARY_PATH]));
+    let arguments = arguments.split(' ').chain([BINARY_PATH]);
+    let options = RebuildOptions::parse_from(arguments.chain(fault_arguments.iter().copied()));
     let report = measure_rebuild(&options).await.unwrap();
     assert!(report.check_success().is_ok(), "{report}");
     assert_eq!(report.get_failed_request_count(), 0, "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rebuild_scenario_has_no_failed_request_or_violation() {
+    check_rebuild_scenario(&["--rebuild-delay=2s"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rolling_restart_has_no_failed_request_or_violation() {
+    check_rebuild_scenario(&["--fault=rolling-restart", "--rebuild-delay=1m"]).await;
 }
