@@ -8,7 +8,8 @@ pub fn parse_datetime(text: &str) -> Option<i64> {
     if let Ok(datetime) = DateTime::parse_from_rfc3339(text) {
         return Some(datetime.timestamp_micros());
     }
-    let text = text.replacen(' ', "T", 1);
+    // A space can also precede the offset.
+    let text = text.replacen([' ', 'T'], "T", 1);
     DateTime::parse_from_str(&text, "%Y-%m-%dT%H:%M:%S%.f%#z")
         .map(|datetime| datetime.naive_utc())
         .or_else(|_| NaiveDateTime::parse_from_str(&text, "%Y-%m-%dT%H:%M:%S%.f"))

@@ -46,7 +46,7 @@ impl Error {
     }
 
     pub fn from_unknown_point(id: crate::PointId) -> Self {
-        Self::NotFound(format!("No point with id {id} found"))
+        Self::NotFound(format!("Not found: No point with id {id} found"))
     }
 }
 

@@ -42,8 +42,9 @@ pub enum Predicate {
     /// `match.any`, and `match.value` as a set of one value.
     MatchAny(BTreeSet<MatchValue>),
     MatchExcept(BTreeSet<MatchValue>),
-    /// A substring test without `params`, a token test with them. The coordinator copies `params`
-    /// from the field's text index, so a logged filter gives the same result on every replica.
+    /// The field has every token of `text`. Without `params`, one string has every word of `text`,
+    /// in any case. The coordinator copies `params` from the field's text index, so a logged filter
+    /// gives the same result on every replica.
     MatchText {
         text: String,
         params: Option<TextParams>,

@@ -6,7 +6,7 @@ use serde_json::{Number, Value};
 
 use crate::{
     Condition, FieldSchema, Filter, JsonObject, JsonPath, MatchValue, PathStep, PayloadSchema,
-    PointId, Predicate, Range, parse_datetime,
+    PointId, Predicate, Range, TextParams, Tokenizer, parse_datetime,
 };
 
 /// Every integer up to this magnitude is exactly representable as an `f64`.
@@ -175,23 +175,13 @@ impl Predicate {
             Self::MatchExcept(operands) => {
                 elements.any(|element| !element.is_null() && !contains_value(operands, element))
             }
-            Self::MatchText { text, params: None } => elements
-                .filter_map(Value::as_str)
-                .any(|string| string.contains(text)),
-            Self::MatchText {
-                text,
-                params: Some(params),
-            } => {
-                let mut missing_tokens = params.tokenize_query(text);
-                if missing_tokens.is_empty() {
-                    return false;
+            Self::MatchText { text, params } => {
+                let mut strings = elements.filter_map(Value::as_str);
+                match params {
+                    Some(params) => has_query_tokens(params, text, strings),
+                    None => strings
+                        .any(|string| has_query_tokens(&UNINDEXED_TEXT_PARAMS, text, [string])),
                 }
-                for string in elements.filter_map(Value::as_str) {
-                    params.visit_document_tokens(string, |token| {
-                        missing_tokens.remove(token);
-                    });
-                }
-                missing_tokens.is_empty()
             }
             Self::Range(range) => elements
                 .filter_map(Value::as_f64)
@@ -199,11 +189,41 @@ impl Predicate {
             Self::DatetimeRange(range) => elements
                 .filter_map(|element| parse_datetime(element.as_str()?))
                 .any(|timestamp_us| range.contains_value(timestamp_us)),
-            Self::ValuesCount(range) => range.contains_value(elements.count() as u64),
+            Self::ValuesCount(range) => {
+                let has_count =
+                    |value| range.contains_value(flatten_values(&[value]).count() as u64);
+                values.iter().copied().any(has_count)
+                    || (values.is_empty() && range.contains_value(0))
+            }
             Self::IsEmpty => elements.next().is_none(),
-            Self::IsNull => values.iter().any(|value| value.is_null()),
+            Self::IsNull => values.iter().copied().chain(elements).any(Value::is_null),
         }
     }
+}
+
+const UNINDEXED_TEXT_PARAMS: TextParams = TextParams {
+    tokenizer: Tokenizer::Word,
+    lowercase: true,
+    min_token_length: None,
+    max_token_length: None,
+};
+
+/// A `query` without tokens matches nothing.
+fn has_query_tokens<'a>(
+    params: &TextParams,
+    query: &str,
+    strings: impl IntoIterator<Item = &'a str>,
+) -> bool {
+    let mut missing_tokens = params.tokenize_query(query);
+    if missing_tokens.is_empty() {
+        return false;
+    }
+    for string in strings {
+        params.visit_document_tokens(string, |token| {
+            missing_tokens.remove(token);
+        });
+    }
+    missing_tokens.is_empty()
 }
 
 fn contains_value(operands: &BTreeSet<MatchValue>, value: &Value) -> bool {

@@ -114,7 +114,7 @@ pub enum QueryTarget {
         input: VectorInput,
         /// From 0 (only relevance counts) to 1 (only dissimilarity to earlier results counts).
         diversity: f32,
-        /// Defaults to `limit` plus `offset`.
+        /// Defaults to `limit`.
         candidate_count: Option<usize>,
     },
     /// Points in id order.

@@ -55,11 +55,12 @@ impl UpdateCollection {
 }
 
 impl CollectionConfig {
-    /// Fails with `Error::InvalidInput` if the collection has no vector called `name`.
+    /// Fails with `Error::InvalidInput` if the collection has no vector called `name`. Client
+    /// frameworks search for the start of the message.
     pub fn get_vector_params(&self, name: &str) -> Result<VectorParams> {
         self.vectors.get(name).copied().ok_or_else(|| {
             Error::InvalidInput(format!(
-                "unknown vector name {name:?}: expected one of {:?}",
+                "Wrong input: Not existing vector name error: {name} (expected one of {:?})",
                 self.vectors.keys()
             ))
         })
@@ -208,10 +209,17 @@ impl CollectionConfig {
 
     fn prepare_target(&self, request: &mut QueryRequest) -> Result<()> {
         match &request.target {
+            QueryTarget::IdOrder | QueryTarget::FieldOrder(_)
+                if request.score_threshold.is_some() =>
+            {
+                return Err(Error::InvalidInput(
+                    "score_threshold needs a vector query".into(),
+                ));
+            }
             QueryTarget::Nearest(_) | QueryTarget::IdOrder => {}
             QueryTarget::Recommend { positive, negative } => {
                 if positive.is_empty() {
-                    return Err(Error::InvalidInput(
+                    return Err(Error::OutOfRange(
                         "`recommend` needs at least 1 `positive` example, got 0".into(),
                     ));
                 }
@@ -228,7 +236,7 @@ impl CollectionConfig {
                     )));
                 }
                 let result_count = request.limit + request.offset;
-                let candidate_count = candidate_count.unwrap_or(result_count);
+                let candidate_count = candidate_count.unwrap_or(request.limit);
                 limits::MMR_CANDIDATE_COUNT.check_value(candidate_count)?;
                 limits::MMR_COMPARISON_COUNT
                     .check_value(candidate_count * result_count.min(candidate_count))?;
@@ -297,7 +305,7 @@ impl CollectionConfig {
         let params = self.get_vector_params(name)?;
         if vector.len() != params.dimension {
             return Err(Error::InvalidInput(format!(
-                "wrong dimension of vector {name:?} of {owner}: expected dim: {}, got {}",
+                "Vector dimension error: expected dim: {}, got {} in vector {name:?} of {owner}",
                 params.dimension,
                 vector.len()
             )));
@@ -378,6 +386,11 @@ fn validate_write_size(point_count: usize) -> Result<()> {
 
 fn validate_filter(filter: &Filter, depth: usize, condition_count: &mut usize) -> Result<()> {
     limits::FILTER_DEPTH.check_value(depth)?;
+    if let Some(MinShould { min_count: 0, .. }) = filter.min_should {
+        return Err(Error::OutOfRange(
+            "min_count must be 1 or larger, got 0".into(),
+        ));
+    }
     for condition in filter.iterate_conditions() {
         *condition_count += 1;
         match condition {

@@ -89,6 +89,8 @@ fn datetime_forms_denote_the_same_instant() {
         "1970-01-02T01:00:00+01:00",
         "1970-01-02T01:00:00.0+0100",
         "1970-01-02T01:00:00+01",
+        "1970-01-02T01:00:00 +0100",
+        "1970-01-02 01:00:00 +0100",
     ] {
         assert_eq!(parse_datetime(text), Some(86_400_000_000), "{text}");
     }
@@ -175,8 +177,8 @@ fn null_empty_and_count_are_distinct() {
     check_predicate(
         "a.b",
         Predicate::IsNull,
-        json!([{"b": null}]),
-        json!([{}, {"b": [1, null]}]),
+        json!([{"b": null}, {"b": [1, null]}]),
+        json!([{}, {"b": []}, {"b": [[null]]}]),
     );
     let range = Range {
         lt: Some(2),
@@ -188,15 +190,21 @@ fn null_empty_and_count_are_distinct() {
         json!([null, [], 5, [5]]),
         json!([[5, null]]),
     );
+    check_predicate(
+        "a[].b",
+        Predicate::ValuesCount(range),
+        json!([[], [{"b": 1}, {"b": [2, 3]}]]),
+        json!([[{"b": [2, 3]}]]),
+    );
 }
 
 #[test]
-fn text_is_a_substring_test_without_params_and_a_token_test_with_them() {
+fn text_matches_whole_tokens() {
     check_predicate(
         "a",
-        match_text("ed sh", None),
-        json!(["red shoe"]),
-        json!(["RED SHOE"]),
+        match_text("shoe red", None),
+        json!(["RED, SHOE"]),
+        json!(["red shoes", ["red", "shoe"]]),
     );
     check_predicate(
         "a",
@@ -237,14 +245,17 @@ fn text_is_a_substring_test_without_params_and_a_token_test_with_them() {
 
 #[test]
 fn text_params_are_bound_inside_nested_conditions() {
-    let condition = create_condition("title", match_text("RED", None));
+    let condition = create_condition("title", match_text("RE", None));
     let mut filter = require_all(vec![Condition::Nested {
         key: "a".parse().unwrap(),
         filter: require_all(vec![condition]),
     }]);
     let payload = json!({"a": [{"title": "red shoe"}]});
     let field = FieldSchema {
-        field_type: FieldType::Text(WORD_PARAMS),
+        field_type: FieldType::Text(TextParams {
+            tokenizer: Tokenizer::Prefix,
+            ..WORD_PARAMS
+        }),
         tuning: Payload::default(),
     };
     filter.bind_text_params(&[("a[].title".parse().unwrap(), field)].into());

@@ -63,7 +63,7 @@ fn cosine_normalization_handles_extreme_magnitudes() {
 #[test]
 fn invalid_writes_name_the_cause() {
     for (name, components, expected_text) in [
-        ("image", &[1.0, 2.0][..], "unknown vector name \"image\""),
+        ("image", &[1.0, 2.0][..], "vector name error: image"),
         ("", &[1.0], "point 7: expected dim: 2, got 1"),
         ("", &[1.0, f32::NAN], "component 1"),
         ("", &[f32::INFINITY, 1.0], "component 0"),
@@ -152,7 +152,7 @@ fn invalid_queries_name_the_limit() {
     );
     assert_error(
         validate_query(&|request| request.vector_name = "image".into()),
-        "unknown vector name",
+        "Not existing vector name",
     );
 }
 

@@ -93,7 +93,8 @@ pub(crate) async fn read_statistics(
     collection: &Arc<Collection>,
 ) -> TargetResult<Statistics> {
     let target = Target::from_collection(collection.clone());
-    Ok(read_all_shards(context, &target, CollectStatistics)
+    let keys = collection.config.payload_schema.keys().cloned().collect();
+    Ok(read_all_shards(context, &target, CollectStatistics(keys))
         .await?
         .into_iter()
         .sum())

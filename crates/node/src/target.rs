@@ -47,7 +47,7 @@ impl Target {
 
 pub(crate) fn require_collection<'a>(map: &'a ShardMap, name: &str) -> Result<&'a Arc<Collection>> {
     map.resolve_name(name)
-        .ok_or_else(|| Error::NotFound(format!("Collection `{name}` doesn't exist!")))
+        .ok_or_else(|| Error::NotFound(format!("Not found: Collection `{name}` doesn't exist!")))
 }
 
 impl Context {

@@ -109,6 +109,7 @@ pub fn extract_values(path: &JsonPath, field_type: FieldType, payload: &JsonObje
     };
     for element in flatten_values(&values) {
         flags.is_populated = true;
+        flags.is_null |= element.is_null();
         if let (FieldType::Text(params), Value::String(text)) = (field_type, element) {
             params.visit_document_tokens(text, |token| terms.push(Term::from_string(token)));
         } else if let Some(term) =

@@ -25,11 +25,12 @@ pub async fn get_collection(call: Call) -> Result<impl Serialize> {
     let info =
         collection_info::describe_collection(&*call.service, call.get_collection_name()).await?;
     let mut json = info.to_json().unwrap_or_default();
-    // Through gRPC, clients read empty metadata as absent. Make REST agree.
-    if let Some(config) = json["config"].as_object_mut()
-        && config["metadata"] == json!({})
-    {
-        config.shift_remove("metadata");
+    if let Some(config) = json["config"].as_object_mut() {
+        config.entry("quantization_config").or_insert(Value::Null);
+        // Through gRPC, clients read empty metadata as absent. Make REST agree.
+        if config["metadata"] == json!({}) {
+            config.shift_remove("metadata");
+        }
     }
     Ok(json)
 }

@@ -296,7 +296,7 @@ async fn cluster_operations_reach_the_service() {
             Call::RecoverMetadata(true),
         ),
         (
-            "POST /collections/products/shards/1/recover?accept_data_loss=true",
+            "POST C/shards/1/recover?accept_data_loss=true",
             Call::RecoverShard(ShardId(1), true),
         ),
         ("DELETE /cluster/peer/2", Call::RemoveNode(NodeId(2), false)),

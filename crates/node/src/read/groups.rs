@@ -124,6 +124,7 @@ impl Grouping {
         if values.contains(&None) {
             self.excluded_ids.insert(id);
             self.ungroupable_hit_count += 1;
+            return limits::UNGROUPABLE_HIT_COUNT.check_value(self.ungroupable_hit_count);
         }
         for value in values.into_iter().flatten() {
             if self.groups.len() < request.query.limit || self.groups.contains_key(&value) {
@@ -134,7 +135,7 @@ impl Grouping {
                 }
             }
         }
-        limits::UNGROUPABLE_HIT_COUNT.check_value(self.ungroupable_hit_count)
+        Ok(())
     }
 
     /// Sorts, because an approximate search or a concurrent write can give a later round a better hit.

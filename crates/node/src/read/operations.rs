@@ -4,8 +4,8 @@ use std::{ops::Bound, sync::Arc};
 
 use futures::future::try_join_all;
 use liveshard_model::{
-    FieldType, Filter, JsonPath, PointId, Projection, Record, Result, ScoredRecord, ScrollRequest,
-    Statistics, limits::ResultSize,
+    Condition, FieldType, Filter, JsonPath, PointId, Predicate, Projection, Record, Result,
+    ScoredRecord, ScrollRequest, Statistics, limits::ResultSize,
 };
 use liveshard_query::{
     self as query, FacetCounts, OrderRequest, PartialPage, SearchRequest, Views,
@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The number of tasks over which a node spreads one batch of searches.
 const MAX_BATCH_TASKS: usize = 8;
+/// Clients read the point count of a payload index right after creating it. Up to this many points,
+/// a payload scan supplies that count while the index is being built.
+const MAX_SCANNED_POINT_COUNT: u64 = 10_000;
 
 pub(crate) trait ReadOperation:
     Serialize + DeserializeOwned + Send + Sync + 'static
@@ -192,14 +195,34 @@ impl ReadOperation for FindIds {
     }
 }
 
+/// Holds the keys of the collection's payload indexes.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct CollectStatistics;
+pub(crate) struct CollectStatistics(pub Vec<JsonPath>);
 
 impl ReadOperation for CollectStatistics {
     const NAME: &'static str = "node.collect_statistics";
     type Output = Statistics;
 
-    async fn read_views(&self, _: &Runtime, views: &Views) -> Result<Self::Output> {
-        Ok(query::collect_statistics(views))
+    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+        let mut statistics = query::collect_statistics(views);
+        for key in &self.0 {
+            if statistics.point_count <= MAX_SCANNED_POINT_COUNT
+                && views.iter().any(|view| view.get_field_index(key).is_none())
+            {
+                let is_empty = Condition::Field {
+                    key: key.clone(),
+                    predicate: Predicate::IsEmpty,
+                };
+                let filter = Filter {
+                    must_not: vec![is_empty],
+                    ..Filter::default()
+                };
+                let point_count = query::count_points(runtime, views, &filter).await?;
+                statistics
+                    .indexed_point_counts
+                    .insert(key.clone(), point_count);
+            }
+        }
+        Ok(statistics)
     }
 }

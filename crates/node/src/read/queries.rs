@@ -179,7 +179,7 @@ impl MmrReranking {
             vector_name: request.vector_name.clone(),
             selected_vectors: request.projection.vectors.clone(),
         };
-        request.limit = candidate_count.unwrap_or(reranking.offset + reranking.limit);
+        request.limit = candidate_count.unwrap_or(request.limit);
         let name = request.vector_name.clone();
         match &mut request.projection.vectors {
             VectorSelector::All => {}

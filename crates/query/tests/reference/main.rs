@@ -38,8 +38,8 @@ fn create_filters() -> Vec<Filter> {
         key: "category".parse().unwrap(),
         predicate: Predicate::MatchAny([MatchValue::Keyword("category-3".into())].into()),
     };
-    // No index decides a substring test, and its matches are far from most queries.
-    let category_substring = Condition::Field {
+    // No index decides a text match on a keyword field, and its matches are far from most queries.
+    let category_text = Condition::Field {
         key: "category".parse().unwrap(),
         predicate: Predicate::MatchText {
             text: "-1".into(),
@@ -50,7 +50,7 @@ fn create_filters() -> Vec<Filter> {
     vec![
         Filter::default(),
         require_all(vec![category.clone()]),
-        require_all(vec![category_substring]),
+        require_all(vec![category_text]),
         require_all(vec![require_below("price", 80.0)]),
         require_all(vec![require_below("number", 6.0)]),
         require_all(vec![require_below("number", 0.0)]),
