@@ -56,7 +56,10 @@ def test_delete_removes_points_from_indexes(client: QdrantClient, name: str) -> 
 def test_rejected_writes_change_nothing(client: QdrantClient, name: str) -> None:
     collection = MirroredCollection(client, name)
     valid_points = collection.generate_points(range(20))
-    for vector, text in [({"Dot": [1.0]}, "expected dim: 12, got 1"), ({"x": [1.0]}, '"x"')]:
+    for vector, text in [
+        ({"Dot": [1.0]}, "expected dim: 12, got 1"),
+        ({"x": [1.0]}, "name error: x"),
+    ]:
         with expect_error(400, text):
             client.upsert(name, [*valid_points, models.PointStruct(id=1000, vector=vector)])
     with expect_error(404, "No point with id 100000"):

@@ -64,7 +64,7 @@ fn cosine_normalization_handles_extreme_magnitudes() {
 fn invalid_writes_name_the_cause() {
     for (name, components, expected_text) in [
         ("image", &[1.0, 2.0][..], "vector name error: image"),
-        ("", &[1.0], "point 7: expected dim: 2, got 1"),
+        ("", &[1.0], "dim: 2, got 1 in vector \"\" of point 7"),
         ("", &[1.0, f32::NAN], "component 1"),
         ("", &[f32::INFINITY, 1.0], "component 0"),
         ("", &[1e30, 1.0], "at most 1e18"),
