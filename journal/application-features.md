@@ -1,0 +1,63 @@
+# Batches, conditional writes, `order_by`, facets and groups
+
+The options below were compared by reasoning. None of these features has been benchmarked.
+
+## Writes that depend on stored points
+
+An operation of a batch can fail after earlier ones have succeeded, and a shard must then change nothing.
+
+- One log entry per operation is not atomic.
+- Applying to the live state and undoing would have to undo the record layout, which must be identical on all replicas.
+- **Chosen:** one entry, evaluated on a private copy of the named points. Its net effect is applied under one lock.
+  Payload updates use the same code; plain upserts and deletes bypass it.
+
+Across shards, the coordinator traverses the batch backwards to find the ids that must already exist,
+and reads them before it proposes anything. Postings are immutable, so a vector change moves the point to
+a new row. Its other vectors are copied, and scanned exactly until they are indexed again.
+
+## Reads
+
+| Feature | Rejected | Chosen |
+|---|---|---|
+| `order_by` | Sorting all matches: linear per page | Key ranges of growing size, found by binary search on the index's range counts. A range includes all ties, so a field with few values is still linear. |
+| Facets | Top values per node: inexact. Resolving only the winners' hashes in a second call: it would see other views. | Each node returns all its counts, and reads one payload per distinct value. This is slow for a field that is nearly unique. |
+| Groups | A fixed number of rounds: groups stay incomplete | Rounds whose filter admits only points that can change the result |
+| `mmr` | Selection per shard: depends on the sharding | Selection at the coordinator |
+
+## Qdrant's own test suites
+
+They ran against three-node `liveshard dev` clusters. Only their addresses and one import path were changed.
+The two snapshot files of `tests/openapi` were not run. The shared fixture of that suite declares sparse
+vectors and multi-vectors, so it also ran with those removed from the fixture.
+
+| Suite | Tests | Passed at first | Passed after the fixes |
+|---|---|---|---|
+| `tests/congruence_tests` of the Python client 1.21.0 | 435 | 157 | 188 |
+| `tests/openapi` | 1,281 | 146 | 154 |
+| `tests/openapi`, dense fixture | 1,281 | 486 | 511 |
+
+Our own Python suite passed on its first run, and missed these defects:
+
+- A datetime with `T` and a space before its offset was not parsed, so ranges and `order_by` omitted its point.
+- A payload index reported 0 points right after its creation.
+- We had assumed that filters behave as in Qdrant 1.18. In 1.21, unindexed `match.text` tests tokens, `is_null`
+  enters arrays, and `values_count` applies to each value of a path.
+- A point with one ungroupable value must join no group. `candidates_limit` defaults to `limit`, without `offset`.
+
+| Cause of the remaining failures | Congruence | OpenAPI, dense fixture |
+|---|---|---|
+| The test uses a feature that liveshard reports as unsupported | 224 | 701 |
+| The test needs a vector that was removed from the fixture | | 6 |
+| The test expects a rejected write to be partly applied | 11 | |
+| Another 4xx status | | 20 |
+| Another error text, health text or title | 4 | 14 |
+| `1` matches `1.0` (2), UUID facets as written (3), metadata merge patch (2) | 7 | |
+| Other limits, or an unchecked name or parameter without effect | 1 | 11 |
+| Qdrant's engine: `indexing_threshold`, deferred points, diagnostic fields | | 14 |
+| The undocumented spelling `quantization` is ignored | | 4 |
+
+A test stops at its first unsupported feature, so its later assertions on supported ones did not run.
+
+Short scripts also passed with the unmodified JavaScript clients (REST 1.18 and 1.21, gRPC 1.18), the Rust client 1.21,
+langchain-qdrant 1.1.0, llama-index-vector-stores-qdrant 0.10.4, and both Qdrant driver classes of VectorDBBench
+(recall@10 of 0.992 to 0.998 on 20,000 synthetic vectors of dimension 128).
