@@ -13,7 +13,11 @@ use liveshard_storage::{StorageContext, StoredCodebook};
 use liveshard_transfer::Reconciler;
 use liveshard_transport::{Rpc, Transport};
 
-use crate::{read::ReadRouter, snapshot::LeasedNames, write::LeaderHints};
+use crate::{
+    read::{ReadQueue, ReadRouter},
+    snapshot::LeasedNames,
+    write::LeaderHints,
+};
 
 pub(crate) struct Context {
     pub runtime: Runtime,
@@ -25,6 +29,7 @@ pub(crate) struct Context {
     pub repository: Repository,
     pub leased_snapshot_names: LeasedNames,
     pub read_router: ReadRouter,
+    pub read_queue: ReadQueue,
     pub leader_hints: LeaderHints,
 }
 

@@ -1,6 +1,7 @@
 //! A cluster node. Any node coordinates any client request: it resolves the collection name,
 //! routes the request to replicas, hides their failures, and merges their results.
 
+mod admission;
 mod catalog;
 mod codebook;
 mod context;

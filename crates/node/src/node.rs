@@ -16,7 +16,13 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::{
-    codebook, context::Context, read, readiness, snapshot, space_monitor::SpaceMonitor, status,
+    admission::AdmissionController,
+    codebook,
+    context::Context,
+    read, readiness, snapshot,
+    space_monitor::SpaceMonitor,
+    status,
+    target::{Target, TargetResult},
     write,
 };
 
@@ -70,6 +76,8 @@ pub struct Node {
     context: OnceLock<Arc<Context>>,
     pub(crate) phase: Mutex<Phase>,
     request_permits: Arc<Semaphore>,
+    read_admission: AdmissionController,
+    pub(crate) write_admission: AdmissionController,
 }
 
 impl Node {
@@ -78,6 +86,8 @@ impl Node {
             context: OnceLock::new(),
             phase: Mutex::new(Phase::Starting),
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS)),
+            read_admission: AdmissionController::default(),
+            write_admission: AdmissionController::default(),
         })
     }
 
@@ -139,6 +149,20 @@ impl Node {
                 ))
             })?;
         Ok((context, permit))
+    }
+
+    /// Admits a read of points, and runs it on the collection that `name` is bound to.
+    pub(crate) async fn run_read<'a, T, F>(
+        &'a self,
+        name: &str,
+        read: impl Fn(&'a Arc<Context>, Target) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = TargetResult<T>>,
+    {
+        let (context, _permit) = self.admit_request()?;
+        let request = context.run_on_target(name, |target| read(context, target));
+        self.read_admission.run_request(request).await
     }
 
     /// Admits a request of several steps, which must not stop midway if its client disconnects.
@@ -216,6 +240,7 @@ async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Opti
     }
     let context = Arc::new(Context {
         read_router: read::ReadRouter::new(transport.clone()),
+        read_queue: read::ReadQueue::new(&runtime),
         leader_hints: write::LeaderHints::default(),
         runtime,
         transport,

@@ -81,10 +81,10 @@ impl Service for Node {
 
     async fn write_points(&self, name: &str, request: WriteRequest) -> Result<u64> {
         let name = name.to_owned();
-        self.run_to_completion(|context| async move {
+        let write = self.run_to_completion(|context| async move {
             write::write_points(&context, &name, request).await
-        })
-        .await
+        });
+        self.write_admission.run_request(write).await
     }
 
     async fn retrieve_points(
@@ -93,30 +93,24 @@ impl Service for Node {
         ids: Vec<PointId>,
         projection: Projection,
     ) -> Result<Vec<Record>> {
-        let (context, _permit) = self.admit_request()?;
-        context
-            .run_on_target(name, |target| {
-                read::retrieve_points(context, target, &ids, &projection)
-            })
-            .await
+        self.run_read(name, |context, target| {
+            read::retrieve_points(context, target, &ids, &projection)
+        })
+        .await
     }
 
     async fn scroll_points(&self, name: &str, request: ScrollRequest) -> Result<ScrollPage> {
-        let (context, _permit) = self.admit_request()?;
-        context
-            .run_on_target(name, |target| {
-                read::scroll_points(context, target, request.clone())
-            })
-            .await
+        self.run_read(name, |context, target| {
+            read::scroll_points(context, target, request.clone())
+        })
+        .await
     }
 
     async fn count_points(&self, name: &str, filter: Filter) -> Result<u64> {
-        let (context, _permit) = self.admit_request()?;
-        context
-            .run_on_target(name, |target| {
-                read::count_points(context, target, filter.clone())
-            })
-            .await
+        self.run_read(name, |context, target| {
+            read::count_points(context, target, filter.clone())
+        })
+        .await
     }
 
     async fn query_points(
@@ -124,30 +118,24 @@ impl Service for Node {
         name: &str,
         requests: Vec<QueryRequest>,
     ) -> Result<Vec<Vec<ScoredRecord>>> {
-        let (context, _permit) = self.admit_request()?;
-        context
-            .run_on_target(name, |target| {
-                read::query_points(context, target, requests.clone())
-            })
-            .await
+        self.run_read(name, |context, target| {
+            read::query_points(context, target, requests.clone())
+        })
+        .await
     }
 
     async fn query_groups(&self, name: &str, request: GroupRequest) -> Result<Vec<PointGroup>> {
-        let (context, _permit) = self.admit_request()?;
-        context
-            .run_on_target(name, |target| {
-                read::query_groups(context, target, request.clone())
-            })
-            .await
+        self.run_read(name, |context, target| {
+            read::query_groups(context, target, request.clone())
+        })
+        .await
     }
 
     async fn count_facets(&self, name: &str, request: FacetRequest) -> Result<Vec<FacetHit>> {
-        let (context, _permit) = self.admit_request()?;
-        context
-            .run_on_target(name, |target| {
-                read::count_facets(context, target, request.clone())
-            })
-            .await
+        self.run_read(name, |context, target| {
+            read::count_facets(context, target, request.clone())
+        })
+        .await
     }
 
     async fn get_cluster_info(&self) -> Result<ClusterInfo> {

@@ -16,7 +16,7 @@ pub(crate) use operations::{CollectStatistics, FindIds, ReadOperation};
 pub(crate) use queries::query_points;
 pub(crate) use requests::{count_facets, count_points, retrieve_points, scroll_points};
 pub(crate) use router::ReadRouter;
-pub(crate) use serving::serve_read;
+pub(crate) use serving::{ReadQueue, serve_read};
 
 use crate::context::Context;
 

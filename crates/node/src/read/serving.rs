@@ -6,9 +6,10 @@ use liveshard_model::{CollectionId, Error, MapVersion, ShardId, ShardKey};
 use liveshard_query::Views;
 use liveshard_replica::ShardReplica;
 use liveshard_replication::BarrierError;
+use liveshard_runtime::{Pool, Runtime};
 use liveshard_transport::{Rpc, RpcError, TrafficClass};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
 use super::ReadOperation;
 use crate::context::Context;
@@ -55,6 +56,22 @@ pub(crate) enum ReplicaFailure {
     Read(Error),
 }
 
+/// Gives reads a lower priority than the executor's other tasks, which are short. A backlog then
+/// forms here, in arrival order, and does not delay admission, barriers or replication.
+pub(crate) struct ReadQueue(Semaphore);
+
+impl ReadQueue {
+    pub(crate) fn new(runtime: &Runtime) -> Self {
+        Self(Semaphore::new(runtime.get_thread_count(Pool::Query)))
+    }
+
+    /// Returns after the current thread has polled its sockets and run its ready tasks.
+    async fn wait_for_turn(&self) {
+        let _permit = self.0.acquire().await;
+        tokio::task::yield_now().await;
+    }
+}
+
 pub(crate) async fn serve_read<O: ReadOperation>(
     context: Arc<Context>,
     request: ReadShards<O>,
@@ -86,6 +103,7 @@ pub(super) async fn read_local_shards<O: ReadOperation>(
             )]));
         }
     }
+    context.read_queue.wait_for_turn().await;
     let minimum_version = replicas
         .iter()
         .map(|replica| replica.get_minimum_map_version())

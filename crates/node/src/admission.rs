@@ -1,0 +1,242 @@
+//! Refuses client requests while they arrive faster than the cluster completes them.
+//!
+//! The evidence of overload is a growing backlog while most requests succeed, but slowly. A failover
+//! never looks like that: the requests that it holds do not complete, the others are fast, and
+//! afterwards the backlog shrinks. See `journal/overload.md`.
+
+use std::time::Duration;
+
+use liveshard_model::{Error, Result};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// A request that takes longer is slow.
+const TARGET_LATENCY: Duration = Duration::from_millis(50);
+/// A shorter burst is queued.
+const MIN_GROWTH_INTERVAL_COUNT: u32 = 8;
+const MIN_BACKLOG_GROWTH: usize = 128;
+const MIN_CONCURRENCY_LIMIT: usize = 32;
+/// Below this fraction of the measured capacity, the limit is assumed to be the bottleneck.
+const MIN_CAPACITY_FRACTION: f64 = 0.9;
+const RECOVERY_INTERVAL_COUNT: u32 = 3;
+
+/// Limits the concurrency of one class of requests during overload.
+#[derive(Default)]
+pub(crate) struct AdmissionController(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    pending_count: usize,
+    interval: Interval,
+    mode: Mode,
+}
+
+#[derive(Default)]
+struct Interval {
+    start_time: Option<Instant>,
+    success_count: usize,
+    slow_count: usize,
+    has_refusal: bool,
+}
+
+#[derive(Default)]
+enum Mode {
+    #[default]
+    Unlimited,
+    /// Most requests have been slow in every interval since `start_time`. None is refused.
+    Congested {
+        start_time: Instant,
+        success_count: usize,
+        initial_pending_count: usize,
+        max_pending_count: usize,
+        /// The intervals that raised `max_pending_count`.
+        growth_interval_count: u32,
+    },
+    Limited {
+        concurrency_limit: usize,
+        /// The successes per second while congested.
+        capacity: f64,
+        /// The intervals since the last refusal.
+        recovery_interval_count: u32,
+    },
+}
+
+impl AdmissionController {
+    /// Runs `request`, or fails with `Error::Overloaded` without starting it.
+    pub(crate) async fn run_request<T>(
+        &self,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let start_time = Instant::now();
+        self.0.lock().admit_request(start_time)?;
+        scopeguard::defer! { self.0.lock().pending_count -= 1; }
+        let output = request.await?;
+        let mut state = self.0.lock();
+        state.interval.success_count += 1;
+        state.interval.slow_count += usize::from(start_time.elapsed() > TARGET_LATENCY);
+        Ok(output)
+    }
+}
+
+impl State {
+    fn admit_request(&mut self, now: Instant) -> Result<()> {
+        let duration = now - *self.interval.start_time.get_or_insert(now);
+        if duration >= INTERVAL {
+            self.finish_interval(now, duration);
+        }
+        if let Mode::Limited {
+            concurrency_limit, ..
+        } = self.mode
+            && self.pending_count >= concurrency_limit
+        {
+            self.interval.has_refusal = true;
+            return Err(Error::Overloaded(format!(
+                "Requests arrive faster than the cluster completes them, so the peer admits only {concurrency_limit} at a time"
+            )));
+        }
+        self.pending_count += 1;
+        Ok(())
+    }
+
+    fn finish_interval(&mut self, now: Instant, duration: Duration) {
+        let interval = std::mem::take(&mut self.interval);
+        self.interval.start_time = Some(now);
+        let is_slow = 2 * interval.slow_count > interval.success_count;
+        match &mut self.mode {
+            Mode::Unlimited if is_slow => {
+                self.mode = Mode::Congested {
+                    start_time: now,
+                    success_count: 0,
+                    initial_pending_count: self.pending_count,
+                    max_pending_count: self.pending_count,
+                    growth_interval_count: 0,
+                }
+            }
+            Mode::Unlimited => {}
+            Mode::Congested {
+                max_pending_count, ..
+            } if interval.success_count == 0 && self.pending_count > 0 => {
+                *max_pending_count = self.pending_count.max(*max_pending_count)
+            }
+            Mode::Congested { .. } if !is_slow => self.mode = Mode::Unlimited,
+            Mode::Congested {
+                start_time,
+                success_count,
+                initial_pending_count,
+                max_pending_count,
+                growth_interval_count,
+            } => {
+                *success_count += interval.success_count;
+                if self.pending_count <= *initial_pending_count {
+                    self.mode = Mode::Unlimited;
+                } else if self.pending_count > *max_pending_count {
+                    *max_pending_count = self.pending_count;
+                    *growth_interval_count += 1;
+                    if *growth_interval_count >= MIN_GROWTH_INTERVAL_COUNT
+                        && self.pending_count >= *initial_pending_count * 5 / 4 + MIN_BACKLOG_GROWTH
+                    {
+                        let capacity = *success_count as f64 / (now - *start_time).as_secs_f64();
+                        tracing::warn!(
+                            capacity,
+                            self.pending_count,
+                            "overloaded; refusing requests"
+                        );
+                        self.mode = Mode::Limited {
+                            concurrency_limit: MIN_CONCURRENCY_LIMIT
+                                .max((capacity * TARGET_LATENCY.as_secs_f64()) as usize),
+                            capacity,
+                            recovery_interval_count: 0,
+                        };
+                    }
+                }
+            }
+            Mode::Limited {
+                recovery_interval_count,
+                ..
+            } if !interval.has_refusal => {
+                *recovery_interval_count += duration.div_duration_f64(INTERVAL).min(1e3) as u32;
+                if *recovery_interval_count >= RECOVERY_INTERVAL_COUNT {
+                    tracing::info!("no longer overloaded");
+                    self.mode = Mode::Unlimited;
+                }
+            }
+            Mode::Limited {
+                concurrency_limit,
+                capacity,
+                recovery_interval_count,
+            } => {
+                *recovery_interval_count = 0;
+                let throughput = interval.success_count as f64 / duration.as_secs_f64();
+                let step = *concurrency_limit / 8;
+                if is_slow && throughput >= *capacity * MIN_CAPACITY_FRACTION {
+                    *concurrency_limit = MIN_CONCURRENCY_LIMIT.max(*concurrency_limit - step);
+                } else if self.pending_count <= *concurrency_limit {
+                    *concurrency_limit += step;
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::{
+        sync::Semaphore,
+        time::{sleep, sleep_until},
+    };
+
+    use super::*;
+
+    /// Sends `rates[second]` requests in each second to a server that completes 1,000 per second,
+    /// each after `get_delay_ms(arrival_ms)`. Returns each second's latencies of admitted requests.
+    async fn send_load(rates: &[u64], get_delay_ms: impl Fn(u64) -> u64) -> Vec<Vec<Duration>> {
+        let (controller, workers) = (AdmissionController::default(), Semaphore::new(10));
+        let start_time = Instant::now();
+        let send_request = async |arrival_ms| {
+            let arrival_time = start_time + Duration::from_millis(arrival_ms);
+            sleep_until(arrival_time).await;
+            let request = async {
+                sleep(Duration::from_millis(get_delay_ms(arrival_ms))).await;
+                let _worker = workers.acquire().await;
+                sleep(Duration::from_millis(10)).await;
+                Ok(arrival_time.elapsed())
+            };
+            controller.run_request(request).await.ok()
+        };
+        let seconds = (0..).zip(rates).map(async |(second, &rate)| {
+            let requests = (0..rate).map(|index| send_request(1000 * second + 1000 * index / rate));
+            join_all(requests).await.into_iter().flatten().collect()
+        });
+        join_all(seconds).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn twice_the_capacity_keeps_goodput_and_latency_and_recovers_at_once() {
+        let latencies = send_load(&[2000, 2000, 2000, 2000, 2000, 800], |_| 0).await;
+        assert!(latencies[4].len() >= 950);
+        assert!(latencies[4].iter().all(|&time| time < 2 * TARGET_LATENCY));
+        assert!(latencies[5].len() >= 790);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failovers_and_inherently_slow_requests_cause_no_refusal() {
+        let hold_all = |arrival_ms: u64| match arrival_ms {
+            1000..3000 => 3000 - arrival_ms,
+            _ => 0,
+        };
+        let hold_most = |arrival_ms| hold_all(arrival_ms) * u64::from(arrival_ms % 10 > 0);
+        for get_delay_ms in [&hold_all as &dyn Fn(u64) -> u64, &hold_most, &|_| 700] {
+            let latencies = send_load(&[800; 8], get_delay_ms).await;
+            assert_eq!(latencies.concat().len(), 8 * 800);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn limit_grows_until_inherently_slow_requests_reach_the_capacity() {
+        let latencies = send_load(&[[2000; 7], [700; 7]].concat(), |_| 200).await;
+        assert!(latencies[6].len() >= 850);
+        assert_eq!(latencies[9].len(), 700);
+    }
+}
