@@ -9,6 +9,11 @@ use tokio::time::{Instant, timeout};
 use crate::{Rpc, TrafficClass, outbound::OutboundConnection, peer::Peer, transport::Shared};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// Heartbeats to peers that nothing waits for are spaced by this much per peer, within the bounds
+/// of `HEARTBEAT_INTERVAL` and `MAX_IDLE_INTERVAL`.
+const IDLE_INTERVAL_PER_PEER: Duration = Duration::from_millis(5);
+/// Less than half of the window in which a node must hear a majority (G7).
+const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(600);
 /// A heartbeat's timeout elapses in steps. A pause of this process consumes only one step, so it
 /// does not make the peers look silent.
 const TIMEOUT_STEP: Duration = Duration::from_millis(50);
@@ -50,12 +55,21 @@ pub(crate) async fn monitor_peer(shared: Arc<Shared>, peer: Arc<Peer>) {
         if let Some(gauges) = exchange_heartbeat(&shared, &connection, step_count).await {
             peer.record_heartbeat(&shared, send_time, gauges);
             may_reconnect = true;
-            let _ = timeout(HEARTBEAT_INTERVAL, connection.closed.cancelled()).await;
+            wait_until_heartbeat_due(&shared, &peer, &connection).await;
         } else if !(std::mem::take(&mut may_reconnect) && connection.closed.is_cancelled()) {
             peer.mark_down(&shared);
             let _ = timeout(RECONNECT_DELAY, peer.reconnect_requested.notified()).await;
         }
     }
+}
+
+async fn wait_until_heartbeat_due(shared: &Shared, peer: &Peer, connection: &OutboundConnection) {
+    let idle_interval = IDLE_INTERVAL_PER_PEER * shared.get_peer_count() as u32;
+    let due_time = Instant::now() + idle_interval.min(MAX_IDLE_INTERVAL);
+    while (timeout(HEARTBEAT_INTERVAL, connection.closed.cancelled()).await).is_err()
+        && !peer.take_unconfirmed_traffic()
+        && Instant::now() < due_time
+    {}
 }
 
 async fn exchange_heartbeat(

@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Message, Rpc, RpcError,
+    Message, Rpc, RpcError, TrafficClass,
     frame::{
         FrameReader, FrameSender, FrameWriter, Header, create_send_queue, decode_body, encode_frame,
     },
@@ -28,6 +28,9 @@ struct Calls {
     last_call_id: u64,
     pending: BTreeMap<u64, oneshot::Sender<Result<Bytes, RpcError>>>,
     is_closed: bool,
+    /// The value of `last_call_id` at the previous `take_unconfirmed_traffic`.
+    last_checked_call_id: u64,
+    has_unconfirmed_traffic: bool,
 }
 
 impl OutboundConnection {
@@ -44,6 +47,9 @@ impl OutboundConnection {
     pub(crate) fn send_message<M: Message>(&self, message: &M) -> Result<(), RpcError> {
         if self.sender.is_full() {
             return Err(RpcError::Overloaded);
+        }
+        if M::CLASS != TrafficClass::Control {
+            self.calls.lock().has_unconfirmed_traffic = true;
         }
         let method_id = compute_method_id(M::NAME);
         self.sender
@@ -76,6 +82,15 @@ impl OutboundConnection {
             request,
         ))?);
         decode_body(&response.await.map_err(|_| RpcError::Disconnected)??)
+    }
+
+    /// Returns whether, since the previous check, a message was sent, a call was abandoned, or a
+    /// call has been pending throughout.
+    pub(crate) fn take_unconfirmed_traffic(&self) -> bool {
+        let calls = &mut *self.calls.lock();
+        let checked_id = std::mem::replace(&mut calls.last_checked_call_id, calls.last_call_id);
+        std::mem::take(&mut calls.has_unconfirmed_traffic)
+            || calls.pending.range(..=checked_id).next().is_some()
     }
 
     /// Sends the queued frames and delivers responses until the socket fails.
@@ -125,14 +140,9 @@ struct PendingCall<'a> {
 impl Drop for PendingCall<'_> {
     fn drop(&mut self) {
         let call_id = self.call_id;
-        if self
-            .connection
-            .calls
-            .lock()
-            .pending
-            .remove(&call_id)
-            .is_some()
-        {
+        let mut calls = self.connection.calls.lock();
+        if calls.pending.remove(&call_id).is_some() {
+            calls.has_unconfirmed_traffic = true;
             let frame =
                 encode_frame(&Header::Cancel { call_id }).expect("a header is serializable");
             self.connection.sender.queue_frame(frame);

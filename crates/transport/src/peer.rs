@@ -129,6 +129,15 @@ impl Peer {
         connection
     }
 
+    /// Returns whether anything was sent since the previous call whose arrival is in doubt.
+    pub(crate) fn take_unconfirmed_traffic(&self) -> bool {
+        let mut is_unconfirmed = false;
+        for connection in self.state.lock().connections.values() {
+            is_unconfirmed |= connection.take_unconfirmed_traffic();
+        }
+        is_unconfirmed
+    }
+
     /// A peer that is down gets its new generation when it becomes reachable.
     fn report_message_loss(&self, shared: &Shared) {
         let mut state = self.state.lock();

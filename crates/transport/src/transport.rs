@@ -49,6 +49,10 @@ impl Shared {
         self.peers.load().get(&node_id).cloned()
     }
 
+    pub(crate) fn get_peer_count(&self) -> usize {
+        self.peers.load().len()
+    }
+
     pub(crate) fn is_node_removed(&self, node_id: NodeId) -> bool {
         node_id <= *self.last_node_id.lock() && self.get_peer(node_id).is_none()
     }
