@@ -14,7 +14,7 @@ use liveshard_transfer::Reconciler;
 use liveshard_transport::{Rpc, Transport};
 
 use crate::{
-    read::{ReadQueue, ReadRouter},
+    read::{ReadQueue, ReadRouter, SearchCoalescer},
     snapshot::LeasedNames,
     write::LeaderHints,
 };
@@ -30,6 +30,7 @@ pub(crate) struct Context {
     pub leased_snapshot_names: LeasedNames,
     pub read_router: ReadRouter,
     pub read_queue: ReadQueue,
+    pub search_coalescer: SearchCoalescer,
     pub leader_hints: LeaderHints,
 }
 

@@ -241,6 +241,7 @@ async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Opti
     let context = Arc::new(Context {
         read_router: read::ReadRouter::new(transport.clone()),
         read_queue: read::ReadQueue::new(&runtime),
+        search_coalescer: read::SearchCoalescer::default(),
         leader_hints: write::LeaderHints::default(),
         runtime,
         transport,

@@ -18,7 +18,7 @@ pub(crate) struct Target {
 }
 
 /// Why a request on a [`Target`] did not complete.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub(crate) enum TargetError {
     #[error("the collection name must be resolved again by map version {minimum_version} or later")]
     StaleMap { minimum_version: MapVersion },

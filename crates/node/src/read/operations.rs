@@ -1,21 +1,16 @@
 //! The reads that a node executes on the views of its replicas.
 
-use std::{ops::Bound, sync::Arc};
+use std::ops::Bound;
 
-use futures::future::try_join_all;
 use liveshard_model::{
     Condition, FieldType, Filter, JsonPath, PointId, Predicate, Projection, Record, Result,
-    ScoredRecord, ScrollRequest, Statistics, limits::ResultSize,
+    ScrollRequest, Statistics, limits::ResultSize,
 };
-use liveshard_query::{
-    self as query, FacetCounts, OrderRequest, PartialPage, SearchRequest, Views,
-};
+use liveshard_query::{self as query, FacetCounts, OrderRequest, PartialPage, Views};
 use liveshard_runtime::Runtime;
 use liveshard_transport::TrafficClass;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-/// The number of tasks over which a node spreads one batch of searches.
-const MAX_BATCH_TASKS: usize = 8;
 /// Clients read the point count of a payload index right after creating it. Up to this many points,
 /// a payload scan supplies that count while the index is being built.
 const MAX_SCANNED_POINT_COUNT: u64 = 10_000;
@@ -42,61 +37,6 @@ pub(crate) trait ReadOperation:
         runtime: &Runtime,
         views: &Views,
     ) -> impl Future<Output = Result<Self::Output>> + Send;
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Search(pub Vec<SearchRequest>);
-
-impl ReadOperation for Search {
-    const NAME: &'static str = "node.search";
-    type Output = Vec<Vec<ScoredRecord>>;
-
-    fn measure_output(output: &Self::Output, size: &ResultSize) -> Result<()> {
-        output
-            .iter()
-            .try_for_each(|records| size.add_scored_records(records))
-    }
-
-    fn is_hedged(&self) -> bool {
-        matches!(&self.0[..], [request] if request.effort != liveshard_model::SearchEffort::Exact)
-    }
-
-    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
-        if let [request] = &self.0[..] {
-            return Ok(vec![
-                query::search_points(runtime, views, request.clone()).await?,
-            ]);
-        }
-        let result_size = Arc::<ResultSize>::default();
-        let tasks = self
-            .0
-            .chunks(self.0.len().div_ceil(MAX_BATCH_TASKS))
-            .map(|requests| {
-                runtime.spawn_task(search_sequentially(
-                    runtime.clone(),
-                    views.clone(),
-                    requests.to_vec(),
-                    result_size.clone(),
-                ))
-            });
-        Ok(try_join_all(tasks).await?.into_iter().flatten().collect())
-    }
-}
-
-async fn search_sequentially(
-    runtime: Runtime,
-    views: Views,
-    requests: Vec<SearchRequest>,
-    result_size: Arc<ResultSize>,
-) -> Result<Vec<Vec<ScoredRecord>>> {
-    let mut results = Vec::with_capacity(requests.len());
-    for request in requests {
-        let records = query::search_points(&runtime, &views, request).await?;
-        result_size.add_scored_records(&records)?;
-        results.push(records);
-        tokio::task::yield_now().await;
-    }
-    Ok(results)
 }
 
 #[derive(Serialize, Deserialize)]

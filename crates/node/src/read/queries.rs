@@ -7,16 +7,12 @@ use liveshard_model::{
     ScrollRequest, SearchEffort, Vector, VectorInput, VectorName, VectorSelector,
     limits::ResultSize,
 };
-use liveshard_query::{
-    OrderRequest, SearchRequest, merge_ordered_records, merge_search_results, select_diverse_hits,
-};
+use liveshard_query::{OrderRequest, SearchRequest, merge_ordered_records, select_diverse_hits};
 use liveshard_runtime::Pool;
 use liveshard_shard_map::Shard;
 
 use super::{
-    operations::{OrderPoints, Search},
-    read_all_shards,
-    requests::read_page,
+    coalescing::run_searches, operations::OrderPoints, read_all_shards, requests::read_page,
     retrieve_points,
 };
 use crate::{
@@ -103,23 +99,18 @@ pub(super) async fn execute_queries(
             }
         };
         let reranking = MmrReranking::plan_candidates(&mut request);
-        let (offset, limit) = (request.offset, request.limit);
+        let offset = request.offset;
         let search = plan_search(context, target, vector, request)?;
-        merges.push((index, search.distance, offset, limit, reranking));
+        merges.push((index, search.distance, offset, reranking));
         searches.push(search);
         tokio::task::coop::consume_budget().await;
     }
     if searches.is_empty() {
         return Ok(results);
     }
-    let mut outputs = read_all_shards(context, target, Search(searches)).await?;
-    for (search_index, (index, distance, offset, limit, reranking)) in
-        merges.into_iter().enumerate()
-    {
-        let node_results = outputs
-            .iter_mut()
-            .map(|output| std::mem::take(&mut output[search_index]));
-        let hits = merge_search_results(node_results, distance, offset, limit);
+    let outputs = run_searches(context, target, searches).await?;
+    for (mut hits, (index, distance, offset, reranking)) in outputs.into_iter().zip(merges) {
+        hits.drain(..offset.min(hits.len()));
         results[index] = match reranking {
             None => hits,
             Some(reranking) => {

@@ -1,0 +1,153 @@
+//! Lets concurrent searches share their messages and read barriers. See `journal/fan-out.md`.
+//!
+//! In a large cluster, each pair of nodes exchanges too few frames for the transport to batch them.
+//! A search that arrives during another's fan-out therefore waits, and takes later arrivals along.
+//! The batch starts after all its searches have arrived, so its barriers are valid for each (G2).
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use liveshard_model::{
+    CollectionId, Condition, Error, Filter, MapVersion, PayloadSchema, Predicate, ScoredRecord,
+    SearchEffort,
+};
+use liveshard_query::SearchRequest;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Semaphore, mpsc, oneshot},
+    time::timeout,
+};
+
+use super::search::search_all_shards;
+use crate::{
+    context::Context,
+    target::{Target, TargetError, TargetResult},
+};
+
+/// With fewer nodes per search, messages are a small part of its cost.
+const MIN_COVER_NODE_COUNT: usize = 8;
+const MAX_DELAY: Duration = Duration::from_millis(10);
+const MAX_FOLLOWER_COUNT: usize = 31;
+/// A batch ends with its slowest search, so expensive searches run alone.
+const MAX_LIMIT: usize = 100;
+const MAX_EFFORT_PERCENT: u32 = 200;
+
+type Outcome = TargetResult<Vec<ScoredRecord>>;
+type Follower = (SearchRequest, oneshot::Sender<Outcome>);
+
+#[derive(Default)]
+pub(crate) struct SearchCoalescer(Mutex<BTreeMap<(CollectionId, MapVersion), Weak<Queue>>>);
+
+/// Exists while a target has searches in flight.
+struct Queue {
+    fan_out_permits: Semaphore,
+    /// Closed once the newest batch has started.
+    open_batch: Mutex<Option<mpsc::Sender<Follower>>>,
+}
+
+impl SearchCoalescer {
+    fn get_queue(&self, target: &Target) -> Arc<Queue> {
+        let (key, mut queues) = ((target.collection.id, target.map_version), self.0.lock());
+        queues.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let queue = Arc::new(Queue {
+                fan_out_permits: Semaphore::new(1),
+                open_batch: Mutex::default(),
+            });
+            queues.retain(|_, queue| queue.strong_count() > 0);
+            queues.insert(key, Arc::downgrade(&queue));
+            queue
+        })
+    }
+}
+
+/// Returns the best `limit` hits of each of one client's `requests`.
+pub(super) async fn run_searches(
+    context: &Context,
+    target: &Target,
+    requests: Vec<SearchRequest>,
+) -> TargetResult<Vec<Vec<ScoredRecord>>> {
+    if let [request] = &requests[..]
+        && is_coalescible(context, target, request)
+    {
+        match run_in_batch(context, target, request.clone()).await {
+            // The size limit may have been exceeded by another client's result.
+            None | Some(Err(TargetError::Failed(Error::OutOfRange(_)))) => {}
+            Some(outcome) => return Ok(vec![outcome?]),
+        }
+    }
+    search_all_shards(context, target, requests.into(), false).await
+}
+
+/// The first search of a batch executes it. Returns `None` if that search was cancelled.
+async fn run_in_batch(
+    context: &Context,
+    target: &Target,
+    request: SearchRequest,
+) -> Option<Outcome> {
+    let queue = context.search_coalescer.get_queue(target);
+    let (sender, outcome) = oneshot::channel();
+    let new_batch = {
+        let mut open_batch = queue.open_batch.lock();
+        let first = match &*open_batch {
+            Some(batch) => {
+                (batch.try_send((request, sender)).err()).map(|error| error.into_inner())
+            }
+            None => Some((request, sender)),
+        };
+        first.map(|first| {
+            let (batch, followers) = mpsc::channel(MAX_FOLLOWER_COUNT);
+            *open_batch = Some(batch);
+            (first, followers)
+        })
+    };
+    if let Some((first, mut followers)) = new_batch {
+        let _permit = timeout(MAX_DELAY, queue.fan_out_permits.acquire()).await;
+        let mut members = vec![first];
+        followers.close();
+        while followers.recv_many(&mut members, MAX_FOLLOWER_COUNT).await > 0 {}
+        let (requests, senders): (Vec<_>, Vec<_>) = members.into_iter().unzip();
+        let outcomes: Vec<_> = match search_all_shards(context, target, requests.into(), true).await
+        {
+            Ok(results) => results.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error); senders.len()],
+        };
+        for (sender, outcome) in senders.into_iter().zip(outcomes) {
+            let _ = sender.send(outcome);
+        }
+    }
+    outcome.await.ok()
+}
+
+fn is_coalescible(context: &Context, target: &Target, request: &SearchRequest) -> bool {
+    let config = &target.collection.config;
+    let node_count = context.cluster.load_map().nodes.len();
+    let cover_node_count = node_count / config.replication_factor as usize;
+    cover_node_count.min(config.shard_count as usize) >= MIN_COVER_NODE_COUNT
+        && request.limit <= MAX_LIMIT
+        && matches!(
+            request.effort,
+            SearchEffort::Default | SearchEffort::Scaled(..=MAX_EFFORT_PERCENT)
+        )
+        && is_indexed(&request.filter, &config.payload_schema)
+}
+
+fn is_indexed(filter: &Filter, schema: &PayloadSchema) -> bool {
+    let conditions = [&filter.must, &filter.should, &filter.must_not];
+    filter.min_should.is_none()
+        && conditions
+            .into_iter()
+            .flatten()
+            .all(|condition| match condition {
+                Condition::Field {
+                    key,
+                    predicate:
+                        Predicate::MatchAny(_) | Predicate::Range(_) | Predicate::DatetimeRange(_),
+                } => schema.contains_key(key),
+                Condition::HasId(_) => true,
+                Condition::Filter(filter) => is_indexed(filter, schema),
+                _ => false,
+            })
+}
