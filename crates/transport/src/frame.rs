@@ -21,11 +21,10 @@ use tokio::{
 };
 use tokio_util::codec::{Decoder, FramedRead};
 
-use crate::{MAX_FRAME_BYTES, RpcError};
+use crate::{MAX_FRAME_BYTES, RpcError, TrafficClass};
 
 /// A send queue that holds this much refuses further frames.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
-const SOCKET_BUFFER_BYTES: usize = 64 << 10;
 /// A length prefix alone allocates at most this much; the rest follows as the frame arrives.
 const MAX_RESERVED_BYTES: usize = 16 << 20;
 
@@ -131,11 +130,11 @@ impl Decoder for FrameDecoder {
 pub(crate) struct FrameReader(FramedRead<ReadHalf, FrameDecoder>);
 
 impl FrameReader {
-    pub(crate) fn new(read_half: ReadHalf) -> Self {
+    pub(crate) fn new(read_half: ReadHalf, class: TrafficClass) -> Self {
         Self(FramedRead::with_capacity(
             read_half,
             FrameDecoder,
-            SOCKET_BUFFER_BYTES,
+            class.get_buffer_bytes(),
         ))
     }
 
@@ -186,8 +185,12 @@ pub(crate) struct FrameWriter {
 
 impl FrameWriter {
     /// Writes frames until the socket fails. Frames that are queued together share a system call.
-    pub(crate) async fn write_frames(mut self, write_half: WriteHalf) -> io::Result<()> {
-        let mut socket = BufWriter::with_capacity(SOCKET_BUFFER_BYTES, write_half);
+    pub(crate) async fn write_frames(
+        mut self,
+        write_half: WriteHalf,
+        class: TrafficClass,
+    ) -> io::Result<()> {
+        let mut socket = BufWriter::with_capacity(class.get_buffer_bytes(), write_half);
         while let Some(frame) = self.receiver.recv().await {
             socket.write_all(&frame).await?;
             self.queued_byte_count.fetch_sub(frame.len(), Relaxed);

@@ -111,7 +111,7 @@ async fn admit_connection(
 
 async fn serve_join_call(shared: &Shared, connection: Box<dyn Connection>) -> io::Result<()> {
     let (read_half, mut write_half) = connection.into_halves()?;
-    let mut reader = FrameReader::new(read_half);
+    let mut reader = FrameReader::new(read_half, TrafficClass::Control);
     let (header, body) = timeout(HANDSHAKE_TIMEOUT, reader.read_frame()).await??;
     let Header::Request { method_id, call_id } = header else {
         return Err(io::Error::other(format!(
@@ -138,8 +138,8 @@ async fn serve_member(
         let (sender, writer) = create_send_queue();
         tokio::select! {
             biased;
-            result = writer.write_frames(write_half) => result,
-            result = dispatch_frames(&shared, FrameReader::new(read_half), sender, from, class) => result,
+            result = writer.write_frames(write_half, class) => result,
+            result = dispatch_frames(&shared, FrameReader::new(read_half, class), sender, from, class) => result,
         }
     }
     .await;

@@ -98,12 +98,13 @@ impl OutboundConnection {
         &self,
         socket: Box<dyn Connection>,
         writer: FrameWriter,
+        class: TrafficClass,
     ) -> io::Result<()> {
         let (read_half, write_half) = socket.into_halves()?;
         tokio::select! {
             biased;
-            result = writer.write_frames(write_half) => result,
-            result = self.deliver_responses(FrameReader::new(read_half)) => result,
+            result = writer.write_frames(write_half, class) => result,
+            result = self.deliver_responses(FrameReader::new(read_half, class)) => result,
         }
     }
 

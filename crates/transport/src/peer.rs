@@ -113,7 +113,7 @@ impl Peer {
             async move {
                 let drive = async {
                     let socket = open_connection(&shared, &address, hello).await?;
-                    connection.drive_socket(socket, writer).await
+                    connection.drive_socket(socket, writer, class).await
                 };
                 let result = connection.closed.run_until_cancelled(drive).await;
                 tracing::debug!(peer = %peer.node_id, ?class, ?result, "outbound peer connection closed");

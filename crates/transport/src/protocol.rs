@@ -17,6 +17,14 @@ pub enum TrafficClass {
 }
 
 impl TrafficClass {
+    /// Every pair of nodes has control connections, and their frames are small.
+    pub(crate) fn get_buffer_bytes(self) -> usize {
+        match self {
+            Self::Control => 256,
+            Self::Replication | Self::Query | Self::Bulk => 64 << 10,
+        }
+    }
+
     pub(crate) fn get_executor(self) -> Executor {
         match self {
             Self::Control => Executor::Control,

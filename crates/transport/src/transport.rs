@@ -242,7 +242,9 @@ impl Transport {
             let (read_half, mut write_half) = connection.into_halves()?;
             write_half.write_all(&frame).await?;
             write_half.flush().await?;
-            FrameReader::new(read_half).read_frame().await
+            FrameReader::new(read_half, TrafficClass::Control)
+                .read_frame()
+                .await
         };
         decode_response(exchange.await.map_err(|_| RpcError::Disconnected)?)
     }
