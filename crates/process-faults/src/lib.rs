@@ -12,6 +12,7 @@ mod operator;
 mod points;
 mod proxy;
 mod recorder;
+mod socket_owner;
 mod topology;
 mod workload;
 

@@ -13,8 +13,8 @@ pub const DIMENSION_COUNT: usize = 32;
 /// Keys that all clients overwrite concurrently. Each higher key is written once, so that no later
 /// write can hide the loss of that write.
 pub const MUTABLE_KEYS: Range<Key> = 0..64;
-/// The id of the upsert of the points that exist before the first fault.
-pub const INITIAL_WRITE_ID: WriteId = 0;
+/// The ids of the attempts to write the points that exist before the first fault.
+pub const INITIAL_WRITE_IDS: Range<WriteId> = 0..10_000;
 
 pub fn create_vector(key: Key, upsert_id: WriteId) -> Vec<f32> {
     let mut generator = StdRng::seed_from_u64(key << 32 | upsert_id);
@@ -23,13 +23,10 @@ pub fn create_vector(key: Key, upsert_id: WriteId) -> Vec<f32> {
         .collect()
 }
 
-pub fn create_upsert_condition(upsert_id: WriteId) -> Value {
-    json!({"key": "upsert_id", "match": {"value": upsert_id}})
-}
-
 /// Returns the method, the path below the collection, and the body.
 pub fn create_write_request(keys: &[Key], write: Write) -> (Method, &'static str, Value) {
-    let create_filter = |id| json!({"must": [{"has_id": keys}, create_upsert_condition(id)]});
+    let create_filter =
+        |id| json!({"must": [{"has_id": keys}, {"key": "upsert_id", "match": {"value": id}}]});
     let (path, body) = match write {
         Write::Upsert(id) => {
             let create_point = |&key| json!({"id": key, "vector": create_vector(key, id), "payload": {"upsert_id": id}});

@@ -11,7 +11,6 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use procfs::process::{FDTarget, Process};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
@@ -19,8 +18,10 @@ use tokio::{
         tcp::{ReadHalf, WriteHalf},
     },
     sync::watch,
-    task::{JoinSet, spawn_blocking},
+    task::JoinSet,
 };
+
+use crate::socket_owner::{find_remote_inode, has_socket};
 
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -97,9 +98,11 @@ impl Router {
             .get(&target)
             .context("unknown target")?;
         let mut outbound = TcpStream::connect(address).await?;
-        let (router, addresses) = (self.clone(), (inbound.peer_addr()?, inbound.local_addr()?));
-        let source = spawn_blocking(move || router.find_socket_owner(addresses)).await?;
-        let source = source.context("unknown source")?;
+        let inode = find_remote_inode(&inbound)?;
+        let mut endpoints = self.endpoints.lock().clone().into_iter();
+        let (source, _) = endpoints
+            .find(|&(_, (pid, _))| has_socket(pid, inode))
+            .context("unknown source")?;
         inbound.set_nodelay(true)?;
         outbound.set_nodelay(true)?;
         let (source_reader, source_writer) = inbound.split();
@@ -129,20 +132,5 @@ impl Router {
                 byte_count => writer.write_all(&buffer[..byte_count]).await?,
             }
         }
-    }
-
-    /// All nodes have one IP address and encrypt their traffic, so only `/proc` tells which of them
-    /// owns the socket with the local and remote `addresses`.
-    fn find_socket_owner(&self, addresses: (SocketAddr, SocketAddr)) -> Option<usize> {
-        let mut sockets = procfs::net::tcp().ok()?.into_iter();
-        let socket =
-            sockets.find(|socket| (socket.local_address, socket.remote_address) == addresses)?;
-        let endpoints = self.endpoints.lock().clone();
-        endpoints.into_iter().find_map(|(index, (pid, _))| {
-            let mut descriptors = Process::new(pid as i32).ok()?.fd().ok()?.flatten();
-            descriptors
-                .any(|descriptor| matches!(descriptor.target, FDTarget::Socket(inode) if inode == socket.inode))
-                .then_some(index)
-        })
     }
 }

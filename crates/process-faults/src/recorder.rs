@@ -184,7 +184,7 @@ impl Recorder {
     /// An exact search, filtered to `keys`, which must return all of them that exist.
     pub async fn search_keys(&self, node: &NodeClient, keys: &[Key]) {
         let body = json!({
-            "query": create_vector(keys[0], INITIAL_WRITE_ID),
+            "query": create_vector(keys[0], INITIAL_WRITE_IDS.start),
             "filter": {"must": [{"has_id": keys}]},
             "params": {"exact": true},
             "limit": keys.len() + 1,
@@ -207,7 +207,7 @@ impl Recorder {
 
     /// Every shard has initial points, so a missing or repeated shard changes their count.
     pub async fn count_initial_points(&self, node: &NodeClient, expected_count: u64) {
-        let condition = create_upsert_condition(INITIAL_WRITE_ID);
+        let condition = json!({"key": "upsert_id", "range": {"lt": INITIAL_WRITE_IDS.end}});
         if let Some((_, count)) = self.send_count(node, condition).await
             && count != expected_count
         {

@@ -13,13 +13,13 @@ use itertools::Itertools;
 use liveshard_history::{Key, Outcome, Write, WriteId};
 use parking_lot::Mutex;
 use rand::{random_bool, random_range};
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 use serde_json::json;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    client::NodeClient,
+    client::{NodeClient, RequestError},
     points::*,
     recorder::{COLLECTION_PATH, Recorder, Report, scan_collection},
     topology::{REPLICA_COUNT, check_health, fetch_placement, retry_until_success},
@@ -69,21 +69,35 @@ impl Workload {
             nodes: urls.into_iter().map(NodeClient::new).try_collect()?,
             options,
             recorder: Recorder::new(),
-            next_write_id: AtomicU64::new(INITIAL_WRITE_ID + 1),
+            next_write_id: AtomicU64::new(INITIAL_WRITE_IDS.end),
             next_key: AtomicU64::new(initial_keys.end),
             last_upsert_ids: Mutex::default(),
         };
         workload.wait_until_healthy().await?;
         let node = workload.choose_node().with_long_timeout();
-        let response = node.send_request(Method::PUT, COLLECTION_PATH, &body).await;
-        response.with_context(|| format!("cannot create {COLLECTION_PATH}"))?;
+        ensure!(
+            node.get_result(COLLECTION_PATH).await.is_err(),
+            "{COLLECTION_PATH} already exists"
+        );
+        retry_until_success(|| async {
+            match node.send_request(Method::PUT, COLLECTION_PATH, &body).await {
+                Ok(_) | Err(RequestError::Status(StatusCode::CONFLICT, _)) => Ok(()),
+                Err(error) => Err(error).context("cannot create the collection"),
+            }
+        })
+        .await?;
         for keys in initial_keys.collect_vec().chunks(INITIAL_BATCH_KEY_COUNT) {
-            let write = Write::Upsert(INITIAL_WRITE_ID);
-            let outcome = workload.recorder.write_keys(&node, keys, write).await;
-            ensure!(
-                outcome == Outcome::Acknowledged,
-                "an initial upsert has the outcome {outcome:?}"
-            );
+            let next_write_id = AtomicU64::new(INITIAL_WRITE_IDS.start);
+            retry_until_success(|| async {
+                let write = Write::Upsert(next_write_id.fetch_add(1, SeqCst));
+                let outcome = workload.recorder.write_keys(&node, keys, write).await;
+                ensure!(
+                    outcome == Outcome::Acknowledged,
+                    "an initial upsert has the outcome {outcome:?}"
+                );
+                Ok(())
+            })
+            .await?;
         }
         Ok(workload)
     }
@@ -232,6 +246,6 @@ impl Workload {
             .last_upsert_ids
             .lock()
             .get(&key)
-            .unwrap_or(&INITIAL_WRITE_ID)
+            .unwrap_or(&INITIAL_WRITE_IDS.start)
     }
 }
