@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use liveshard_fault_tests::{GUARANTEE_TIMEOUT, Host, RECOVERY_TIMEOUT, TestCluster, Workload};
-use liveshard_model::{Filter, Payload, Service, UpdateCollection};
+use itertools::Itertools;
+use liveshard_fault_tests::{
+    GUARANTEE_TIMEOUT, Host, RECOVERY_TIMEOUT, TestCluster, Workload, create_point,
+};
+use liveshard_model::*;
 use liveshard_simulator::{run_simulation, wait_until};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -56,7 +59,7 @@ fn repair_lost_rack(host_count: usize, shard_count: u32) {
         assert!(idle_rate < 200 * host_count as u64);
 
         let start_time = Instant::now();
-        let tuning = Payload::from_iter([("revision".into(), 1.into())]);
+        let tuning = Payload::from_object(&JsonObject::from_iter([("revision".into(), 1.into())]));
         let update = UpdateCollection {
             tuning_patch: tuning,
             replication_factor: None,
@@ -87,5 +90,52 @@ fn repair_lost_rack(host_count: usize, shard_count: u32) {
         let count = cluster
             .retry_request(|node| async move { node.count_points(NAME, Filter::default()).await });
         assert_eq!(count.await, point_count);
+    });
+}
+
+/// The best hits of low queries are all in one shard, which defeats the reduced limits.
+#[test]
+fn concurrent_searches_on_30_nodes_each_get_their_own_complete_result() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 30).await;
+        Workload::create_collection(&cluster, NAME, 16, 3).await;
+        let (collection, host) = (cluster.get_collection(NAME), cluster.get_host(7));
+        let mut points = Vec::from_iter((0..160).map(|key| create_point(key, 1)));
+        points.sort_by_key(|point| collection.route_point(point.id).key.shard_id.0 > 0);
+        let create_vector = |position: f32| Vector::from(vec![position; 8]);
+        for (rank, point) in points.iter_mut().enumerate() {
+            point.vectors = [(String::new(), create_vector(rank as f32))].into();
+        }
+        let ids = Vec::from_iter(points.iter().map(|point| point.id));
+        let write = WriteRequest::Upsert(points);
+        let upsert = host.run_request(|node| async move { node.write_points(NAME, write).await });
+        upsert.await.unwrap();
+
+        let searches = (0..100_u8).map(async |index| {
+            let position = f32::from(index) - 9.9;
+            let query = QueryRequest {
+                target: QueryTarget::from_vector(create_vector(position)),
+                vector_name: VectorName::new(),
+                filter: Filter::default(),
+                limit: 10,
+                offset: 0,
+                score_threshold: None,
+                effort: SearchEffort::Default,
+                projection: Projection::default(),
+            };
+            let search =
+                host.run_request(|node| async move { node.query_points(NAME, vec![query]).await });
+            if index == 1 {
+                // This search waits for the first one, and would execute the second batch.
+                assert!(timeout(Duration::from_millis(1), search).await.is_err());
+                return;
+            }
+            let expected_ids = (0..ids.len())
+                .sorted_by_key(|&rank| (10.0 * (rank as f32 - position).abs()) as u32)
+                .map(|rank| ids[rank]);
+            let hits = search.await.unwrap().remove(0);
+            itertools::assert_equal(hits.iter().map(|hit| hit.record.id), expected_ids.take(10));
+        });
+        futures::future::join_all(searches).await;
     });
 }

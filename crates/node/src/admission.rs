@@ -57,6 +57,8 @@ enum Mode {
         concurrency_limit: usize,
         /// The successes per second while congested.
         capacity: f64,
+        /// A moving average, because slow requests complete in bursts.
+        throughput: f64,
         /// The intervals since the last refusal.
         recovery_interval_count: u32,
     },
@@ -146,6 +148,7 @@ impl State {
                             concurrency_limit: MIN_CONCURRENCY_LIMIT
                                 .max((capacity * TARGET_LATENCY.as_secs_f64()) as usize),
                             capacity,
+                            throughput: capacity,
                             recovery_interval_count: 0,
                         };
                     }
@@ -164,13 +167,15 @@ impl State {
             Mode::Limited {
                 concurrency_limit,
                 capacity,
+                throughput,
                 recovery_interval_count,
             } => {
                 *recovery_interval_count = 0;
-                let throughput = interval.success_count as f64 / duration.as_secs_f64();
+                let rate = interval.success_count as f64 / duration.as_secs_f64();
+                *throughput += (rate - *throughput) / 4.0;
                 let step = *concurrency_limit / 8;
-                if is_slow && throughput >= *capacity * MIN_CAPACITY_FRACTION {
-                    *concurrency_limit = MIN_CONCURRENCY_LIMIT.max(*concurrency_limit - step);
+                if is_slow && *throughput >= *capacity * MIN_CAPACITY_FRACTION {
+                    *concurrency_limit = MIN_CONCURRENCY_LIMIT.max(*concurrency_limit - step / 2);
                 } else if self.pending_count <= *concurrency_limit {
                     *concurrency_limit += step;
                 }
