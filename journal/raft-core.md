@@ -89,7 +89,8 @@ the last two cases at least half of the other nodes must have accepted the stamp
 
 Not detected: a rollback that no reachable peer has a stamp for, when the voters that could report it
 are also waived or rolled back. Peers outside a node's groups get its stamp once a second, and save it
-within two more. A sole voter has only the stamps: it waits for the peers that are up.
+within two more. A sole voter has only the stamps: it waits for the peers that are up, and for half of
+the cluster.
 
 ## Tests and planted bugs
 

@@ -1,0 +1,87 @@
+# Independent check of the promises
+
+## Problem
+
+The authors of the system also wrote its fault tests, and all of those ran in the simulator. Someone who
+had written none of the code therefore listed the promises, recorded real clients under faults, and read
+the changes that had been made to fault tests.
+
+## Promises
+
+| Promise | Checked here by | Result |
+| --- | --- | --- |
+| G1: no write is lost, repeated or resurrected | Histories, review | Finding 1 |
+| 503 means that a write had no effect | Histories, review | Finding 2 |
+| G2: all reads are current, through any node | Histories | Held |
+| G5, G6: crashed and cancelled transfers do no harm; no cutover race | Histories | Held |
+| G7: a minority refuses writes after 2 s | Writes to 2 of 5 nodes | Held |
+| G8: old and empty disks serve nothing stale, and need no operator | Histories, review | Finding 3, and a remaining gap |
+| G9: no partial result | Exact searches, scrolls and counts | Held |
+| A snapshot has all earlier writes; a restore rolls back none | Histories | Held |
+| Power loss on all nodes needs no operator; every transfer ends | Convergence | Held |
+| SIGTERM ends a node with status 0 | The harness | Held |
+| G3, G4; no lock convoy or circular wait | Not checked | Only the authors' tests |
+| Backups, corruption repair, full disks, recovery commands, gRPC | Not checked | Only the authors' tests |
+
+## Runs
+
+| Run | Operations on keys | Violations |
+| --- | --- | --- |
+| Five processes and 8 faults; 7 runs, 6 of them pinned to 2 cores of a shared machine | 28,744 to 39,693 | 0 |
+| The same with throttled disks and 8 power losses; 2 runs | 248,895 and 260,325 | 0 |
+| Six server VMs and one client VM of 2 cores each, 400 s | 1,873,034 | 0 |
+
+One request is an operation on each key that it covers, and most operations come from scans. The VM run
+had 39,462 acknowledged upserts, 262 accepted moves and 38 restores. It used a cluster secret and
+`--rebuild-delay 15s`, and preceded the fixes below. Its faults were:
+
+- power loss on all nodes five times, and on one node three times;
+- four partitions: 2 from 4, 3 from 3, 1 from 5, and one in a single direction;
+- a pause, and a period of capped disks and packet loss;
+- two destroyed and replaced nodes, one of them the founder.
+
+No search succeeded during the 20 s split of 2 from 4, while about half of the upserts did. That follows
+from G9 if one shard has two replicas on the small side.
+
+With `fsync` and `fdatasync` replaced by empty functions, the harness failed: a node did not start after
+a power loss. No bug was planted that only its history check could find; that check is the simulator's.
+
+## Findings
+
+The histories showed no defect. All three came from reading the cases that the tests exclude, and each
+has a regression test that failed before its fix.
+
+1. **A batch that overlapped an alias swap was applied twice.** One shard applied its part, another
+   refused, and the coordinator repeated the whole batch in the new collection. It now returns an unknown
+   outcome. Repeating only the refused points would avoid that error, but a filtered write cannot be
+   split for a collection with other shards.
+2. **A partly applied batch could return 503**, if the coordinator then received no new map.
+3. **An isolated sole voter with an old disk served stale reads** after the rebuild delay: it counted 10
+   of 20 points. It waited only for the peers that were up, and to an isolated node none is. It now needs
+   half of the cluster. The cost is that a shard with one replica stays unreadable after a restart on the
+   minority side.
+
+## Changes to fault tests
+
+| Change | Assessment |
+| --- | --- |
+| Old-disk schedules of the Raft core skip sole voters | Correct for the core, which has nobody to ask. The layer above had finding 3. |
+| Runs with old disks wait 60 s for a voter, not 5 s | **This removed real losses of acknowledged writes from the test by changing its timing.** It matches the default, but G8 as worded does not hold beyond that delay. Without the timeout, a restart beside a dead node would need an operator. Not fixed; `docs/guarantees.md` states the limit. |
+| Fewer than half of the nodes lose their disks | Excludes a loss of availability, not a wrong answer. Stated as a limit. |
+| F18 delivers the retiring map before the partition | Correct: no node may delete a replica without that map. The assertions are unchanged. |
+| F11 damages only files of the leased checkpoint | As strict: the transfer reads no other file. |
+| F13 leaves 0 bytes available, not 2,000 | Slightly weaker: refusing only full disks would pass it. |
+| The G5 index, snapshot cleanup, truncated backups, a death during a reinstall, 507 as a refusal | Stricter. |
+
+The read barrier's path without a leader was also reviewed, by reasoning only. The first command or
+configuration after a settled commit index commits on a quorum of that configuration, so every quorum
+has a member that reports it. A replica that may have forgotten entries reports nothing. No defect was
+found.
+
+## A wrong guess in the harness
+
+Partitions use one proxy per node, which needs no root, but must learn which node opened a connection.
+The first version read `/proc/net/tcp` each time, and passed its first runs. With five concurrent runs,
+the table reached 11,335 entries and the proxies over 1,600 threads, because each connection that timed
+out started another read. Those runs failed during setup or were stopped, and are not in the table above.
+One `sock_diag` lookup replaced the read.
