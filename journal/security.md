@@ -57,3 +57,12 @@ The replica fixes came from reading each `assert` and index expression behind th
 `checkpoint/validation.rs` and `segment/validation.rs`. They add passes over the in-memory tables when
 a replica opens; that cost was not measured. Payload text is still not validated, because the loader
 reads no records.
+
+## Uploaded content
+
+Opening a replica reads no record, so an upload with a payload that was not JSON was restored, and the
+first parse panicked. Returning errors from every parse would leave a shard that cannot apply its log.
+A check during the install would run on every replica, after the collection has been created. Instead,
+the node that holds a shard's uploaded files loads them read-only and parses each record, before the
+restore begins. This costs one more read of the upload, which was not measured. The uploaded
+replication state needs no check, because every restore replaces it.

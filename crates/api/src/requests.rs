@@ -2,7 +2,7 @@
 
 use liveshard_model::{
     Condition, Error, Filter, JsonObject, JsonPath, NamedVectors, Payload, PayloadUpdate, Point,
-    PointId, Predicate, Result, SearchEffort, UpsertCondition, Vector, WriteRequest,
+    PointId, Predicate, RESERVED_KEY, Result, SearchEffort, UpsertCondition, Vector, WriteRequest,
 };
 use serde::Deserialize;
 
@@ -11,10 +11,6 @@ use crate::errors::reject_feature;
 pub const DEFAULT_LIMIT: usize = 10;
 pub const DEFAULT_GROUP_SIZE: usize = 3;
 pub const DEFAULT_DIVERSITY: f32 = 0.5;
-
-/// `serde_json` interprets an object that starts with this key as embedded JSON text, so a stored
-/// payload that contains the key might not parse again.
-const RESERVED_KEY: &str = "$serde_json::private::RawValue";
 
 fn reject_reserved_key(text: &str) -> Result<()> {
     if text.contains(RESERVED_KEY) {

@@ -126,6 +126,16 @@ impl ArchiveReader {
             manifests.insert(shard_id, index.decode_manifest(&content)?);
             contents.insert(shard_id, content.freeze());
         }
+        // The content of a file is verified against only one of its descriptors.
+        let mut descriptors = BTreeMap::new();
+        for file in manifests.values().flat_map(Manifest::iter_all_files) {
+            if *descriptors.entry(file.hash).or_insert(file) != file {
+                return Err(build_format_error(format!(
+                    "file {} has two different descriptors",
+                    file.hash
+                )));
+            }
+        }
         Ok((manifests, contents))
     }
 

@@ -13,6 +13,7 @@ mod store;
 
 pub use archive::{ArchiveReader, compute_checksum, stream_archive};
 pub use index::{SnapshotFile, SnapshotIndex, list_files};
+pub use protocol::get_directory;
 pub use repository::{Repository, SnapshotReader};
 pub use store::{BackupPlan, BackupStore};
 

@@ -19,7 +19,8 @@ use crate::Repository;
 
 pub(crate) const SNAPSHOTS_DIRECTORY: &str = "snapshots";
 
-pub(crate) fn get_directory(snapshot_id: SnapshotId) -> PathBuf {
+/// Returns where a holder keeps the files of a snapshot, each named by its hash.
+pub fn get_directory(snapshot_id: SnapshotId) -> PathBuf {
     Path::new(SNAPSHOTS_DIRECTORY).join(snapshot_id.to_string())
 }
 

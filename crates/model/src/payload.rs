@@ -7,6 +7,10 @@ use crate::JsonPath;
 
 pub type JsonObject = serde_json::Map<String, serde_json::Value>;
 
+/// `serde_json` interprets an object that starts with this key as embedded JSON text, so a stored
+/// payload that contains the key might not parse again.
+pub const RESERVED_KEY: &str = "$serde_json::private::RawValue";
+
 /// A JSON object, held as compact text so that it is stored and forwarded without parsing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payload(Bytes);
@@ -29,9 +33,18 @@ impl Payload {
         &self.0
     }
 
-    /// Whether deserialized bytes are a JSON object, which the other methods require.
+    /// Whether deserialized bytes are a JSON object without [`RESERVED_KEY`], which the other
+    /// methods require.
     pub fn is_valid(&self) -> bool {
-        serde_json::from_slice::<JsonObject>(&self.0).is_ok()
+        // Parsing can remove the key, and encoding removes the escape sequences that can hide it.
+        !self.has_reserved_key()
+            && serde_json::from_slice(&self.0)
+                .is_ok_and(|object| !Self::from_object(&object).has_reserved_key())
+    }
+
+    fn has_reserved_key(&self) -> bool {
+        let text = String::from_utf8_lossy(&self.0);
+        (text.split(RESERVED_KEY).skip(1)).any(|suffix| suffix.starts_with("\":"))
     }
 
     pub fn to_object(&self) -> JsonObject {

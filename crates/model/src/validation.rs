@@ -359,7 +359,7 @@ impl CollectionConfig {
 
 /// The square of a finite `f32` neither overflows nor underflows an `f64`. The independent sums
 /// allow vectorization.
-fn compute_norm(vector: &[f32]) -> f64 {
+pub fn compute_norm(vector: &[f32]) -> f64 {
     let mut sums = [0.0; 8];
     for chunk in vector.chunks(sums.len()) {
         for (sum, &component) in sums.iter_mut().zip(chunk) {

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
@@ -75,6 +76,13 @@ pub struct Shard {
 }
 
 impl Shard {
+    /// Returns the id hashes that `shard_id` owns in a collection of `shard_count` shards.
+    pub fn compute_hash_range(shard_id: ShardId, shard_count: u32) -> RangeInclusive<u64> {
+        let [start, end] = [shard_id.0, shard_id.0 + 1]
+            .map(|index| (u128::from(index) << 64) / u128::from(shard_count));
+        start as u64..=(end - 1) as u64
+    }
+
     /// Returns the authoritative replica on `node_id`.
     pub fn find_replica(&self, node_id: NodeId) -> Option<Replica> {
         let mut replicas = self.replicas.iter().copied();

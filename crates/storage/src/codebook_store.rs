@@ -24,6 +24,12 @@ pub struct StoredCodebook {
 }
 
 impl StoredCodebook {
+    /// Loads a codebook without adding it to the node's store.
+    pub(crate) async fn load_file(file: Arc<StoredFile>) -> Result<Arc<Self>> {
+        let codebook = (file.decode_content(|content| Codebook::from_bytes(&content))).await?;
+        Ok(Arc::new(Self { codebook, file }))
+    }
+
     pub fn get_codebook(&self) -> &Codebook {
         &self.codebook
     }

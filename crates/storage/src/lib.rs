@@ -28,7 +28,7 @@ mod vector_column;
 mod view;
 mod write;
 
-pub use checkpoint::{Checkpoint, MANIFEST_FILE_NAME, Manifest};
+pub use checkpoint::{Checkpoint, MANIFEST_FILE_NAME, Manifest, validate_import};
 pub use codebook_store::{CodebookStore, StoredCodebook};
 pub use context::StorageContext;
 pub use files::{FileDescriptor, StoredFile};

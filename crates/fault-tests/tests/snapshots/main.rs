@@ -2,6 +2,7 @@
 
 mod backups;
 mod fixture;
+mod invalid_content;
 mod restores;
 mod seeding;
 mod snapshots;

@@ -11,6 +11,7 @@ mod restore_driver;
 mod seeding;
 mod service;
 mod upload;
+mod validation;
 
 use std::sync::Arc;
 
@@ -21,5 +22,6 @@ use crate::context::Context;
 pub(crate) fn start_tasks(context: &Arc<Context>) {
     context.register_handler(capture::link_checkpoint);
     context.register_handler(restore_driver::report_replicas);
+    context.register_handler(validation::validate_shard);
     maintenance::start_tasks(context);
 }

@@ -7,7 +7,7 @@ use liveshard_model::{
     CollectionId, Error, NodeId, RestoreId, RestoreInput, RestoreOptions, Result, ShardId,
     ShardKey, SnapshotScope, validate_name,
 };
-use liveshard_shard_map::{Command, FileLocation, SnapshotCommand, SnapshotContents};
+use liveshard_shard_map::{Command, SnapshotCommand};
 
 use super::{
     catalog::resolve_scope,
@@ -16,6 +16,7 @@ use super::{
     restore_driver::wait_for_restore,
     seeding::seed_local_replica,
     upload::distribute_archive,
+    validation::validate_upload,
 };
 use crate::{context::Context, status::read_statistics};
 
@@ -43,7 +44,7 @@ pub(super) async fn restore_snapshot(
         }
         ResolvedInput::Archive(input) => {
             let mut archive = ArchiveReader::new(input);
-            let mut index = archive.read_index().await?;
+            let index = archive.read_index().await?;
             let (destination, placement) =
                 plan_destination(&context, &scope, &index, &options).await?;
             let (lease, holder_ids) = (
@@ -52,22 +53,8 @@ pub(super) async fn restore_snapshot(
             );
             let checksum =
                 distribute_archive(&context, archive, &index, lease.id, &holder_ids).await?;
-            index
-                .manifests
-                .retain(|shard_id, _| holder_ids.contains_key(shard_id));
-            let location = FileLocation::Snapshot {
-                id: lease.id,
-                holder_ids,
-            };
-            (
-                destination,
-                SnapshotContents {
-                    index: index.to_bytes(),
-                    location,
-                },
-                Some(checksum),
-                Some(lease),
-            )
+            let contents = validate_upload(&context, index, lease.id, holder_ids).await?;
+            (destination, contents, Some(checksum), Some(lease))
         }
     };
     let checksum = checksum.as_deref().unwrap_or("none");

@@ -78,7 +78,7 @@ pub fn create_collection(
                 collection_id: id,
                 shard_id: ShardId(index),
             },
-            first_hash: ((u128::from(index) << 64) / u128::from(config.shard_count)) as u64,
+            first_hash: *Shard::compute_hash_range(ShardId(index), config.shard_count).start(),
             founding_replicas: replicas.clone(),
             restored_version: None,
             replicas,

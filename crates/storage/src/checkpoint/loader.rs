@@ -19,7 +19,7 @@ use super::{
     validation::{check_invariant, validate_log, validate_view},
 };
 use crate::{
-    StorageContext, StoredFile, VectorColumn, View,
+    StorageContext, StoredCodebook, StoredFile, VectorColumn, View,
     files::FileDirectory,
     posting_group::Segment,
     records::{Extent, Layout, LayoutSnapshot, RecordFile, RecordLog},
@@ -36,13 +36,21 @@ pub(crate) async fn load_replica(
     context: Arc<StorageContext>,
     path: PathBuf,
 ) -> Result<Arc<Replica>> {
-    let runtime = context.runtime.clone();
-    let directory = FileDirectory::new(&runtime, &path, &context.options);
-    let mut checkpoint = read_checkpoint(&context, &directory).await?;
+    let directory = FileDirectory::new(&context.runtime, &path, &context.options);
+    let checkpoint = read_checkpoint(&context, &directory).await?;
     // After a process crash, the manifest can be visible without being durable.
     directory.sync_names().await?;
     directory.remove_orphans(Some(MANIFEST_FILE_NAME)).await?;
+    load_checkpoint(context, directory, checkpoint).await
+}
 
+/// Changes no file. `checkpoint` is the result of [`reference_files`].
+pub(super) async fn load_checkpoint(
+    context: Arc<StorageContext>,
+    directory: FileDirectory,
+    mut checkpoint: Checkpoint,
+) -> Result<Arc<Replica>> {
+    let (runtime, path) = (context.runtime.clone(), directory.path.clone());
     let manifest = &checkpoint.manifest;
     let posting_keys = manifest.row_tables.keys().filter(|key| {
         matches!(key, TableKey::Postings { codebook_hash, .. } if checkpoint.codebooks.contains_key(codebook_hash))
@@ -144,7 +152,6 @@ pub(crate) async fn load_replica(
     result.map_err(|error: io::Error| Error::Internal(format!("{}: {error}", path.display())))
 }
 
-/// The result has no row tables yet.
 async fn read_checkpoint(
     context: &StorageContext,
     directory: &FileDirectory,
@@ -178,7 +185,16 @@ async fn read_checkpoint(
         .values()
         .map(|codebook| codebook.get_file().get_descriptor().clone())
         .collect();
-    Ok(Checkpoint {
+    Ok(reference_files(directory, manifest, codebooks))
+}
+
+/// The result has no row tables yet.
+pub(super) fn reference_files(
+    directory: &FileDirectory,
+    manifest: Manifest,
+    codebooks: BTreeMap<ContentHash, Arc<StoredCodebook>>,
+) -> Checkpoint {
+    Checkpoint {
         files: manifest
             .files
             .iter()
@@ -193,7 +209,7 @@ async fn read_checkpoint(
         manifest,
         codebooks,
         row_tables: RowTables::new(),
-    })
+    }
 }
 
 fn find_listed_file(checkpoint: &Checkpoint, hash: ContentHash) -> Result<Arc<StoredFile>> {

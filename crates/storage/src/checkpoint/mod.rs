@@ -1,5 +1,6 @@
 //! Saves a view to immutable files and loads it again.
 
+mod import;
 mod loader;
 mod manifest;
 mod queue;
@@ -10,6 +11,7 @@ mod writer;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
+pub use import::validate_import;
 use liveshard_model::ContentHash;
 pub(crate) use loader::load_replica;
 pub use manifest::{MANIFEST_FILE_NAME, Manifest};

@@ -1,0 +1,139 @@
+//! Uploads whose checksums are valid, and whose content no request could have written.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use liveshard_backup::{SnapshotIndex, list_files};
+use liveshard_fault_tests::create_point;
+use liveshard_model::*;
+use liveshard_simulator::run_simulation;
+use liveshard_storage::{FileDescriptor, ReplicaStore, ShardWrite, StorageContext};
+
+use crate::fixture::*;
+
+/// Every shard of the archive has `point`, and a replication state that cannot be decoded.
+async fn build_archive(fixture: &Fixture, point: Point, shard_count: u32) -> Vec<u8> {
+    let machine = fixture.cluster.simulation.add_node("writer");
+    let collection = fixture.cluster.get_collection(SOURCE);
+    let context = StorageContext::open(machine.get_runtime(), Default::default())
+        .await
+        .unwrap();
+    let store = ReplicaStore::create(
+        &context,
+        "replica".as_ref(),
+        &collection.config.vectors,
+        Bytes::new(),
+    );
+    let store = store.await.unwrap();
+    store
+        .apply_write(1, ShardWrite::Upsert(vec![point.into()]))
+        .await
+        .unwrap();
+    let checkpoint = store.start_checkpoint(1, "invalid".into()).await.unwrap();
+
+    let manifest_file = FileDescriptor::from_content(checkpoint.get_manifest_bytes(), 1 << 20);
+    let index = SnapshotIndex {
+        cluster_id: ClusterId(0),
+        collection_id: collection.id,
+        collection_name: SOURCE.into(),
+        creation_time: Default::default(),
+        config: CollectionConfig {
+            shard_count,
+            ..collection.config.clone()
+        },
+        codebooks: BTreeMap::new(),
+        manifests: (0..shard_count)
+            .map(|id| (ShardId(id), manifest_file.clone()))
+            .collect(),
+    };
+    let mut builder = tar::Builder::new(Vec::new());
+    let mut append_entry = |name: &str, content: &[u8]| {
+        let mut header = tar::Header::new_gnu();
+        header.set_size(content.len() as u64);
+        builder.append_data(&mut header, name, content).unwrap();
+    };
+    append_entry("index", &index.to_bytes());
+    for file in index.manifests.values() {
+        append_entry(&file.get_file_name(), checkpoint.get_manifest_bytes());
+    }
+    for file in list_files(&[(ShardId(0), checkpoint.get_manifest().clone())].into()) {
+        let path = checkpoint
+            .get_file(file.descriptor.hash)
+            .unwrap()
+            .get_path();
+        let content = machine.get_disk().get_file_content(path).unwrap();
+        append_entry(&file.descriptor.get_file_name(), &content);
+    }
+    builder.into_inner().unwrap()
+}
+
+fn assert_refusal(point: Point, shard_count: u32, expected_text: &str) {
+    run_simulation(0, async |simulation| {
+        let fixture = Fixture::start(&simulation, 4, 10).await;
+        let archive = build_archive(&fixture, point, shard_count).await;
+        for host in fixture.cluster.list_hosts() {
+            assert_invalid_input(
+                restore_target(host, create_upload(&archive)).await,
+                expected_text,
+            );
+        }
+        assert!(
+            fixture
+                .cluster
+                .load_latest_map()
+                .resolve_name(TARGET)
+                .is_none()
+        );
+        fixture.wait_for_snapshot_removal().await;
+        fixture.workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn invalid_payloads_are_refused() {
+    for text in [
+        "not JSON",
+        "[]",
+        r#"{"a":{"$serde_json::private::RawValue":"1"}}"#,
+        r#"{"a":{"b":0,"\u0024serde_json::private::RawValue":0}}"#,
+    ] {
+        let payload = Payload::from_stored_bytes(text.into());
+        assert_refusal(
+            Point {
+                payload,
+                ..create_point(1, 0)
+            },
+            1,
+            "JSON objects",
+        );
+    }
+}
+
+#[test]
+fn invalid_vectors_are_refused() {
+    for component in [f32::NAN, f32::MAX] {
+        let mut point = create_point(1, 0);
+        let vector = point.vectors.get_mut("").unwrap();
+        *vector = vector.iter().map(|_| component).collect();
+        assert_refusal(point, 1, "finite vectors");
+    }
+}
+
+#[test]
+fn point_in_another_shard_is_refused() {
+    assert_refusal(create_point(1, 0), 2, "belong to the shard");
+}
+
+#[test]
+fn uploaded_replication_state_is_discarded() {
+    run_simulation(0, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 10).await;
+        let archive = build_archive(&fixture, create_point(1, 0), 1).await;
+        let host = fixture.cluster.get_host(0);
+        restore_target(host.clone(), create_upload(&archive))
+            .await
+            .unwrap();
+        upsert_points(&host, TARGET, [2]).await.unwrap();
+        assert_eq!(fixture.read_points(TARGET).await.len(), 2);
+    });
+}

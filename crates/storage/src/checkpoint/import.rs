@@ -1,0 +1,146 @@
+//! Validates a checkpoint that a client has supplied, before any replica installs it.
+
+use std::{collections::BTreeMap, io, ops::RangeInclusive, path::Path, sync::Arc};
+
+use bytes::Bytes;
+use liveshard_model::{
+    ContentHash, Distance, Error, Payload, Result, VectorName, compute_norm, limits,
+};
+use liveshard_runtime::BulkClass;
+
+use super::{
+    Manifest,
+    loader::{load_checkpoint, reference_files},
+    validation::check_invariant,
+};
+use crate::{
+    StorageContext, StoredCodebook,
+    files::FileDirectory,
+    records::{ReadPriority, RecordLog},
+    replica::Replica,
+};
+
+/// Exceeds the rounding error of a normalization.
+const MAX_COSINE_NORM: f64 = 1.001;
+
+/// Loads `manifest`, whose files and codebooks are in `path`, and parses all its records. Changes no
+/// file. Fails with `Error::InvalidInput` unless valid requests could have written the content.
+///
+/// The collection will encode vectors under `current_codebooks`, and route the ids with hashes in
+/// `id_hashes` to this shard.
+pub async fn validate_import(
+    context: &Arc<StorageContext>,
+    path: &Path,
+    manifest: Manifest,
+    current_codebooks: &BTreeMap<VectorName, ContentHash>,
+    id_hashes: RangeInclusive<u64>,
+) -> Result<()> {
+    let directory = FileDirectory::new(&context.runtime, path, &context.options);
+    // A file remains a suspect only while it is referenced.
+    let files: Vec<_> = (manifest.iter_all_files())
+        .map(|descriptor| directory.reference_file(descriptor.clone()))
+        .collect();
+    let validation = async {
+        for path in manifest.indexed_fields.keys() {
+            path.validate()?;
+        }
+        let codebooks = load_codebooks(&directory, &manifest, current_codebooks).await?;
+        let checkpoint = reference_files(&directory, manifest, codebooks);
+        let replica = load_checkpoint(context.clone(), directory, checkpoint).await?;
+        let result = validate_points(&replica, id_hashes).await;
+        context.runtime.get_reclaimer().enqueue_drop(replica);
+        result
+    };
+    let Err(error) = validation.await else {
+        return Ok(());
+    };
+    // A disk error is not the client's error.
+    for file in &files {
+        if file.is_suspect() {
+            file.verify_content(BulkClass::Transfer).await?;
+        }
+    }
+    Err(Error::InvalidInput(error.to_string()))
+}
+
+async fn load_codebooks(
+    directory: &FileDirectory,
+    manifest: &Manifest,
+    current_codebooks: &BTreeMap<VectorName, ContentHash>,
+) -> Result<BTreeMap<ContentHash, Arc<StoredCodebook>>> {
+    let mut codebooks = BTreeMap::new();
+    for descriptor in &manifest.codebooks {
+        let file = directory.reference_file(descriptor.clone());
+        codebooks.insert(descriptor.hash, StoredCodebook::load_file(file).await?);
+    }
+    for (name, hash) in current_codebooks {
+        check_invariant(
+            codebooks.get(hash).is_none_or(|codebook| {
+                manifest.schema.get(name) == Some(&codebook.get_codebook().get_params())
+            }),
+            "current codebooks that fit their vectors",
+        )?;
+    }
+    Ok(codebooks)
+}
+
+async fn validate_points(replica: &Replica, id_hashes: RangeInclusive<u64>) -> Result<()> {
+    let view = replica.published_view.load_full();
+    check_invariant(
+        view.get_live_rows().len() as u64 == replica.checkpoint.load().manifest.point_count,
+        "the point count of the manifest",
+    )?;
+    validate_records(replica, &view.payloads, validate_payload).await?;
+    for column in &view.columns {
+        let distance = column.get_params().distance;
+        validate_records(replica, &column.log, move |record| {
+            validate_vector(&record, distance)
+        })
+        .await?;
+    }
+    let job = move || {
+        let mut points = view.iterate_points(None);
+        check_invariant(
+            points.all(|(id, _)| id_hashes.contains(&id.compute_hash())),
+            "point ids that belong to the shard",
+        )
+    };
+    Ok(replica.run_in_background(job).await?)
+}
+
+async fn validate_records(
+    replica: &Replica,
+    log: &RecordLog,
+    validate_record: impl Fn(Bytes) -> io::Result<()> + Copy + Send + 'static,
+) -> Result<()> {
+    let batch_rows = replica.get_options().batch_rows;
+    for file in log.files.iter() {
+        let sequences: Vec<_> = file.iterate_sequences().collect();
+        for batch in log.split_batches(&sequences, batch_rows, |sequence| sequence) {
+            let records = log.read_sequences(batch, ReadPriority::Bulk).await?;
+            let job = move || records.into_iter().try_for_each(validate_record);
+            replica.run_in_background(job).await?;
+        }
+    }
+    Ok(())
+}
+
+fn validate_payload(record: Bytes) -> io::Result<()> {
+    check_invariant(
+        Payload::from_stored_bytes(record).is_valid(),
+        "payloads that are JSON objects without a reserved key",
+    )
+}
+
+/// The loader has checked the length of `record`.
+fn validate_vector(record: &[u8], distance: Distance) -> io::Result<()> {
+    let max_norm = match distance {
+        Distance::Cosine => MAX_COSINE_NORM,
+        _ => limits::MAX_VECTOR_NORM,
+    };
+    let components = record.as_chunks().0.iter().copied().map(f32::from_ne_bytes);
+    check_invariant(
+        compute_norm(&Vec::from_iter(components)) <= max_norm,
+        "finite vectors within the norm limit of their distance",
+    )
+}
