@@ -31,7 +31,10 @@ who is reachable, which makes the founder unique. The lost nodes may have commit
 versions. Adding 10^9 to the version and to each id counter supersedes them with no epoch field in any
 message or file.
 
-Limit: if the lost versions decided a transfer, and a surviving shard replica has logged that decision
-although no survivor has that map, the map and the shard's log disagree about the transfer. This needs a
-failure of that survivor before its map cache, which is written every 200 ms, has the decision.
-It is not handled.
+A shard's log can be ahead of every surviving map, because nothing waits for the map cache. At first such
+a transfer never finished, and an abort would have deleted a target that had acknowledged writes alone.
+Correcting the map afterwards would race with the controller's aborts. So the survivors report their
+replicas' configurations with their maps, and the first recovered map decides the voters of the latest
+configuration that a lost version produced. The losing replica stays until that decision has committed.
+
+Limit: only running replicas report. One that is still loading, or that its node's map lacks, does not.

@@ -285,7 +285,7 @@ impl Replication {
         self.0.context.options.rebuild_delay
     }
 
-    pub(crate) fn find_group(&self, replica_id: ReplicaId) -> Option<Group> {
+    pub fn find_group(&self, replica_id: ReplicaId) -> Option<Group> {
         Some(self.0.groups.read().get(&replica_id)?.group.clone())
     }
 

@@ -1,11 +1,16 @@
 //! Founds a new metadata group from the newest surviving map. See `journal/majority-loss.md`.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::try_join_all;
 use itertools::Itertools;
-use liveshard_model::{Error, NodeId, RecoveryOutcome, Result};
-use liveshard_shard_map::{ShardMap, create_recovered_map};
+use liveshard_model::{Error, NodeId, RecoveryOutcome, Result, ShardKey};
+use liveshard_replication::Configuration;
+use liveshard_shard_map::{Replica, ShardMap, create_recovered_map};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -39,6 +44,35 @@ struct Survivor {
     node_id: NodeId,
     map: Arc<ShardMap>,
     reachable_ids: BTreeSet<NodeId>,
+    /// The effective configuration of each running shard replica.
+    configurations: Vec<(ShardKey, Replica, Arc<Configuration>)>,
+}
+
+/// Returns the voters of each shard whose replicas have acted on a version after `map`. They may have
+/// committed writes under a lost decision, so the new group must not decide otherwise. For a lost
+/// transfer without a known decision, these are the old voters.
+fn collect_logged_voters(
+    map: &ShardMap,
+    survivors: &[Survivor],
+) -> BTreeMap<ShardKey, Vec<Replica>> {
+    let reports = survivors
+        .iter()
+        .flat_map(|survivor| &survivor.configurations);
+    let later_configurations = reports.filter_map(|(shard_key, replica, configuration)| {
+        let origin = configuration.origin?;
+        let is_member = map.get_shard(*shard_key)?.find_member(replica.node_id) == Some(*replica);
+        let voters = configuration.voters.iter().map(|voter| Replica {
+            replica_id: voter.replica_id,
+            node_id: voter.node_id,
+        });
+        (is_member && origin.map_version > map.version)
+            .then(|| (origin.map_version, (*shard_key, voters.collect())))
+    });
+    // The last entry of a shard replaces its earlier ones.
+    later_configurations
+        .sorted_by_key(|(map_version, _)| *map_version)
+        .map(|(_, entry)| entry)
+        .collect()
 }
 
 impl Rpc for InspectSurvivor {
@@ -93,11 +127,14 @@ impl Cluster {
 
     async fn found_group(&self, accepts_data_loss: bool) -> Result<RecoveryOutcome> {
         sleep(CONNECT_DELAY).await;
+        let survivors = self.list_survivors().await?;
+        let newest = survivors.iter().max_by_key(|survivor| survivor.map.version);
         let Survivor {
             node_id,
             map,
             reachable_ids,
-        } = self.find_newest_survivor().await?;
+            ..
+        } = newest.expect("this node is a survivor");
         let voters = &map.metadata_group.voters;
         let reachable_count = voters
             .iter()
@@ -127,7 +164,13 @@ impl Cluster {
 
         tracing::warn!("the metadata recovery {effects}");
         let (runtime, store) = (&self.membership.runtime, &self.membership.store);
-        let map = Arc::new(create_recovered_map(&map, self.get_node_id(), &lost_ids)?);
+        let logged_voters = collect_logged_voters(map, &survivors);
+        let map = Arc::new(create_recovered_map(
+            map,
+            self.get_node_id(),
+            &lost_ids,
+            &logged_voters,
+        )?);
         // After an error the file may exist. Only a restart determines whether it does.
         if let Err(error) = Checkpoint::from_founding_map(map.clone())
             .write_recovered_file(runtime)
@@ -141,13 +184,13 @@ impl Cluster {
         store.receive_snapshot(map);
         self.read_linearizable_map().await?;
         Ok(RecoveryOutcome {
-            source_node_id: Some(node_id),
+            source_node_id: Some(*node_id),
             removed_node_ids: lost_ids,
         })
     }
 
     /// Fails unless all survivors agree on who the survivors are, and so on one founder.
-    async fn find_newest_survivor(&self) -> Result<Survivor> {
+    async fn list_survivors(&self) -> Result<Vec<Survivor>> {
         let (own_id, expected_ids) = (self.get_node_id(), self.inspect_survivor().reachable_ids);
         let calls = expected_ids
             .iter()
@@ -170,10 +213,7 @@ impl Cluster {
                 descriptions.join("; ")
             )));
         }
-        let newest = survivors
-            .into_iter()
-            .max_by_key(|survivor| survivor.map.version);
-        Ok(newest.expect("this node is a survivor"))
+        Ok(survivors)
     }
 
     fn inspect_survivor(&self) -> Survivor {
@@ -184,10 +224,21 @@ impl Cluster {
             .copied()
             .filter(|&id| self.membership.is_reachable(id))
             .collect();
+        let configurations = (map.iter_node_members(self.get_node_id()))
+            .filter_map(|(_, shard, replica)| {
+                let group = self.client.replication.find_group(replica.replica_id)?;
+                Some((
+                    shard.key,
+                    replica,
+                    group.get_status().effective_configuration,
+                ))
+            })
+            .collect();
         Survivor {
             node_id: self.get_node_id(),
             map,
             reachable_ids,
+            configurations,
         }
     }
 

@@ -301,3 +301,68 @@ fn corrupt_only_copy_is_not_replaced_by_an_empty_shard() {
         assert_error_contains(recover_shard(host, true).await, "are corrupt");
     });
 }
+
+#[test]
+fn metadata_recovery_adopts_a_decision_that_only_a_shard_has_logged() {
+    for is_transfer_cached in [true, false] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, 5).await;
+            let workload = load_collection(&cluster, 1).await;
+            let source = list_replica_hosts(&cluster).remove(0);
+            let survivors = [cluster.get_host((source.index + 1) % 5), source];
+            let [target, source] = &survivors;
+            let read_cache = async || {
+                sleep(Duration::from_secs(1)).await;
+                target
+                    .machine
+                    .get_disk()
+                    .get_file_content("shard-map")
+                    .unwrap()
+            };
+            let mut old_cache = read_cache().await;
+            let [completion, retirement] = ["transfer.complete", "transfer.retire"]
+                .map(|name| target.machine.get_failpoints().hold_failpoint(name));
+            let operation = ShardOperation::Move {
+                from_node_id: source.get_node_id(),
+                to_node_id: target.get_node_id(),
+            };
+            cluster
+                .retry_request(|node| async move {
+                    node.change_shard(NAME, ShardId(0), operation).await
+                })
+                .await;
+            completion.wait_for_hits(1).await;
+            if is_transfer_cached {
+                old_cache = read_cache().await;
+            }
+            drop(completion);
+            retirement.wait_for_hits(1).await;
+            // Only the target has this write.
+            let write = Write::Upsert(workload.allocate_write_id());
+            workload.write_keys(target, &[100], write).await.unwrap();
+
+            assert_ne!(read_cache().await, old_cache);
+            for host in &survivors {
+                let runtime = host.machine.get_runtime();
+                let content = old_cache.clone().into();
+                runtime
+                    .get_disk()
+                    .write_atomically("shard-map".as_ref(), content)
+                    .await
+                    .unwrap();
+            }
+            let decided_version = cluster.load_latest_map().version;
+            stop_hosts(&cluster.list_hosts()).await;
+            drop(retirement);
+            survivors.iter().for_each(Host::restart_process);
+            sleep(5 * GUARANTEE_TIMEOUT).await;
+            assert!(target.load_map().unwrap().version < decided_version);
+
+            recover_metadata(source, true).await.unwrap();
+            cluster.wait_for_convergence().await;
+            workload.retrieve_keys(source, &[100]).await.unwrap();
+            workload.finish_and_check().await;
+            assert_eq!(list_replica_hosts(&cluster)[0].index, target.index);
+        });
+    }
+}

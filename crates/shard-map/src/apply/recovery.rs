@@ -1,12 +1,12 @@
 //! Changes that continue a group without its majority. See `journal/majority-loss.md`.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use liveshard_model::{Error, NodeId, Result, TransferId};
+use liveshard_model::{Error, NodeId, Result, ShardKey, TransferId};
 
 use super::{edit_shard, remove_entries};
 use crate::{
-    NodeState, RecoverySource, Shard, ShardMap, Transfer, TransferCause, TransferOutcome,
+    NodeState, RecoverySource, Replica, Shard, ShardMap, Transfer, TransferCause, TransferOutcome,
     TransferStage, check_invariants, map::allocate_id,
 };
 
@@ -15,10 +15,13 @@ const RECOVERY_ID_GAP: u64 = 1_000_000_000;
 
 /// Returns the first map of a new metadata group whose only voter is on `founder_id`. It supersedes
 /// every version of the old group, and reuses none of that group's ids.
+///
+/// `logged_voters` has the voters of each shard whose log is ahead of `map`.
 pub fn create_recovered_map(
     map: &ShardMap,
     founder_id: NodeId,
     lost_node_ids: &[NodeId],
+    logged_voters: &BTreeMap<ShardKey, Vec<Replica>>,
 ) -> Result<ShardMap> {
     let mut map = map.clone();
     remove_lost_nodes(&mut map, lost_node_ids)?;
@@ -43,8 +46,50 @@ pub fn create_recovered_map(
     }
     map.metadata_group.voters = vec![map.allocate_replica(founder_id)];
     map.metadata_group.change = None;
+    for (&shard_key, voters) in logged_voters {
+        // The voters may have lost their majority, and this replica may be the only copy.
+        let losing_replica = map.require_shard(shard_key)?.iter_members().find(|member| {
+            map.nodes.contains_key(&member.node_id)
+                && voters.iter().all(|voter| voter.node_id != member.node_id)
+        });
+        decide_voters(&mut map, shard_key, voters, losing_replica)?;
+    }
     check_invariants(&map).expect("a recovery preserves the invariants");
     Ok(map)
+}
+
+/// Replaces the shard's transfer with one that has decided `voters`, which lets them act without any
+/// earlier quorum. `losing_replica` is retained until they have committed the decision.
+fn decide_voters(
+    map: &mut ShardMap,
+    shard_key: ShardKey,
+    voters: &[Replica],
+    losing_replica: Option<Replica>,
+) -> Result<()> {
+    let outcome = match losing_replica {
+        None => TransferOutcome::Completed,
+        Some(_) => TransferOutcome::Aborted {
+            reason: "The shard's log excludes the replica".into(),
+        },
+    };
+    let transfer = Transfer {
+        id: TransferId(allocate_id(&mut map.last_ids.transfer)),
+        shard_key,
+        started_version: map.version,
+        old_replicas: voters.to_vec(),
+        added: losing_replica,
+        removed: None,
+        source_node_id: None,
+        cause: TransferCause::Rebuild,
+        stage: TransferStage::Finishing {
+            outcome,
+            decided_version: map.version,
+        },
+    };
+    let shard = edit_shard(map, shard_key)?;
+    shard.replicas = voters.to_vec();
+    shard.transfer = Some(transfer);
+    Ok(())
 }
 
 pub(super) fn remove_lost_nodes(map: &mut ShardMap, node_ids: &[NodeId]) -> Result<()> {
@@ -72,26 +117,7 @@ pub(super) fn recover_shard(
         request.shard_key == shard_key
     });
     match source {
-        // The decision of a transfer already lets its voters act without any earlier quorum.
-        RecoverySource::Survivors(replicas) => {
-            let transfer = Transfer {
-                id: TransferId(allocate_id(&mut map.last_ids.transfer)),
-                shard_key,
-                started_version: map.version,
-                old_replicas: replicas.clone(),
-                added: None,
-                removed: None,
-                source_node_id: None,
-                cause: TransferCause::Rebuild,
-                stage: TransferStage::Finishing {
-                    outcome: TransferOutcome::Completed,
-                    decided_version: map.version,
-                },
-            };
-            let shard = edit_shard(map, shard_key)?;
-            shard.replicas.clone_from(replicas);
-            shard.transfer = Some(transfer);
-        }
+        RecoverySource::Survivors(replicas) => decide_voters(map, shard_key, replicas, None)?,
         RecoverySource::Empty(node_id) => {
             map.require_node(*node_id)?;
             let founder = map.allocate_replica(*node_id);
