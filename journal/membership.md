@@ -27,11 +27,14 @@ leader therefore still follows, and a removed node learns of its removal from an
 
 The first version changed any number of metadata voters in one command, on the assumption that the
 group's own log made a separate decision step unnecessary. That did not fit the Raft core, which has
-one learner and leaves a joint configuration only on a committed decision. A voter change is now one
-added and/or one removed voter, with the stages and the transition function of a transfer.
+one learner and leaves a joint configuration only on a committed decision. A voter change therefore has
+the stages and the transition function of a transfer.
 
-The price is that growth from 1 to 3 voters passes through 2. The decision is itself a log entry and
-needs the joint quorum, so the permanent loss of either voter in that interval loses the quorum.
+The second version added one voter per change, so growth from 1 to 3 voters passed through 2, and a
+stalled disk of the new voter blocked the group. Letting the old voters abort alone would not suffice:
+the same stall just after the decision blocks the two voters too. The core now has a list of learners,
+and a group grows from 1 to 3 or 5, or from 3 to 5, in one change. Shrinking still removes one voter at
+a time, so the step from 3 to 1 passes through 2.
 
 ## Identity
 

@@ -18,7 +18,7 @@ pub struct Configuration {
     pub voters: Vec<Member>,
     /// The new voters of a joint configuration; empty otherwise.
     pub incoming_voters: Vec<Member>,
-    pub learner: Option<Member>,
+    pub learners: Vec<Member>,
     /// The change that produced this configuration; `None` for the founding one.
     pub origin: Option<Origin>,
 }
@@ -49,7 +49,7 @@ pub struct Change {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ChangeStep {
-    AddLearner(Member),
+    AddLearners(Vec<Member>),
     /// Requires majorities of both the current voters and these, until a [`Decision`] arrives.
     EnterJoint(Vec<Member>),
 }
@@ -96,7 +96,7 @@ impl Configuration {
     }
 
     pub fn list_members(&self) -> impl Iterator<Item = Member> {
-        self.list_voters().chain(self.learner)
+        self.list_voters().chain(self.learners.iter().copied())
     }
 
     pub fn has_voter(&self, member: Member) -> bool {
@@ -104,7 +104,7 @@ impl Configuration {
     }
 
     pub fn has_member(&self, member: Member) -> bool {
-        self.has_voter(member) || self.learner == Some(member)
+        self.has_voter(member) || self.learners.contains(&member)
     }
 
     /// Returns whether the included voters are a majority of every voter set.
@@ -144,24 +144,24 @@ impl Configuration {
 impl Change {
     pub fn get_stage(&self) -> Stage {
         match self.step {
-            ChangeStep::AddLearner(_) => Stage::Learner,
+            ChangeStep::AddLearners(_) => Stage::Learner,
             ChangeStep::EnterJoint(_) => Stage::Joint,
         }
     }
 
     /// Returns the configuration that this step makes of `current`.
     pub(crate) fn to_configuration(&self, current: &Configuration) -> Configuration {
-        let (learner, incoming_voters) = match &self.step {
-            ChangeStep::AddLearner(learner) => (Some(*learner), Vec::new()),
+        let (learners, incoming_voters) = match &self.step {
+            ChangeStep::AddLearners(learners) => (learners.clone(), Vec::new()),
             ChangeStep::EnterJoint(voters) => {
                 assert!(!voters.is_empty(), "{self:?} has no voter");
-                (None, voters.clone())
+                (Vec::new(), voters.clone())
             }
         };
         Configuration {
             voters: current.voters.clone(),
             incoming_voters,
-            learner,
+            learners,
             origin: Some(Origin {
                 transfer_id: self.transfer_id,
                 map_version: self.map_version,

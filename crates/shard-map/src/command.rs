@@ -39,9 +39,9 @@ pub enum Command {
         node_id: NodeId,
         force: bool,
     },
-    /// Adds, removes or replaces one voter of the metadata group.
+    /// Adds voters to the metadata group, and removes at most one.
     StartVoterChange {
-        added_node_id: Option<NodeId>,
+        added_node_ids: Vec<NodeId>,
         removed_node_id: Option<NodeId>,
     },
     AdvanceVoterChange {

@@ -53,24 +53,32 @@ pub struct VoterChange {
     pub id: TransferId,
     pub started_version: MapVersion,
     pub old_voters: Vec<Replica>,
-    pub added: Option<Replica>,
+    /// A group grows in one change, so that no quorum depends on a single new voter.
+    pub added: Vec<Replica>,
     pub removed: Option<Replica>,
     pub stage: TransferStage,
 }
 
 impl VoterChange {
     pub fn compute_new_voters(&self) -> Vec<Replica> {
-        replace_replica(&self.old_voters, self.removed, self.added)
+        let mut added = self.added.iter().copied();
+        let mut voters = replace_replica(&self.old_voters, self.removed, added.next());
+        voters.extend(added);
+        voters
     }
 }
 
 impl MetadataGroup {
-    /// The voters, the target of a running change, and the losing replica of a finishing one.
+    /// The voters, the targets of a running change, and the losing replica of a finishing one.
     pub fn iter_members(&self) -> impl Iterator<Item = Replica> + '_ {
-        let changed = self
-            .change
-            .iter()
-            .flat_map(|change| [change.added, change.removed]);
+        let changed = self.change.iter().flat_map(|change| {
+            change
+                .added
+                .iter()
+                .copied()
+                .map(Some)
+                .chain([change.removed])
+        });
         chain_members(&self.voters, changed)
     }
 

@@ -67,12 +67,13 @@ async fn enter_joint_configuration(
     voter: &Voter,
     change: &VoterChange,
 ) -> Result<(), ProposeError> {
-    // An earlier leader may have entered the joint configuration, which supersedes `AddLearner`.
+    // An earlier leader may have entered the joint configuration, which supersedes `AddLearners`.
     let configuration = voter.group.get_status().effective_configuration;
-    let learner = (change.added.map(to_member)).filter(|&added| !configuration.has_member(added));
-    let add_learner = learner.map(ChangeStep::AddLearner);
+    let mut learners = Vec::from_iter(change.added.iter().copied().map(to_member));
+    learners.retain(|&added| !configuration.has_member(added));
+    let add_learners = (!learners.is_empty()).then_some(ChangeStep::AddLearners(learners));
     let new_voters = change.compute_new_voters().into_iter().map(to_member);
-    for step in add_learner
+    for step in add_learners
         .into_iter()
         .chain([ChangeStep::EnterJoint(new_voters.collect())])
     {

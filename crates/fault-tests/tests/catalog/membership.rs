@@ -1,8 +1,12 @@
 //! Membership changes under partitions, pauses and dead replicas.
 
+use std::time::Duration;
+
 use futures::future::{join, join_all};
-use liveshard_fault_tests::{GUARANTEE_TIMEOUT, Host};
-use tokio::time::sleep;
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, Host, TestCluster};
+use liveshard_model::Service;
+use liveshard_simulator::run_simulation;
+use tokio::time::{sleep, timeout};
 
 use crate::scenario::*;
 
@@ -271,4 +275,33 @@ fn f23_resumed_leader_serves_no_old_value() {
             scenario.assert_service().await;
         }
     });
+}
+
+#[test]
+fn stalled_disk_of_a_new_metadata_voter_blocks_no_command() {
+    // The delays cover the learner, joint and finishing stages.
+    for delay_ms in (0..150).step_by(3) {
+        run_simulation(delay_ms, async |simulation| {
+            let cluster = TestCluster::start(&simulation, 2).await;
+            let (founder, new_voter) = (cluster.get_host(0), cluster.get_host(1));
+            let mut maps = founder.get_node().get_cluster().unwrap().subscribe_map();
+            cluster.add_host().restart_process();
+            maps.wait_for(|map| map.metadata_group.change.is_some())
+                .await
+                .unwrap();
+            sleep(Duration::from_millis(delay_ms)).await;
+            new_voter.machine.get_disk().hold_all_operations();
+            sleep(GUARANTEE_TIMEOUT).await;
+
+            let node_id = founder.get_node_id();
+            let command = founder.run_request(|node| async move {
+                node.set_node_draining(node_id, true).await?;
+                node.set_node_draining(node_id, false).await
+            });
+            timeout(GUARANTEE_TIMEOUT, command).await.unwrap().unwrap();
+            new_voter.machine.get_disk().release_operations();
+            cluster.wait_for_convergence().await;
+            assert_eq!(cluster.load_latest_map().metadata_group.voters.len(), 3);
+        });
+    }
 }

@@ -39,7 +39,7 @@ impl Raft {
 
     /// Returns whether a member may be copying a checkpoint, and will then need the log from there.
     pub fn has_member_catching_up(&self) -> bool {
-        self.configuration.learner.is_some()
+        !self.configuration.learners.is_empty()
             || self.configuration.is_joint()
             || self.list_progress().any(|progress| {
                 self.is_live(progress.member)

@@ -66,7 +66,7 @@ impl ShardMap {
         self.version += 1;
         let (transfer_id, map_version) = (TransferId(self.version), MapVersion(self.version));
         let steps = target
-            .map(ChangeStep::AddLearner)
+            .map(|learner| ChangeStep::AddLearners(vec![learner]))
             .into_iter()
             .chain([ChangeStep::EnterJoint(new_voters.clone())]);
         self.changes.extend(steps.map(|step| Change {

@@ -13,7 +13,7 @@ async fn enter_joint(cluster: &Cluster, new_voters: &[usize]) {
         .find(|index| !cluster.founders[0].contains(index))
     {
         cluster
-            .change_configuration(ChangeStep::AddLearner(get_member(0, target)))
+            .change_configuration(ChangeStep::AddLearners(vec![get_member(0, target)]))
             .await
             .unwrap();
         cluster.install_checkpoint(0, 0, target).await;

@@ -61,7 +61,7 @@ fn a_voter_behind_the_purged_log_asks_for_a_checkpoint() {
 fn f14_a_learner_pins_the_log_across_a_failover() {
     run_cluster_test(4, 3, async |cluster| {
         cluster
-            .change_configuration(ChangeStep::AddLearner(get_member(0, 3)))
+            .change_configuration(ChangeStep::AddLearners(vec![get_member(0, 3)]))
             .await
             .unwrap();
         cluster.install_checkpoint(0, 0, 3).await;
@@ -78,7 +78,7 @@ fn f14_a_learner_pins_the_log_across_a_failover() {
 fn f14_the_pin_of_a_learner_is_bounded() {
     run_cluster_test(2, 1, async |cluster| {
         cluster
-            .change_configuration(ChangeStep::AddLearner(get_member(0, 1)))
+            .change_configuration(ChangeStep::AddLearners(vec![get_member(0, 1)]))
             .await
             .unwrap();
         cluster

@@ -49,9 +49,9 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
         } => nodes::set_counted(map, *node_id, *is_counted),
         Command::RemoveNode { node_id, force } => nodes::remove_node(map, *node_id, *force),
         Command::StartVoterChange {
-            added_node_id,
+            added_node_ids,
             removed_node_id,
-        } => nodes::start_voter_change(map, *added_node_id, *removed_node_id),
+        } => nodes::start_voter_change(map, added_node_ids, *removed_node_id),
         Command::AdvanceVoterChange { change_id, event } => {
             nodes::advance_voter_change(map, *change_id, event)
         }

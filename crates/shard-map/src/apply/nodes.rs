@@ -95,7 +95,7 @@ fn remove_leaving_nodes(map: &mut ShardMap) {
 
 pub fn start_voter_change(
     map: &mut ShardMap,
-    added_node_id: Option<NodeId>,
+    added_node_ids: &[NodeId],
     removed_node_id: Option<NodeId>,
 ) -> Result<()> {
     let group = map.metadata_group.clone();
@@ -103,20 +103,24 @@ pub fn start_voter_change(
         id: TransferId(allocate_id(&mut map.last_ids.transfer)),
         started_version: map.version,
         old_voters: group.voters.clone(),
-        added: added_node_id.map(|node_id| map.allocate_replica(node_id)),
+        added: added_node_ids
+            .iter()
+            .map(|&node_id| map.allocate_replica(node_id))
+            .collect(),
         removed: removed_node_id.and_then(|node_id| group.find_member(node_id)),
         stage: TransferStage::Running,
     };
     let new_voters = change.compute_new_voters();
     let is_valid = group.change.is_none()
-        && added_node_id
-            .is_none_or(|id| map.nodes.contains_key(&id) && group.find_member(id).is_none())
+        && added_node_ids
+            .iter()
+            .all(|&id| map.nodes.contains_key(&id) && group.find_member(id).is_none())
         && removed_node_id.is_some() == change.removed.is_some()
         && !new_voters.is_empty()
         && new_voters != group.voters;
     if !is_valid {
         return Err(Error::InvalidInput(format!(
-            "Cannot add {added_node_id:?} to and remove {removed_node_id:?} from {group:?}"
+            "Cannot add {added_node_ids:?} to and remove {removed_node_id:?} from {group:?}"
         )));
     }
     map.metadata_group.change = Some(change);

@@ -4,7 +4,7 @@ use itertools::Itertools;
 use liveshard_model::{Error, NodeId, Result};
 
 use super::has_majority;
-use crate::{Command, Node, NodeState, Planner, transfer::replace_replica};
+use crate::{Command, Node, NodeState, Planner};
 
 fn compute_voter_count(node_count: usize) -> usize {
     match node_count {
@@ -54,14 +54,19 @@ impl Planner<'_> {
 
         // One change is one step toward `voters`.
         let old_ids = group.voters.iter().map(|voter| voter.node_id).collect_vec();
-        let added_node_id = voters.iter().map(|node| node.id).find(|&id| !is_voter(id));
         let removed_node_id = (old_ids.iter().copied())
             .filter(|&id| voters.iter().all(|node| node.id != id))
             .max_by_key(|&id| self.get_downtime(id));
-        let new_ids = replace_replica(&old_ids, removed_node_id, added_node_id);
+        let mut new_ids = old_ids.clone();
+        new_ids.retain(|&id| Some(id) != removed_node_id);
+        let added_node_ids = (voters.iter().map(|node| node.id))
+            .filter(|&id| !is_voter(id))
+            .take(voter_count.saturating_sub(new_ids.len()).max(1))
+            .collect_vec();
+        new_ids.extend(&added_node_ids);
         (new_ids != old_ids && self.has_live_majority(&new_ids)).then_some(
             Command::StartVoterChange {
-                added_node_id,
+                added_node_ids,
                 removed_node_id,
             },
         )

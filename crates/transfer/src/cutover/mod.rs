@@ -84,7 +84,7 @@ fn plan_step(shard: &Shard, member: Member, status: &GroupStatus) -> Option<Step
     }
     let added = transfer.added.map(to_member);
     let step = match (stage, added) {
-        (None, Some(added)) => ChangeStep::AddLearner(added),
+        (None, Some(added)) => ChangeStep::AddLearners(vec![added]),
         (None | Some(Stage::Learner), _) => {
             ChangeStep::EnterJoint(to_members(&transfer.compute_new_replicas()))
         }
@@ -134,7 +134,7 @@ async fn execute_step(
     match step {
         Step::ChangeConfiguration(change) => {
             let failpoint = match change.step {
-                ChangeStep::AddLearner(_) => "transfer.add_learner",
+                ChangeStep::AddLearners(_) => "transfer.add_learner",
                 ChangeStep::EnterJoint(_) => "transfer.enter_joint",
             };
             runtime.pass_failpoint(failpoint).await;

@@ -77,7 +77,7 @@ fn create_change(step: ChangeStep) -> Step {
 #[test]
 fn only_the_target_completes_a_move() {
     let shard = create_shard(Some(ADDED));
-    let add_learner = create_change(ChangeStep::AddLearner(to_member(ADDED)));
+    let add_learner = create_change(ChangeStep::AddLearners(to_members(&[ADDED])));
     assert_eq!(
         plan_all_steps(&shard, REMOVED, None),
         [(REMOVED, add_learner)]
