@@ -26,6 +26,10 @@ one wrong assumption: that a node which counts as reachable also works. All time
 6. **Cancelled transfers leaked directories in `trash/` (F16).** The task was cancelled between the
    rename and the request to delete. The reclaimer now rescans the directory in that case.
 
+Two more were fixed later. A source with a full disk delayed a transfer until the 120 s checkpoint
+timeout; it now refuses after 2 s. One chunk corrupted in transit excluded its peer for the whole file,
+which failed the attempt if no other peer had that file; the chunk is now requested again.
+
 ## Tests that were wrong
 
 - The G3 test first required p99 under 2x baseline for searches of the moving shards. With 24 small
@@ -45,9 +49,9 @@ one wrong assumption: that a node which counts as reachable also works. All time
 
 ## Limits
 
-- A source with a full disk delays a transfer until the 120 s checkpoint timeout.
 - The simulator has no page cache, file descriptor limit or CPU cost. F15 to F17 and G3 therefore
   check the mechanisms, not memory use or real latency.
 - The simulated network neither corrupts nor duplicates bytes within a connection, so the cluster
-  tests of F11 and F12 omit those cases.
-- Fix 3 does not cover the metadata group, whose abort must commit in the blocked group itself.
+  tests of F11 and F12 omit those cases. `crates/transfer/src/peer/tests.rs` covers them.
+- The metadata group cannot abort a joint configuration in which most new voters have stalled,
+  because the abort must commit in that group. It tolerates one; see `membership.md`.

@@ -41,6 +41,9 @@ These were found by the simulation tests.
   that are more than half obsolete. At low space the threshold is a quarter, and checkpoints repeat.
 - A follower that fell behind never received the deletions, and the smaller checkpoint did not fit beside
   its files. It now deletes them first, which is safe because a majority has committed without it.
+- Staged files took the last free bytes, and the manifest did not fit. `ENOSPC` became `Error::Internal`,
+  so the files stayed, and the replica's restart waited for a WAL that had no space. It now becomes
+  `Error::DiskFull`, which deletes them.
 
 A run of three processes on 160 MiB file systems found one more: above the reserve, an idle replica kept
 the inputs of its last compactions, and the scrub did not see their outputs. Compaction now makes an idle

@@ -32,7 +32,7 @@ pub enum Error {
     /// A disk error, a corrupt file or a defect.
     #[error("{0}")]
     Internal(String),
-    /// Too few replicas have free disk space. Delete data or add capacity.
+    /// A disk is full, or too few replicas have free space. Delete data or add capacity.
     #[error("{0}")]
     DiskFull(String),
 }
@@ -52,6 +52,9 @@ impl Error {
 
 impl From<std::io::Error> for Error {
     fn from(error: std::io::Error) -> Self {
-        Self::Internal(error.to_string())
+        match error.kind() {
+            std::io::ErrorKind::StorageFull => Self::DiskFull(error.to_string()),
+            _ => Self::Internal(error.to_string()),
+        }
     }
 }

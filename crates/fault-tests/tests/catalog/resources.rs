@@ -1,8 +1,9 @@
 //! Full disks, log retention, backpressure and leaks.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use liveshard_simulator::DiskOperation;
+use tokio::time::timeout;
 
 use crate::scenario::*;
 
@@ -44,10 +45,52 @@ fn f13_transfer_completes_when_the_source_disk_fills() {
     Layout::new(4, 1).run_scenario(async |scenario| {
         let transfer = scenario.plan_move(0);
         let probe = transfer.start_and_hold("transfer.create_checkpoint").await;
-        transfer.source.machine.get_disk().set_capacity(Some(1));
+        transfer.source.machine.get_disk().set_capacity(Some(1024));
         drop(probe);
-        transfer.assert_completion().await;
+        let completion = timeout(Duration::from_secs(10), transfer.assert_completion());
+        completion.await.expect("the target changes its source");
         transfer.source.machine.get_disk().set_capacity(None);
+    });
+}
+
+#[test]
+fn f13_replica_is_deleted_while_its_checkpoint_waits_for_disk_space() {
+    Layout::new(3, 1).run_scenario(async |scenario| {
+        let [_, follower] = scenario.get_replica_hosts();
+        let (disk, group) = (
+            follower.machine.get_disk(),
+            scenario.get_replica(&follower).get_group().clone(),
+        );
+        let manifest = Probe::hold_on_hosts([&follower], "storage.manifest");
+        let _checkpoint = (follower.machine.get_runtime())
+            .spawn_task(async move { group.create_checkpoint().await });
+        manifest.wait_for_hits(1).await;
+        let retries = Probe::count_on_hosts([&follower], "storage.retry");
+        disk.set_capacity(Some(1));
+        drop(manifest);
+        retries.wait_for_hits(3).await;
+        scenario.drop_replica(&follower).await.unwrap();
+        wait_for_condition(|| disk.list_files("replicas").is_empty()).await;
+        disk.set_capacity(None);
+    });
+}
+
+/// The staged files can hold the space for which the WAL, and so the replica's restart, waits.
+#[test]
+fn f13_staged_files_are_deleted_if_their_manifest_does_not_fit() {
+    Layout::new(3, 1).run_scenario(async |scenario| {
+        let [_, follower] = scenario.get_replica_hosts();
+        follower.machine.cut_power();
+        scenario.wait_for_log_purge().await;
+        let commit = Probe::hold_on_hosts([&follower], "transfer.commit");
+        follower.restart_process();
+        commit.wait_for_hits(1).await;
+        let _restart = Probe::hold_on_hosts([&follower], "transfer.publish");
+        let disk = follower.machine.get_disk();
+        disk.set_capacity(Some(1));
+        drop(commit);
+        wait_for_condition(|| disk.list_files("staging").is_empty()).await;
+        disk.set_capacity(None);
     });
 }
 

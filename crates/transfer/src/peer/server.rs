@@ -1,9 +1,9 @@
 //! The sending side: leases checkpoints and serves their chunks.
 
-use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, future::ready, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use liveshard_model::{ContentHash, Error, NodeId, Result};
+use liveshard_model::{ContentHash, Error, NodeId, Result, SpaceLevel};
 use liveshard_replication::Member;
 use liveshard_runtime::BulkClass;
 use liveshard_storage::{Checkpoint, StoredFile};
@@ -18,6 +18,9 @@ use crate::context::Context;
 
 /// How long a request waits for the entry that adds its target. The target then asks again.
 const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a request waits for a checkpoint that may not fit on the disk. The checkpoint continues,
+/// and the target asks the next source.
+const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Server {
     context: Arc<Context>,
@@ -105,10 +108,17 @@ impl Server {
             .runtime
             .pass_failpoint("transfer.create_checkpoint")
             .await;
-        group
-            .create_checkpoint()
-            .await
-            .ok_or_else(|| create_error("has stopped"))?;
+        let mut creation = pin!(group.create_checkpoint());
+        loop {
+            match timeout(FULL_DISK_TIMEOUT, &mut creation).await {
+                Ok(Some(_)) => break,
+                Ok(None) => return Err(create_error("has stopped")),
+                Err(_) if self.context.storage.get_space_level() == SpaceLevel::Exhausted => {
+                    return Err(create_error("has too little disk space for a checkpoint"));
+                }
+                Err(_) => {}
+            }
+        }
         let checkpoint = replica.get_store().get_checkpoint();
         let manifest_bytes = checkpoint.get_manifest_bytes().clone();
         let lease = Lease {

@@ -22,7 +22,7 @@ use crate::context::Context;
 /// A read fails once its peer has answered no read for this long. A deadline per read would fail a
 /// throttled transfer that makes progress (F04).
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The retries of one read on one peer after connection errors.
+/// The retries of one read on one peer after connection errors and errors in transit.
 const MAX_RETRY_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -89,7 +89,12 @@ impl PeerSource {
         })
     }
 
-    async fn request_chunk(&self, peer: &Peer, request: &ReadChunk) -> Result<Bytes> {
+    async fn request_chunk(
+        &self,
+        peer: &Peer,
+        file: &FileDescriptor,
+        request: &ReadChunk,
+    ) -> Result<Bytes> {
         let mut retry_count = 0;
         loop {
             let mut call = pin!(self.transport.call(peer.node_id, request));
@@ -106,14 +111,20 @@ impl PeerSource {
                     )));
                 }
             };
-            match result {
+            let result = match result {
                 Ok(response) => {
                     *peer.last_response_time.lock() = Instant::now();
-                    return response;
+                    // The peer has verified the chunk, so a mismatch arose in transit.
+                    let chunk = response?;
+                    file.verify_chunk(request.chunk_index, &chunk)
+                        .map(|()| chunk)
                 }
-                Err(_) if retry_count < MAX_RETRY_COUNT => retry_count += 1,
-                Err(error) => return Err(Error::Unavailable(error.to_string())),
+                Err(error) => Err(Error::Unavailable(error.to_string())),
+            };
+            if result.is_ok() || retry_count == MAX_RETRY_COUNT {
+                return result;
             }
+            retry_count += 1;
             sleep(RETRY_DELAY).await;
         }
     }
@@ -146,10 +157,9 @@ impl ChunkSource for PeerSource {
         };
         while let Some(peer) = self.select_peer(file.hash) {
             peer.pending_read_count.fetch_add(1, Relaxed);
-            let response = self.request_chunk(peer, &request).await;
+            let response = self.request_chunk(peer, file, &request).await;
             peer.pending_read_count.fetch_sub(1, Relaxed);
-            match response.and_then(|chunk| file.verify_chunk(chunk_index, &chunk).map(|()| chunk))
-            {
+            match response {
                 Ok(chunk) => return Ok(chunk),
                 Err(error) => peer.failures.lock().insert(file.hash, error),
             };

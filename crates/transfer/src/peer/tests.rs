@@ -20,6 +20,10 @@ enum Behavior {
     },
     LackFile,
     CorruptChunks,
+    /// Only the fifth response has an inverted bit, as after an error in transit.
+    CorruptOneResponse,
+    /// The fifth response repeats the preceding chunk.
+    DuplicateOneChunk,
 }
 
 const HEALTHY: Behavior = Behavior::Serve {
@@ -53,6 +57,8 @@ fn read_file_from_peers(behaviors: &[Behavior]) -> (Result<()>, Vec<usize>) {
             let (behavior, disk) = (behaviors[index], Arc::new(Semaphore::new(1)));
             transport.register_handler(move |_, request: ReadChunk| {
                 request_counts.lock()[index] += 1;
+                let is_faulty = request_counts.lock()[index] == 5;
+                let previous_chunk = file.get_chunk(request.chunk_index.saturating_sub(1));
                 let (chunk, disk) = (file.get_chunk(request.chunk_index), disk.clone());
                 async move {
                     match behavior {
@@ -63,6 +69,11 @@ fn read_file_from_peers(behaviors: &[Behavior]) -> (Result<()>, Vec<usize>) {
                         }
                         Behavior::LackFile => Err(Error::NotFound("no file".into())),
                         Behavior::CorruptChunks => Ok(chunk.iter().map(|byte| byte ^ 1).collect()),
+                        Behavior::CorruptOneResponse if is_faulty => {
+                            Ok([&[chunk[0] ^ 1], &chunk[1..]].concat().into())
+                        }
+                        Behavior::DuplicateOneChunk if is_faulty => Ok(previous_chunk),
+                        Behavior::CorruptOneResponse | Behavior::DuplicateOneChunk => Ok(chunk),
                     }
                 }
             });
@@ -127,4 +138,14 @@ fn idle_timeout_fails_a_stalled_peer_but_not_a_slow_one() {
         read_duration_ms: 50_000,
     }]);
     result.unwrap();
+}
+
+#[test]
+fn f11_f12_corrupted_or_duplicated_response_is_requested_again() {
+    for behavior in [Behavior::CorruptOneResponse, Behavior::DuplicateOneChunk] {
+        assert_eq!(
+            read_file_from_peers(&[behavior]),
+            (Ok(()), vec![CHUNKS_PER_FILE + 1])
+        );
+    }
 }
