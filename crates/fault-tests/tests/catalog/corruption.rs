@@ -115,3 +115,39 @@ fn f12_transfer_resumes_after_connection_resets() {
             assert_eq!(writes.get_hit_count(), chunk_count as u64);
         });
 }
+
+#[test]
+fn files_that_fail_to_open_are_not_replaced_by_an_older_checkpoint() {
+    Layout::new(3, 1).run_scenario(async |scenario| {
+        let [leader, follower, outdated_host] = scenario.get_replica_hosts();
+        let replica_id = scenario
+            .get_replica(&leader)
+            .get_group()
+            .get_member()
+            .replica_id;
+        outdated_host.machine.cut_power();
+        scenario.wait_for_log_purge().await;
+        leader.machine.cut_power();
+        follower.machine.cut_power();
+        let path = PathBuf::from(format!("replicas/{replica_id}/manifest"));
+        let content = leader.machine.get_disk().get_file_content(&path).unwrap();
+        leader.machine.get_disk().flip_bit(&path, 0);
+
+        let [attempts, commits] = ["transfer.fetch_manifest", "transfer.commit"]
+            .map(|name| Probe::count_on_hosts([&leader], name));
+        outdated_host.restart_process();
+        leader.restart_process();
+        wait_for_condition(|| attempts.get_hit_count() > 5 || commits.get_hit_count() > 0).await;
+        assert_eq!(commits.get_hit_count(), 0);
+
+        let runtime = leader.machine.get_runtime();
+        runtime
+            .get_disk()
+            .write_atomically(&path, content.into())
+            .await
+            .unwrap();
+        wait_for_condition(|| leader.find_replica(scenario.get_shard(0).key).is_some()).await;
+        follower.restart_process();
+        scenario.end_outage().await;
+    });
+}

@@ -370,3 +370,24 @@ fn codebook_change_can_be_reverted_while_it_runs() {
         });
     }
 }
+
+#[test]
+fn merge_planning_counts_the_buffer_that_a_running_merge_holds() {
+    run_simulation(10, async |simulation| {
+        let mut replica = TestReplica::create(simulation.add_node("a")).await;
+        let failpoint = replica
+            .node
+            .get_failpoints()
+            .hold_failpoint("storage.merge");
+        replica
+            .apply_write(Workload::new(10).generate_upsert(0..100, Some(0)))
+            .await;
+        failpoint.wait_for_hits(1).await;
+        // The scheduler plans repeatedly while all rows of a group are in its frozen buffer.
+        wait_for_background_work().await;
+        drop(failpoint);
+        wait_for_background_work().await;
+        assert_eq!(replica.store.load_view().get_statistics().segment_count, 2);
+        replica.check_content().await;
+    });
+}
