@@ -33,6 +33,8 @@ use crate::{
 /// an executor thread.
 const MAX_INLINE_READ_BYTES: usize = 1 << 20;
 
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+
 /// Freeing this many bytes is charged to the bulk rate as one written byte.
 const TRUNCATION_RATIO: usize = 16;
 
@@ -72,6 +74,8 @@ pub(super) struct HostFile {
     /// `None` only during the drop.
     file: Option<Arc<fs::File>>,
     options: OpenOptions,
+    /// The flags of a read that must not wait for a device.
+    cached_read_flags: ReadWriteFlags,
 }
 
 impl HostFile {
@@ -82,10 +86,16 @@ impl HostFile {
             .ok_or(ErrorKind::ResourceBusy)??;
         // Readahead would waste bandwidth on random reads, and bypass the pacing of bulk reads.
         rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+        // tmpfs has no device, and rejects `NOWAIT`.
+        let cached_read_flags = match rustix::fs::fstatfs(&file)?.f_type {
+            TMPFS_MAGIC => ReadWriteFlags::empty(),
+            _ => ReadWriteFlags::NOWAIT,
+        };
         Ok(Self {
             context,
             file: Some(Arc::new(file)),
             options,
+            cached_read_flags,
         })
     }
 
@@ -110,7 +120,7 @@ impl HostFile {
             self.get_file(),
             &mut [IoSliceMut::new(&mut buffer)],
             offset,
-            ReadWriteFlags::NOWAIT,
+            self.cached_read_flags,
         );
         (result == Ok(length)).then(|| buffer.freeze())
     }
