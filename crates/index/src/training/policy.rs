@@ -12,8 +12,8 @@ pub const DRIFT_SAMPLE_SIZE: usize = 512;
 /// Smaller collections are scanned exactly.
 const MIN_TRAINED_VECTOR_COUNT: u64 = 2000;
 
-/// Retraining at this growth encodes each vector at most 4/3 more times in all.
-const RETRAINING_GROWTH_FACTOR: u64 = 4;
+/// Retraining at this growth encodes each vector at most twice more, on average.
+const RETRAINING_GROWTH_FACTOR: u64 = 2;
 const RETRAINING_SHRINK_FACTOR: u64 = 8;
 
 /// Every node holds the codebook. At 1536 dimensions this many lists take 57 MB.

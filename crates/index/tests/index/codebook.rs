@@ -60,8 +60,8 @@ fn drift_is_reported_only_for_another_distribution() {
 fn training_is_due_after_large_size_changes() {
     assert!(!is_training_due(100, None));
     assert!(is_training_due(10_000, None));
-    assert!(!is_training_due(300_000, Some(100_000)));
-    assert!(is_training_due(400_000, Some(100_000)));
+    assert!(!is_training_due(150_000, Some(100_000)));
+    assert!(is_training_due(200_000, Some(100_000)));
     assert!(!is_training_due(50_000, Some(100_000)));
     assert!(is_training_due(10_000, Some(100_000)));
 }

@@ -25,6 +25,13 @@ const DRIFT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// A codebook that the trainer cannot fetch for this long is considered lost.
 const LOST_CODEBOOK_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// During a bulk load a new codebook would be outgrown at once, and encoding the earlier vectors
+/// again would slow the load. So retraining waits until the vector count has grown by less than
+/// `BULK_LOAD_GROWTH` in `BULK_LOAD_INTERVAL`, or by `MAX_DEFERRED_GROWTH` since the last training.
+const BULK_LOAD_GROWTH: f64 = 1.01;
+const BULK_LOAD_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_DEFERRED_GROWTH: u64 = 128;
+
 /// Whether `vector_count` vectors need a first codebook, or one of another size.
 pub(crate) fn is_codebook_outgrown(
     collection: &Collection,
@@ -44,6 +51,7 @@ pub(super) async fn run_trainer(context: Arc<Context>, collection_id: Collection
         check_interval: MIN_CHECK_INTERVAL,
         vector_counts: BTreeMap::new(),
         missing_since: BTreeMap::new(),
+        last_growths: BTreeMap::new(),
         last_drift_check_time: Instant::now(),
     };
     loop {
@@ -72,10 +80,26 @@ struct Trainer<'a> {
     check_interval: Duration,
     vector_counts: BTreeMap<VectorName, u64>,
     missing_since: BTreeMap<VectorName, Instant>,
+    /// The vector count and the time after the last growth by `BULK_LOAD_GROWTH`.
+    last_growths: BTreeMap<VectorName, (u64, Instant)>,
     last_drift_check_time: Instant,
 }
 
 impl Trainer<'_> {
+    /// Records `vector_count`, and returns whether a bulk load is in progress.
+    fn detect_bulk_load(&mut self, vector_name: &VectorName, vector_count: u64) -> bool {
+        let growth = (vector_count, Instant::now());
+        let last_growth = self
+            .last_growths
+            .entry(vector_name.clone())
+            .or_insert(growth);
+        last_growth.0 = last_growth.0.min(vector_count);
+        if vector_count as f64 > BULK_LOAD_GROWTH * last_growth.0 as f64 {
+            *last_growth = growth;
+        }
+        last_growth.1.elapsed() < BULK_LOAD_INTERVAL
+    }
+
     async fn check_codebooks(&mut self, collection: &Arc<Collection>) -> TargetResult<()> {
         let statistics = read_statistics(self.context, collection).await?;
         if self.vector_counts != statistics.vector_counts {
@@ -100,8 +124,16 @@ impl Trainer<'_> {
                     >= LOST_CODEBOOK_TIMEOUT
             } else {
                 self.missing_since.remove(vector_name);
+                let is_deferred = self.detect_bulk_load(vector_name, vector_count)
+                    && collection
+                        .codebooks
+                        .get(vector_name)
+                        .is_some_and(|codebook| {
+                            vector_count / MAX_DEFERRED_GROWTH < codebook.trained_vector_count
+                        });
                 // Waiting for the previous reindexing keeps the live versions at two.
-                !statistics.is_indexing
+                !is_deferred
+                    && !statistics.is_indexing
                     && (is_codebook_outgrown(collection, vector_name, vector_count)
                         || match codebook.filter(|_| is_drift_check_due) {
                             Some(codebook) => {
