@@ -111,6 +111,8 @@ pub struct CollectionInfo {
     pub config: CollectionConfig,
     /// `None` if a shard could not be read.
     pub statistics: Option<Statistics>,
+    /// The recall@10 of default searches, measured when each vector's codebook was trained.
+    pub estimated_recalls: BTreeMap<VectorName, f32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

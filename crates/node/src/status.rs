@@ -9,7 +9,7 @@ use std::{
 use futures::future::join_all;
 use liveshard_model::{
     CollectionClusterInfo, CollectionId, CollectionInfo, CollectionStatus, MapVersion, NodeId,
-    ReplicaState, Result, ShardKey, Statistics, TransferId, TransferProgress,
+    ReplicaState, Result, ShardKey, Statistics, TransferId, TransferProgress, VectorName,
 };
 use liveshard_shard_map::Collection;
 use liveshard_transport::{Rpc, TrafficClass};
@@ -135,10 +135,22 @@ pub(crate) async fn get_collection_info(context: &Context, name: &str) -> Result
         }
         Some(_) => CollectionStatus::Green,
     };
+    let get_estimated_recall = |vector_name: &VectorName| {
+        let stored = context.get_codebook(collection, vector_name)?;
+        Some((
+            vector_name.clone(),
+            stored.get_codebook().get_estimated_recall(),
+        ))
+    };
     Ok(CollectionInfo {
         status,
         config: collection.config.clone(),
         statistics,
+        estimated_recalls: collection
+            .codebooks
+            .keys()
+            .filter_map(get_estimated_recall)
+            .collect(),
     })
 }
 

@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use liveshard_model::{
-    CollectionConfig, CollectionStatus, Distance, Result, Service, VectorParams,
+    CollectionConfig, CollectionInfo, CollectionStatus, Distance, Result, VectorParams,
 };
 use qdrant_client::qdrant::{self as proto, vectors_config};
 
@@ -13,11 +13,7 @@ use super::{
     tuning::{CollectionTuning, VectorTuning, decode_tuning},
 };
 
-pub async fn describe_collection(
-    service: &dyn Service,
-    name: &str,
-) -> Result<proto::CollectionInfo> {
-    let info = service.get_collection_info(name).await?;
+pub fn describe_collection(info: &CollectionInfo) -> Result<proto::CollectionInfo> {
     let statistics = info.statistics.as_ref();
     let mut payload_schema = HashMap::new();
     for (key, schema) in &info.config.payload_schema {

@@ -33,9 +33,11 @@ pub async fn get_collection(
     service: &dyn Service,
     request: proto::GetCollectionInfoRequest,
 ) -> Result<proto::GetCollectionInfoResponse> {
-    let info = collection_info::describe_collection(service, &request.collection_name).await?;
+    let info = service
+        .get_collection_info(&request.collection_name)
+        .await?;
     Ok(proto::GetCollectionInfoResponse {
-        result: Some(info),
+        result: Some(collection_info::describe_collection(&info)?),
         ..Default::default()
     })
 }

@@ -22,9 +22,16 @@ pub async fn list_collections(call: Call) -> Result<Value> {
 }
 
 pub async fn get_collection(call: Call) -> Result<impl Serialize> {
-    let info =
-        collection_info::describe_collection(&*call.service, call.get_collection_name()).await?;
-    let mut json = info.to_json().unwrap_or_default();
+    let info = call
+        .service
+        .get_collection_info(call.get_collection_name())
+        .await?;
+    let mut json = collection_info::describe_collection(&info)?
+        .to_json()
+        .unwrap_or_default();
+    if !info.estimated_recalls.is_empty() {
+        json["estimated_recall"] = json!(info.estimated_recalls);
+    }
     if let Some(config) = json["config"].as_object_mut() {
         config.entry("quantization_config").or_insert(Value::Null);
         // Through gRPC, clients read empty metadata as absent. Make REST agree.

@@ -92,6 +92,7 @@ async fn updates_merge_tuning_and_replace_quantization() {
     let expected = json!({
         "status": "yellow", "optimizer_status": "ok", "points_count": 5,
         "indexed_vectors_count": 0, "segments_count": 0, "payload_schema": {},
+        "estimated_recall": {"": 0.96875},
         "config": {
             "params": {
                 "vectors": {"size": 4, "distance": "Dot", "on_disk": true}, "shard_number": 6,

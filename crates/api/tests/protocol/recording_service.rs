@@ -154,6 +154,7 @@ impl Service for RecordingService {
             ..Statistics::default()
         };
         Ok(CollectionInfo {
+            estimated_recalls: [(String::new(), 0.96875)].into(),
             status: CollectionStatus::Yellow,
             config,
             statistics: Some(statistics),
