@@ -18,11 +18,11 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use dataset::{Dataset, Distribution, generate_vectors};
-use liveshard_index::{CandidateRequest, Codebook, JobRunner, find_candidates, train_codebook};
+use liveshard_index::{CandidateRequest, Codebook, JobRunner, train_codebook};
 use liveshard_model::{Distance, SearchEffort};
 use serde::Deserialize;
 use serde::de::value::{Error, StrDeserializer};
-use sharded_index::ShardedIndex;
+use sharded_index::{ShardedIndex, find_candidates_on_nodes};
 
 /// The server's allocator. Its huge pages matter for the scan.
 #[global_allocator]
@@ -53,6 +53,9 @@ struct Options {
     query_count: usize,
     #[arg(long, default_value = "1,64", value_delimiter = ',')]
     shard_counts: Vec<usize>,
+    /// Divides the shards among this many separate searches, as among nodes.
+    #[arg(long, default_value = "1", value_delimiter = ',')]
+    node_counts: Vec<usize>,
     /// Per shard.
     #[arg(long, default_value = "1", value_delimiter = ',')]
     segment_counts: Vec<usize>,
@@ -195,20 +198,29 @@ fn measure_searches(
         for (name, index) in indexes {
             let row_sets = index.to_row_sets(matching_ids);
             let shards = index.list_postings(&row_sets);
-            for &effort in &options.efforts {
+            let node_counts = options
+                .node_counts
+                .iter()
+                .filter(|&&count| count <= shards.len());
+            for (&node_count, &effort) in
+                node_counts.flat_map(|count| std::iter::repeat(count).zip(&options.efforts))
+            {
                 let search_query = |query: &Vec<f32>| {
                     let request = CandidateRequest {
                         query,
                         limit,
                         effort: SearchEffort::Scaled(effort),
                         probe_plan: None,
+                        scope: None,
                     };
-                    index.to_ids(&find_candidates(codebook, &request, &shards))
+                    index.to_ids(&find_candidates_on_nodes(
+                        codebook, request, &shards, node_count,
+                    ))
                 };
                 let start = get_thread_time();
                 let results: Vec<_> = dataset.queries.iter().map(search_query).collect();
                 println!(
-                    "{name}, {} matches, limit {limit}, effort {effort}: {} µs, {} candidates, recall {:.3}",
+                    "{name} on {node_count}, {} matches, limit {limit}, effort {effort}: {} µs, {} candidates, recall {:.3}",
                     matching_ids.len(),
                     (get_thread_time() - start).as_micros() as usize / query_count,
                     results.iter().map(Vec::len).sum::<usize>() / query_count,

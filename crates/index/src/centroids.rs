@@ -40,9 +40,21 @@ impl Centroids {
         self.vectors.has_valid_sizes(dimension) && self.squared_norms.len() == self.vectors.len()
     }
 
+    /// The squared distance between the query and a centroid with an exact score.
+    pub fn compute_squared_distance(&self, query: &Query, list: ScoredList) -> f32 {
+        let mut squared_distance = -2.0 * list.score;
+        if query.is_dot {
+            squared_distance += query.squared_norm + self.squared_norms[usize::from(list.list)];
+        }
+        squared_distance.abs()
+    }
+
     /// Sets the exact score of each element of `lists`.
     pub fn compute_scores(&self, query: &Query, lists: &mut [ScoredList]) {
-        let prefetch_distance = 2048_usize.div_ceil(query.values.len());
+        let prefetch_distance = 4096_usize.div_ceil(query.values.len());
+        for list in lists.iter().take(prefetch_distance) {
+            prefetch_slice(self.vectors.get_levels(list.list.into()));
+        }
         for index in 0..lists.len() {
             if let Some(later) = lists.get(index + prefetch_distance) {
                 prefetch_slice(self.vectors.get_levels(later.list.into()));
@@ -138,6 +150,22 @@ impl CentroidTable {
 
     pub fn get_list_count(&self) -> usize {
         self.lists.vectors.len()
+    }
+
+    /// Returns all groups in the order of their lists, with exact scores.
+    pub fn score_groups(&self, query: &Query) -> Vec<ScoredList> {
+        let mut groups: Vec<_> = (0..self.groups.vectors.len() as ListId)
+            .map(|list| ScoredList { list, score: 0.0 })
+            .collect();
+        self.groups.compute_scores(query, &mut groups);
+        groups
+    }
+
+    /// The `EntryTrailer::scale` of the 1-bit code of a grouped list.
+    #[inline]
+    pub fn get_code_scale(&self, list: ListId) -> f32 {
+        let entry_bytes = self.lists.vectors.get_levels(0).len() / 8 + size_of::<EntryTrailer>();
+        read_trailer::<EntryTrailer>(&self.entries[..(usize::from(list) + 1) * entry_bytes]).scale
     }
 
     /// Appends the lists of `group`, with scores estimated from their 1-bit codes.

@@ -26,7 +26,7 @@ pub use encoding::EncodedVector;
 pub use kernels::{compute_score, normalize_vector};
 pub use ranking::ProbePlan;
 pub use search::{
-    AbandonReason, Candidate, CandidateRequest, LazyFilter, Postings, ShardPostings,
+    AbandonReason, Candidate, CandidateRequest, LazyFilter, Postings, SearchScope, ShardPostings,
     find_candidates, try_find_candidates,
 };
 pub use segment::PostingSegment;

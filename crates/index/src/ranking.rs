@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::centroids::{CentroidTable, ListId, ScoredList};
+use crate::centroids::{CentroidTable, ScoredList};
 use crate::space::Query;
 
 /// The best lists for one query under one codebook.
@@ -24,11 +24,8 @@ pub struct ListRanker<'a> {
 
 impl<'a> ListRanker<'a> {
     pub fn new(table: &'a CentroidTable, query: &'a Query) -> Self {
-        let mut pending_groups: Vec<_> = (0..table.groups.vectors.len() as ListId)
-            .map(|list| ScoredList { list, score: 0.0 })
-            .collect();
-        table.groups.compute_scores(query, &mut pending_groups);
-        pending_groups.sort_unstable_by_key(to_sort_key);
+        let mut pending_groups = table.score_groups(query);
+        pending_groups.sort_unstable_by_key(|group| to_sort_key(group.score));
         Self {
             table,
             query,
@@ -60,22 +57,23 @@ impl<'a> ListRanker<'a> {
         self.scored_lists.append(&mut lists);
 
         let mut lists = split_off_best(&mut self.scored_lists, count);
-        lists.sort_unstable_by_key(|list| !to_sort_key(list));
+        lists.sort_unstable_by_key(|list| !to_sort_key(list.score));
         self.taken_count += lists.len();
         lists
     }
 }
 
 /// An integer that is ordered like the score.
-fn to_sort_key(list: &ScoredList) -> i32 {
-    let bits = list.score.to_bits() as i32;
+#[inline]
+pub fn to_sort_key(score: f32) -> i32 {
+    let bits = score.to_bits() as i32;
     bits ^ (bits >> 31 & i32::MAX)
 }
 
 fn split_off_best(lists: &mut Vec<ScoredList>, count: usize) -> Vec<ScoredList> {
     let start = lists.len().saturating_sub(count);
     if start > 0 && count > 0 {
-        lists.select_nth_unstable_by_key(start, to_sort_key);
+        lists.select_nth_unstable_by_key(start, |list| to_sort_key(list.score));
     }
     lists.split_off(start)
 }

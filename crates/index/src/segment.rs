@@ -10,6 +10,7 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable, cast_slice};
 use bytes::Bytes;
 use liveshard_rows::Row;
+use memmap2::{Advice, MmapMut};
 
 use crate::centroids::ListId;
 use crate::codes::CodeLayout;
@@ -19,6 +20,7 @@ use crate::{EncodedVector, FormatError};
 
 const MAGIC: [u8; 4] = *b"LSPS";
 const FORMAT_VERSION: u32 = 1;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
@@ -239,7 +241,7 @@ impl PostingSegment {
         &self.bytes
     }
 
-    /// Keeps `bytes` without copying if they are aligned to 8 bytes.
+    /// Keeps `bytes` without copying if they are aligned to 8 bytes and smaller than a huge page.
     pub fn from_bytes(mut bytes: Bytes) -> Result<Self, FormatError> {
         let header = bytes.get(..size_of::<Header>()).ok_or_else(|| {
             FormatError(format!("postings of {} bytes have no header", bytes.len()))
@@ -261,7 +263,7 @@ impl PostingSegment {
             bytes.len(),
             header.get_section_sizes().iter().sum(),
         )?;
-        if !bytes.as_ptr().cast::<u64>().is_aligned() {
+        if bytes.len() >= HUGE_PAGE_BYTES || !bytes.as_ptr().cast::<u64>().is_aligned() {
             bytes = create_aligned_bytes(bytes.len(), |output| output.copy_from_slice(&bytes));
         }
         let segment = Self { header, bytes };
@@ -453,6 +455,21 @@ fn build_list_words(run_lists: &[ListId]) -> Vec<ListWord> {
 }
 
 fn create_aligned_bytes(byte_count: usize, fill_bytes: impl FnOnce(&mut [u8])) -> Bytes {
+    if byte_count >= HUGE_PAGE_BYTES {
+        // A search reads a few cache lines per page, so with small pages each run misses the TLB.
+        // The allocator's huge pages are split whenever it releases a part of one. The kernel aligns
+        // a mapping of whole huge pages; the last, partly used one stays in small pages.
+        let mut mapping = MmapMut::map_anon(byte_count.next_multiple_of(HUGE_PAGE_BYTES))
+            .expect("cannot allocate memory for postings");
+        // Fails only on a kernel without huge pages.
+        let _ = mapping.advise_range(
+            Advice::HugePage,
+            0,
+            byte_count - byte_count % HUGE_PAGE_BYTES,
+        );
+        fill_bytes(&mut mapping[..byte_count]);
+        return Bytes::from_owner(mapping).slice(..byte_count);
+    }
     let mut buffer = vec![0; byte_count + align_of::<u64>()];
     let start = buffer.as_ptr().align_offset(align_of::<u64>());
     fill_bytes(&mut buffer[start..start + byte_count]);

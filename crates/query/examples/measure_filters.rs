@@ -215,6 +215,7 @@ async fn measure_filter(
             score_threshold: None,
             effort,
             probe_plan: None,
+            scope: None,
             projection: Projection::default(),
         };
         search_points(runtime, views, request).await

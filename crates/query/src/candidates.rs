@@ -263,6 +263,11 @@ impl Planner<'_> {
                 query: &self.request.vector,
                 limit: self.limit,
                 effort: self.request.effort,
+                // A deeper ranking needs rows that the merged results do not include.
+                scope: self
+                    .request
+                    .scope
+                    .filter(|_| self.limit == self.request.limit),
                 probe_plan: self
                     .request
                     .probe_plan

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use liveshard_index::ProbePlan;
+use liveshard_index::{ProbePlan, SearchScope};
 use liveshard_model::{
     ContentHash, Distance, Filter, Projection, Result, ScoredRecord, SearchEffort, Vector,
     VectorName,
@@ -35,6 +35,8 @@ pub struct SearchRequest {
     pub effort: SearchEffort,
     /// Used for the postings of the codebook with this hash, and ignored for others.
     pub probe_plan: Option<(ContentHash, ProbePlan)>,
+    /// `None` if the request covers all shards.
+    pub scope: Option<SearchScope>,
     pub projection: Projection,
 }
 

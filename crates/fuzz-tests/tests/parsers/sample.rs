@@ -134,6 +134,7 @@ pub fn create_search(limit: usize) -> SearchRequest {
         score_threshold: None,
         effort: SearchEffort::Default,
         probe_plan: None,
+        scope: None,
         projection: Projection::default(),
     }
 }

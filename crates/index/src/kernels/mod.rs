@@ -18,8 +18,8 @@ use liveshard_model::Distance;
 /// Rotated vectors are padded to a multiple of this many dimensions.
 pub const BLOCK_DIMENSION: usize = 64;
 
-/// How many codes ahead `sum_selected` prefetches.
-const PREFETCH_DISTANCE: usize = 32;
+/// How far ahead `sum_selected` prefetches.
+const PREFETCH_BYTES: usize = 4096;
 /// How many codes `sum_selected` sums together.
 const GROUP_LEN: usize = 4;
 const CACHE_LINE_BYTES: usize = 64;
@@ -139,7 +139,8 @@ fn sum_code_groups<Accumulator: Copy>(
 ) {
     assert_eq!(codes.len(), sums.len());
     let (blocks, _) = levels.as_chunks();
-    for code in codes.iter().take(PREFETCH_DISTANCE) {
+    let prefetch_distance = (PREFETCH_BYTES / (levels.len() / 8)).max(2 * GROUP_LEN);
+    for code in codes.iter().take(prefetch_distance) {
         prefetch_slice(code);
     }
     let (groups, tail) = codes.as_chunks::<GROUP_LEN>();
@@ -149,7 +150,7 @@ fn sum_code_groups<Accumulator: Copy>(
     for group_index in 0..codes.len().div_ceil(GROUP_LEN) {
         let get_group = |index: usize| groups.get(index).or(padded_tail.as_ref());
         let group = get_group(group_index).expect("a partial group has a tail");
-        let later_group = get_group(group_index + PREFETCH_DISTANCE / GROUP_LEN).unwrap_or(group);
+        let later_group = get_group(group_index + prefetch_distance / GROUP_LEN).unwrap_or(group);
         let mut offset = 0;
         while offset < later_group[0].len() {
             for code in later_group {

@@ -8,9 +8,11 @@ mod sources;
 
 use liveshard_model::SearchEffort;
 use liveshard_rows::{Row, RowSet};
+use serde::{Deserialize, Serialize};
 
 use crate::{Codebook, PostingBuffer, PostingSegment, ProbePlan};
 pub use effort::Effort;
+use pool::Pool;
 use probe::Prober;
 use scanner::Scanner;
 
@@ -36,6 +38,17 @@ pub struct CandidateRequest<'a> {
     pub effort: SearchEffort,
     /// Must come from the same codebook and query. Without it, the search ranks the lists itself.
     pub probe_plan: Option<&'a ProbePlan>,
+    /// `None` if the searched shards are all shards.
+    pub scope: Option<SearchScope>,
+}
+
+/// The whole search, of which a request covers some shards. Shards are hash partitions, so only the
+/// best few results of the request survive the merge, and those are found in fewer lists.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SearchScope {
+    pub shard_count: usize,
+    /// The number of results after the merge.
+    pub limit: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,9 +130,19 @@ pub fn search_postings(
             Some(_) => Err(AbandonReason::FilterTooSelective),
         };
     }
-    let mut scanner = Scanner::new(codebook, &query, &sources, effort, request.limit, filter);
+    let (merged_limit, row_share) = request.scope.map_or((request.limit, 1.0), |scope| {
+        (
+            scope.limit,
+            (shards.len() as f32 / scope.shard_count as f32).min(1.0),
+        )
+    });
+    let create_scanner = || {
+        let pool = Pool::new(effort, request.limit, merged_limit, row_share);
+        Scanner::new(codebook, &query, &sources, pool, filter)
+    };
+    let mut scanner = create_scanner();
     if !Prober::new(&mut scanner, request.probe_plan).probe_until_converged(max_cost_ns)? {
-        scanner = Scanner::new(codebook, &query, &sources, effort, request.limit, filter);
+        scanner = create_scanner();
         scanner.scan_allowed_rows();
     }
     Ok(scanner.select_candidates())

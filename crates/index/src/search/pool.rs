@@ -13,6 +13,9 @@ const EXTRA_SAMPLE_COUNT: usize = 40;
 /// Smaller limits search like this one, since fewer rows give no usable statistics.
 const MIN_PROBED_LIMIT: usize = 10;
 
+/// With a higher `Pool::depth_correction`, data without structure could look converged.
+const MAX_DEPTH_CORRECTION: f32 = 4.0;
+
 #[derive(Clone, Copy)]
 pub struct Estimate {
     /// Finite.
@@ -45,12 +48,17 @@ pub struct Pool {
     limit: usize,
     /// How many of the best rows decide whether probing has converged. Exceeds `limit`.
     pub sample_count: usize,
+    /// The part of the sample of a search of all shards that is expected in the searched shards.
+    pub merged_sample_count: f32,
+    /// The sample extends beyond the merged results, and more distant rows are found later. This is
+    /// the expected ratio between the late fractions of the sample and of those results.
+    depth_correction: f32,
     /// The `limit`-th best lower bound, as of the last `prune_estimates`.
     bound_threshold: f32,
     /// The `sample_count`-th best score of distinct vectors, as of the last `prune_estimates`.
     sample_threshold: f32,
-    /// A row is certainly rejected if `score + confidence * deviation` is below this.
-    pub coarse_threshold: f32,
+    /// The lower of the two thresholds.
+    coarse_threshold: f32,
     /// The length after the last `prune_estimates`.
     pruned_len: usize,
     /// Scratch space, used only for lookups.
@@ -58,15 +66,22 @@ pub struct Pool {
 }
 
 impl Pool {
-    pub fn new(mut effort: Effort, limit: usize) -> Self {
+    /// The searched shards hold `row_share` of the rows that compete for `merged_limit` results.
+    pub fn new(mut effort: Effort, limit: usize, merged_limit: usize, row_share: f32) -> Self {
         // With a small limit, a larger share of the results is close to the threshold.
         effort.confidence *= 1.0 + 0.3 / limit as f32;
+        let extra_count = EXTRA_SAMPLE_COUNT as f32 * row_share.sqrt().max(0.5);
+        let sample_count = limit.max(MIN_PROBED_LIMIT) + extra_count as usize;
+        let merged_limit = merged_limit.max(MIN_PROBED_LIMIT) as f32;
+        let depth_ratio = sample_count as f32 / (row_share * merged_limit);
         Self {
             estimates: Vec::with_capacity(1024),
             effort,
             initial_confidence: effort.confidence,
             limit,
-            sample_count: limit.max(MIN_PROBED_LIMIT) + EXTRA_SAMPLE_COUNT,
+            sample_count,
+            merged_sample_count: row_share * (merged_limit + EXTRA_SAMPLE_COUNT as f32),
+            depth_correction: depth_ratio.powf(0.4).min(MAX_DEPTH_CORRECTION),
             bound_threshold: f32::NEG_INFINITY,
             sample_threshold: f32::NEG_INFINITY,
             coarse_threshold: f32::NEG_INFINITY,
@@ -78,6 +93,12 @@ impl Pool {
     #[inline]
     fn compute_margin(&self, score: f32, deviation: f32) -> f32 {
         self.effort.confidence * (deviation + self.effort.metric_deviation * score.abs())
+    }
+
+    /// Implies `is_rejected`, also for every lower `score`, with one comparison. False for NaN.
+    #[inline]
+    pub fn is_certainly_rejected(&self, score: f32, deviation: f32) -> bool {
+        score + self.compute_margin(score, deviation) < self.coarse_threshold
     }
 
     /// Whether a row can be neither a candidate nor in the convergence sample. False for NaN.
@@ -123,9 +144,7 @@ impl Pool {
             .filter(|estimate| !estimate.is_duplicate)
             .map(|estimate| estimate.score);
         self.sample_threshold = find_nth_best(scores, self.sample_count);
-        if self.effort.metric_deviation == 0.0 {
-            self.coarse_threshold = self.bound_threshold.min(self.sample_threshold);
-        }
+        self.coarse_threshold = self.bound_threshold.min(self.sample_threshold);
         let mut len = 0;
         for index in 0..self.estimates.len() {
             let estimate = self.estimates[index];
@@ -180,10 +199,8 @@ impl Pool {
                 && usize::from(estimate.probe_index) >= late_probe_index
         };
         let late_count = self.estimates.iter().filter(is_late).count() as f32;
-        // The sample extends beyond `limit`, and more distant rows are found later.
-        let sample_count = self.sample_count as f32;
-        let correction = (sample_count / self.limit.max(MIN_PROBED_LIMIT) as f32).powf(0.4);
-        (late_count + 0.5) / (self.effort.late_fraction * correction * sample_count)
+        let tolerated_fraction = self.effort.late_fraction * self.depth_correction;
+        (late_count + 0.5) / (tolerated_fraction * self.sample_count as f32)
     }
 
     /// Empties the pool and returns the rows that may be among the best `limit`.

@@ -105,7 +105,7 @@ impl<'a, 'b> Prober<'a, 'b> {
         let list_count = codebook.get_list_count() as f32;
         let matches_per_list = 2.0 * sources.match_count as f32 / list_count;
         let spread =
-            list_count.powf(0.25) * (pool.sample_count as f32 / matches_per_list).powf(0.33);
+            list_count.powf(0.25) * (pool.merged_sample_count / matches_per_list).powf(0.33);
         MIN_PROBE_COUNT.max((0.15 * spread / pool.effort.late_fraction) as usize)
     }
 
@@ -129,8 +129,8 @@ impl<'a, 'b> Prober<'a, 'b> {
             + 0.5 * segment_count
             + 8.0 * segment_count.min(entries_per_list)
             + entries_per_list * (1.0 + self.selectivity * entry_ns);
-        let scan_ns =
-            match_count * (5.0 + entry_ns) + centroid_ns * list_count.min(2.0 * match_count);
+        let scan_ns = match_count * (2.0 + entry_ns)
+            + (2.0 * centroid_ns * match_count).min(entry_ns * list_count);
         let probing_ns = probe_count * list_ns;
         if let Some(filter) = self.scanner.filter {
             // Knowing the matches would avoid the work that was spent on rejected rows.
@@ -201,7 +201,7 @@ impl<'a, 'b> Prober<'a, 'b> {
             }
         }
         self.scan_runs(&runs, runs.len());
-        self.scanner.scan_queued_entries();
+        self.scanner.finish_round();
     }
 
     /// Appends the runs of `lists` in one segment, iterating over whichever are fewer.

@@ -3,19 +3,29 @@
 
 use std::ops::Range;
 
+use liveshard_rows::Row;
+
 use super::pool::{Estimate, Pool};
 use super::sources::Sources;
-use super::{Candidate, Effort, LazyFilter};
+use super::{Candidate, LazyFilter};
 use crate::Codebook;
 use crate::centroids::{ListId, ScoredList};
 use crate::codes::{EntryTrailer, RefinementTrailer, SIGN_CODE_VARIANCE, read_trailer};
 use crate::kernels::{compute_dot, sum_selected};
+use crate::ranking::to_sort_key;
 use crate::segment::Sections;
 use crate::space::Query;
 
 const BATCH_LEN: usize = 512;
 /// The queue always has this many free slots.
 const QUEUE_STEP: usize = 8;
+
+/// Entries enter the pool when this many are pending, and at the end of each round.
+const MAX_PENDING_COUNT: usize = 1024;
+/// The upper bound of an estimated centroid score, in standard deviations.
+const CENTROID_CONFIDENCE: f32 = 1.25;
+/// One exact centroid score costs about as much as this many estimated ones.
+const EXACT_CENTROID_COST: usize = 6;
 
 /// The value in `Scanner::probe_indexes` of a list without a probe.
 pub const NO_PROBE: u16 = u16::MAX;
@@ -28,6 +38,32 @@ pub struct Probe {
     anchor_squared_distance: f32,
     /// The standard deviation of an entry's estimate, divided by the entry's scale.
     unit_deviation: f32,
+    /// If false, `centroid_score` is an upper bound from the centroid's 1-bit code.
+    is_exact: bool,
+}
+
+/// A scanned entry that the pool did not reject at that time.
+#[derive(Clone, Copy)]
+struct PendingEntry {
+    /// Ordered like the estimated score.
+    sort_key: i32,
+    /// The estimated score minus that of the centroid.
+    residual_score: f32,
+    scale: f32,
+    row: Row,
+    origin: EntryOrigin,
+}
+
+impl PendingEntry {
+    /// Returns the score and its standard deviation.
+    #[inline(always)]
+    fn estimate_score(&self, probes: &[Probe]) -> (f32, f32) {
+        let probe = &probes[usize::from(self.origin.probe_index)];
+        (
+            probe.centroid_score + self.residual_score,
+            self.scale * probe.unit_deviation,
+        )
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -53,6 +89,7 @@ pub struct Scanner<'a> {
     queued_entries: Box<[&'a [u8]; BATCH_LEN]>,
     queued_origins: Box<[EntryOrigin; BATCH_LEN]>,
     queued_count: usize,
+    pending_entries: Vec<PendingEntry>,
 }
 
 impl<'a> Scanner<'a> {
@@ -60,8 +97,7 @@ impl<'a> Scanner<'a> {
         codebook: &'a Codebook,
         query: &'a Query,
         sources: &'a Sources<'a>,
-        effort: Effort,
-        limit: usize,
+        pool: Pool,
         filter: Option<LazyFilter<'a>>,
     ) -> Self {
         Self {
@@ -71,7 +107,7 @@ impl<'a> Scanner<'a> {
             filter,
             filter_call_count: 0,
             filter_rejection_count: 0,
-            pool: Pool::new(effort, limit),
+            pool,
             probes: Vec::new(),
             probe_indexes: vec![NO_PROBE; codebook.get_list_count()],
             unscored_lists: Vec::new(),
@@ -79,10 +115,17 @@ impl<'a> Scanner<'a> {
             queued_entries: Box::new([&[]; BATCH_LEN]),
             queued_origins: Box::new([EntryOrigin::default(); BATCH_LEN]),
             queued_count: 0,
+            pending_entries: Vec::with_capacity(MAX_PENDING_COUNT + BATCH_LEN),
         }
     }
 
-    pub fn add_probe(&mut self, ScoredList { list, score }: ScoredList) {
+    pub fn add_probe(&mut self, list: ScoredList) {
+        self.probe_indexes[usize::from(list.list)] = self.probes.len() as u16;
+        self.probes.push(self.create_probe(list));
+    }
+
+    #[inline]
+    fn create_probe(&self, ScoredList { list, score }: ScoredList) -> Probe {
         let anchor_squared_distance = if self.query.is_dot {
             // Anchors differ within a list. The centroid's direction approximates them.
             let cosine = (score - self.origin_score)
@@ -91,14 +134,37 @@ impl<'a> Scanner<'a> {
         } else {
             2.0 * score.abs()
         };
-        self.probe_indexes[usize::from(list)] = self.probes.len() as u16;
-        self.probes.push(Probe {
+        Probe {
+            is_exact: true,
             centroid_score: score,
             anchor_squared_distance,
             unit_deviation: (SIGN_CODE_VARIANCE * anchor_squared_distance
                 + self.query.get_rounding_variance())
             .sqrt(),
-        });
+        }
+    }
+
+    /// Adds a probe for every grouped list, whose probe index is its list id.
+    fn estimate_all_probes(&mut self) {
+        assert!(self.probes.is_empty());
+        let (table, query) = (&self.codebook.table, self.query);
+        self.probes.reserve(self.probe_indexes.len());
+        let mut lists = Vec::new();
+        for group in table.score_groups(query) {
+            // The codes of the centroids are anchored at the centroid of their group.
+            let squared_distance = table.groups.compute_squared_distance(query, group);
+            let variance = SIGN_CODE_VARIANCE * squared_distance + query.get_rounding_variance();
+            let unit_margin = CENTROID_CONFIDENCE * variance.sqrt();
+            lists.clear();
+            table.estimate_scores(query, group, &mut lists);
+            for &list in &lists {
+                let mut probe = self.create_probe(list);
+                probe.centroid_score += unit_margin * table.get_code_scale(list.list);
+                probe.is_exact = false;
+                self.probe_indexes[usize::from(list.list)] = list.list;
+                self.probes.push(probe);
+            }
+        }
     }
 
     /// Returns the probe index of `list`, which is valid after `score_reserved_probes`.
@@ -159,68 +225,106 @@ impl<'a> Scanner<'a> {
         }
     }
 
-    pub fn scan_queued_entries(&mut self) {
+    /// Brings the pool up to date with all queued entries.
+    pub fn finish_round(&mut self) {
+        self.scan_queued_entries();
+        self.admit_pending_entries();
+    }
+
+    fn scan_queued_entries(&mut self) {
         self.score_reserved_probes();
         let count = std::mem::take(&mut self.queued_count);
         let (entries, origins) = (&self.queued_entries[..count], &self.queued_origins[..count]);
         let sums = &mut [0; BATCH_LEN][..count];
         sum_selected(&self.query.levels, entries, sums);
         let (query, probes) = (self.query, &self.probes[..]);
-        let estimate_entry = |index: usize| {
-            let EntryTrailer { scale, bias, row } = read_trailer(entries[index]);
-            let probe = &probes[usize::from(origins[index].probe_index)];
-            (
-                probe.centroid_score + scale * query.to_sign_dot(sums[index]) + bias,
-                scale * probe.unit_deviation,
+        for ((entry, &origin), &sum) in entries.iter().zip(origins).zip(&*sums) {
+            let EntryTrailer { scale, bias, row } = read_trailer(entry);
+            let residual_score = scale * query.to_sign_dot(sum) + bias;
+            let entry = PendingEntry {
+                sort_key: 0,
+                residual_score,
+                scale,
                 row,
-            )
-        };
-        let mut indexes = 0..count;
-        // Most entries are rejected, in an inner loop with one comparison.
-        while let (confidence, threshold) =
-            (self.pool.effort.confidence, self.pool.coarse_threshold)
-            && let Some(index) = indexes.find(|&index| {
-                let (score, deviation, _) = estimate_entry(index);
-                let is_rejected = score + confidence * deviation < threshold;
-                !is_rejected
-            })
-        {
-            let (score, deviation, row) = estimate_entry(index);
-            if self.pool.is_rejected(score, deviation) {
-                continue;
-            }
-            let EntryOrigin {
-                source_index,
-                probe_index,
-            } = origins[index];
-            let source = &self.sources.segments[source_index as usize];
-            let is_allowed = source.allowed_rows.contains(row)
-                && self.filter.is_none_or(|filter| {
-                    let is_match = (filter.is_match)(source.shard_index, row);
-                    self.filter_call_count += 1;
-                    self.filter_rejection_count += usize::from(!is_match);
-                    is_match
-                });
-            if is_allowed {
-                self.pool.push_estimate(Estimate {
-                    score,
-                    deviation,
-                    source_index,
-                    row,
-                    probe_index,
-                    is_duplicate: false,
-                });
+                origin,
+            };
+            let (score, deviation) = entry.estimate_score(probes);
+            if !self.pool.is_certainly_rejected(score, deviation) {
+                let sort_key = to_sort_key(score);
+                self.pending_entries
+                    .push(PendingEntry { sort_key, ..entry });
             }
         }
+        if self.pending_entries.len() >= MAX_PENDING_COUNT {
+            self.admit_pending_entries();
+        }
+    }
+
+    /// Admits the best entries first. They raise the pool's thresholds, which spares most others
+    /// the cache misses of the row tests and of an exact centroid score.
+    fn admit_pending_entries(&mut self) {
+        let mut entries = std::mem::take(&mut self.pending_entries);
+        let mut count = 2 * self.pool.sample_count;
+        while !entries.is_empty() {
+            let start = entries.len().saturating_sub(count);
+            entries.select_nth_unstable_by_key(start, |entry| entry.sort_key);
+            self.score_estimated_probes(&entries[start..]);
+            for entry in entries.drain(start..) {
+                self.admit_entry(entry);
+            }
+            self.pool.prune_estimates();
+            entries.retain(|entry| {
+                let (score, deviation) = entry.estimate_score(&self.probes);
+                !self.pool.is_certainly_rejected(score, deviation)
+            });
+            count *= 2;
+        }
+        self.pending_entries = entries;
+    }
+
+    fn score_estimated_probes(&mut self, entries: &[PendingEntry]) {
+        let mut lists = Vec::new();
+        for entry in entries {
+            let list = entry.origin.probe_index;
+            if !std::mem::replace(&mut self.probes[usize::from(list)].is_exact, true) {
+                lists.push(ScoredList { list, score: 0.0 });
+            }
+        }
+        let centroids = &self.codebook.table.lists;
+        centroids.compute_scores(self.query, &mut lists);
+        for list in lists {
+            self.probes[usize::from(list.list)] = self.create_probe(list);
+        }
+    }
+
+    fn admit_entry(&mut self, entry: PendingEntry) {
+        let (score, deviation) = entry.estimate_score(&self.probes);
+        let PendingEntry { row, origin, .. } = entry;
+        let source = &self.sources.segments[origin.source_index as usize];
+        if self.pool.is_rejected(score, deviation) || !source.allowed_rows.contains(row) {
+            return;
+        }
+        if let Some(filter) = self.filter {
+            self.filter_call_count += 1;
+            if !(filter.is_match)(source.shard_index, row) {
+                self.filter_rejection_count += 1;
+                return;
+            }
+        }
+        self.pool.push_estimate(Estimate {
+            score,
+            deviation,
+            source_index: origin.source_index,
+            row,
+            probe_index: origin.probe_index,
+            is_duplicate: false,
+        });
     }
 
     /// Scans the primary entry of every allowed row.
     pub fn scan_allowed_rows(&mut self) {
-        if self.sources.match_count >= self.probe_indexes.len() / 2 {
-            // Most centroids are needed, and they are faster to read in order.
-            for list in 0..self.probe_indexes.len() {
-                self.reserve_probe(list as ListId);
-            }
+        if self.sources.match_count * EXACT_CENTROID_COST >= self.probe_indexes.len() {
+            self.estimate_all_probes();
         }
         let mut rows = Vec::with_capacity(BATCH_LEN);
         for (source, source_index) in self.sources.segments.iter().zip(0..) {
@@ -234,7 +338,7 @@ impl<'a> Scanner<'a> {
             });
         }
         self.queue_primary_entries(&rows);
-        self.scan_queued_entries();
+        self.finish_round();
     }
 
     /// `rows` holds source indexes and ordinals.

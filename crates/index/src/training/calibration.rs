@@ -175,6 +175,7 @@ impl Benchmark {
             limit: LIMIT,
             effort: SearchEffort::Default,
             probe_plan: None,
+            scope: None,
         };
         let shard = ShardPostings {
             postings: vec![Postings::Segment(&self.segment)],

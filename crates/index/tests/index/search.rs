@@ -4,7 +4,7 @@ use liveshard_index::{
 };
 use liveshard_model::SearchEffort;
 
-use super::sharded_index::ShardedIndex;
+use super::sharded_index::{ShardedIndex, find_candidates_on_nodes};
 use super::*;
 
 const DISTANCES: [Distance; 4] = [
@@ -27,6 +27,7 @@ fn create_request(query: &[f32], limit: usize) -> CandidateRequest<'_> {
         limit,
         effort: SearchEffort::Default,
         probe_plan: None,
+        scope: None,
     }
 }
 
@@ -341,4 +342,31 @@ fn cost_limit_abandons_only_an_expensive_search() {
         ..request
     };
     assert_eq!(try_search(request), Err(AbandonReason::CostLimitExceeded));
+}
+
+#[test]
+fn merged_results_of_many_nodes_reach_default_recall() {
+    for distribution in [Distribution::Clustered, Distribution::Uniform] {
+        let dataset = generate_dataset(distribution, Distance::Cosine, 90_000, 64);
+        let codebook = train_on_prefix(&dataset, 30_000);
+        let index = ShardedIndex::new(&encode_vectors(&dataset, &codebook), 16, 1, 0);
+        let ids: Vec<_> = (0..dataset.vectors.len()).collect();
+        let row_sets = index.to_row_sets(&ids);
+        let shards = index.list_postings(&row_sets);
+        let thresholds = dataset.find_thresholds(&dataset.queries, &ids, 10);
+        for node_count in [2, 16] {
+            let search_query = |query: &Vec<f32>| {
+                let request = create_request(query, 10);
+                index.to_ids(&find_candidates_on_nodes(
+                    &codebook, request, &shards, node_count,
+                ))
+            };
+            let results: Vec<_> = dataset.queries.iter().map(search_query).collect();
+            let recall = dataset.compute_recall(&results, &thresholds, 10);
+            assert!(
+                recall >= 0.95,
+                "recall is {recall} for {distribution:?} on {node_count} nodes"
+            );
+        }
+    }
 }

@@ -1,7 +1,8 @@
 //! Postings laid out as on a node, shared with `examples/measure_search.rs`.
 
 use liveshard_index::{
-    Candidate, EncodedVector, PostingBuffer, PostingSegment, Postings, ShardPostings,
+    Candidate, CandidateRequest, Codebook, EncodedVector, PostingBuffer, PostingSegment, Postings,
+    SearchScope, ShardPostings, find_candidates,
 };
 use liveshard_rows::{Row, RowSet};
 
@@ -67,4 +68,26 @@ impl ShardedIndex {
             })
             .collect()
     }
+}
+
+/// Searches `node_count` equal parts of `shards` separately, and returns the candidates of all.
+pub fn find_candidates_on_nodes(
+    codebook: &Codebook,
+    mut request: CandidateRequest,
+    shards: &[ShardPostings],
+    node_count: usize,
+) -> Vec<Candidate> {
+    request.scope = Some(SearchScope {
+        shard_count: shards.len(),
+        limit: request.limit,
+    });
+    let part_len = shards.len().div_ceil(node_count);
+    let mut candidates = Vec::new();
+    for (part_index, part) in shards.chunks(part_len).enumerate() {
+        for mut candidate in find_candidates(codebook, &request, part) {
+            candidate.shard_index += part_index * part_len;
+            candidates.push(candidate);
+        }
+    }
+    candidates
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use liveshard_index::SearchScope;
 use liveshard_model::{
     Condition, Distance, OrderBy, Projection, QueryRequest, QueryTarget, Record, ScoredRecord,
     ScrollRequest, SearchEffort, Vector, VectorInput, VectorName, VectorSelector,
@@ -224,6 +225,10 @@ fn plan_search(
         .then(|| context.get_codebook(collection, &request.vector_name))
         .flatten();
     Ok(SearchRequest {
+        scope: Some(SearchScope {
+            shard_count: collection.shards.len(),
+            limit: request.offset + request.limit,
+        }),
         probe_plan: codebook.map(|codebook| {
             (
                 codebook.get_hash(),

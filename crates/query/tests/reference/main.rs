@@ -92,6 +92,7 @@ fn create_search(collection: &mut Collection, category: usize, filter: &Filter) 
         score_threshold: None,
         effort: SearchEffort::Default,
         probe_plan: None,
+        scope: None,
         projection: ALL_PARTS,
     }
 }
