@@ -14,7 +14,7 @@ const EXTRA_SAMPLE_COUNT: usize = 40;
 const MIN_PROBED_LIMIT: usize = 10;
 
 /// With a higher `Pool::depth_correction`, data without structure could look converged.
-const MAX_DEPTH_CORRECTION: f32 = 4.0;
+const MAX_DEPTH_CORRECTION: f32 = 3.0;
 
 #[derive(Clone, Copy)]
 pub struct Estimate {
