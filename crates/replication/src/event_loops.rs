@@ -6,7 +6,7 @@ use std::{
 };
 
 use liveshard_model::NodeId;
-use liveshard_raft::{AUDIT_INTERVAL, Member, Message, TICK_INTERVAL};
+use liveshard_raft::{AUDIT_INTERVAL, LogId, Member, Message, TICK_INTERVAL};
 use tokio::time::sleep;
 
 use crate::{
@@ -26,6 +26,13 @@ impl Replication {
         context
             .transport
             .register_message_handler(move |from, batch| receiver.handle_batch(from, batch));
+        let receiver = self.clone();
+        context
+            .transport
+            .register_message_handler(move |from, verdict| {
+                let stamps = &receiver.0.context.stamps;
+                stamps.handle_verdict(from, verdict, || receiver.has_required_voter())
+            });
         runtime
             .spawn_task(self.clone().confirm_synced_writes())
             .detach();
@@ -72,6 +79,17 @@ impl Replication {
                 context.outbox.queue_message(to, sender, Message::ABSENT);
             }
         }
+    }
+
+    fn has_required_voter(&self) -> bool {
+        (self.list_groups().iter()).any(|group| group.0.driver.lock().raft.is_required_voter())
+    }
+
+    fn has_repaired_logs(&self) -> bool {
+        let is_repaired =
+            |group: &Group| group.0.driver.lock().raft.get_vote_floor() == Some(LogId::default());
+        (self.list_stored_groups().into_iter()).all(|id| self.find_group(id).is_some())
+            && self.list_groups().iter().all(is_repaired)
     }
 
     async fn confirm_synced_writes(self) {
@@ -143,6 +161,7 @@ impl Replication {
             };
             let groups = self.list_groups();
             groups.iter().for_each(|group| group.handle_tick(tick));
+            context.stamps.advance_rollback(|| self.has_repaired_logs());
             let is_audit = tick_number == TICKS_PER_AUDIT;
             context
                 .stamps
@@ -162,7 +181,7 @@ impl Replication {
             for node_id in awaited_nodes {
                 if context
                     .stamps
-                    .can_waive_node(node_id, group.0.start_time.elapsed())
+                    .request_waiver(node_id, group.0.start_time.elapsed())
                 {
                     group.step_driver(|driver| driver.raft.waive_node(node_id));
                 } else if context.transport.get_peer_status(node_id).is_down {

@@ -3,6 +3,9 @@
 //! A node stamps its messages with its durable WAL sequence, and every peer remembers the highest.
 //! A process that starts below that sequence has lost durable writes. Its peers drop its messages
 //! and tell it so. A node whose disk is current is never found behind.
+//!
+//! If that peer was unreachable, a group may need the node for its quorum by the time it is told.
+//! The node then continues, and waives no voter until all its replicas have caught up.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,6 +38,16 @@ pub(crate) struct Stamp {
     pub process_id: u64,
     start_sequence: WalSequence,
     durable_sequence: WalSequence,
+    rollback: Option<Rollback>,
+}
+
+/// The progress of a process that continues although it knows that its disk was old.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Rollback {
+    /// Peers keep the stamps of earlier processes, so that the next process is found behind.
+    CatchingUp,
+    /// Every replica has all that it forgot, so the stamps of earlier processes are obsolete.
+    Repaired,
 }
 
 /// Carries a stamp to peers that share no group with the sender.
@@ -51,7 +64,7 @@ impl Message for Announcement {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Verdict {
+pub(crate) struct Verdict {
     process_id: u64,
     is_behind: bool,
     /// The awaited nodes that have left the cluster or have been down for the rebuild delay.
@@ -83,6 +96,8 @@ struct Verification {
     awaited_nodes: BTreeSet<NodeId>,
     dead_nodes: BTreeSet<NodeId>,
     announced_sequence: WalSequence,
+    /// Whether a replica may have relied on the stamps instead of a voter's report.
+    has_waived_node: bool,
 }
 
 pub(crate) struct Stamps {
@@ -94,6 +109,8 @@ pub(crate) struct Stamps {
     start_sequence: WalSequence,
     file: Mutex<StampFile>,
     verification: Mutex<Verification>,
+    /// Locked after `verification`.
+    rollback: Mutex<Option<Rollback>>,
     pub found_behind: CancellationToken,
 }
 
@@ -117,6 +134,7 @@ impl Stamps {
             start_sequence: wal.get_durable_sequence(),
             file: Mutex::new(file.clone()),
             verification: Mutex::default(),
+            rollback: Mutex::default(),
             found_behind: CancellationToken::new(),
         });
         if file.is_behind {
@@ -126,9 +144,6 @@ impl Stamps {
         transport.register_message_handler(move |from, message| {
             receiver.handle_announcement(from, message)
         });
-        let receiver = stamps.clone();
-        transport
-            .register_message_handler(move |from, message| receiver.handle_verdict(from, message));
         runtime
             .spawn_task(stamps.clone().save_changes(runtime.clone(), file))
             .detach();
@@ -140,6 +155,19 @@ impl Stamps {
             process_id: self.process_id,
             start_sequence: self.start_sequence,
             durable_sequence: self.wal.get_durable_sequence(),
+            rollback: *self.rollback.lock(),
+        }
+    }
+
+    fn is_catching_up(&self) -> bool {
+        *self.rollback.lock() == Some(Rollback::CatchingUp)
+    }
+
+    /// `has_repaired_logs` returns whether every stored replica has completed the old-disk check.
+    pub fn advance_rollback(&self, has_repaired_logs: impl FnOnce() -> bool) {
+        if self.is_catching_up() && has_repaired_logs() {
+            *self.rollback.lock() = Some(Rollback::Repaired);
+            self.verification.lock().witnesses.clear();
         }
     }
 
@@ -147,10 +175,16 @@ impl Stamps {
     pub fn accept_stamp(&self, from: NodeId, stamp: Stamp) -> bool {
         let mut file = self.file.lock();
         let record = file.peers.entry(from).or_default();
+        if stamp.rollback == Some(Rollback::Repaired) && record.process_id != stamp.process_id {
+            *record = PeerRecord::default();
+        }
         if record.process_id == stamp.process_id || record.durable_sequence <= stamp.start_sequence
         {
             record.process_id = stamp.process_id;
             record.durable_sequence = record.durable_sequence.max(stamp.durable_sequence);
+            return !file.is_behind;
+        }
+        if stamp.rollback.is_some() {
             return !file.is_behind;
         }
         drop(file);
@@ -190,15 +224,15 @@ impl Stamps {
     }
 
     /// Returns whether a replica that has waited for `wait_time` may recover without `node_id`.
-    pub fn can_waive_node(&self, node_id: NodeId, wait_time: Duration) -> bool {
+    pub fn request_waiver(&self, node_id: NodeId, wait_time: Duration) -> bool {
         let peers = self.transport.list_peers();
         let is_down = |node_id| self.transport.get_peer_status(node_id).is_down;
-        let verification = self.verification.lock();
+        let mut verification = self.verification.lock();
         let mut silent_peers = peers
             .iter()
             .copied()
             .filter(|peer| !verification.witnesses.contains(peer));
-        if self.found_behind.is_cancelled() {
+        let is_waived = if self.found_behind.is_cancelled() || self.is_catching_up() {
             false
         } else if node_id == self.transport.get_node_id() {
             // To an isolated node all peers are down, so their silence alone proves nothing.
@@ -206,7 +240,9 @@ impl Stamps {
         } else {
             let is_dead = verification.dead_nodes.contains(&node_id) && is_down(node_id);
             (is_dead || wait_time >= self.rebuild_delay) && 2 * silent_peers.count() <= peers.len()
-        }
+        };
+        verification.has_waived_node |= is_waived;
+        is_waived
     }
 
     /// Equals the id in the own stamp, unless `exceed_process_id` has raised it.
@@ -245,18 +281,37 @@ impl Stamps {
         self.transport.send_message(from, &verdict);
     }
 
-    fn handle_verdict(&self, from: NodeId, verdict: Verdict) {
+    /// `has_required_voter` returns whether a group would lose its quorum if this node rejoined.
+    pub fn handle_verdict(
+        &self,
+        from: NodeId,
+        verdict: Verdict,
+        has_required_voter: impl FnOnce() -> bool,
+    ) {
         if verdict.process_id != self.process_id || self.found_behind.is_cancelled() {
             return;
         }
-        if verdict.is_behind {
-            tracing::error!(peer = %from, self.start_sequence, "the WAL is older than one that this node used before");
-            self.mark_as_behind();
-        } else {
+        if !verdict.is_behind {
             let mut verification = self.verification.lock();
             verification.witnesses.insert(from);
             verification.dead_nodes.extend(verdict.dead_nodes);
+        } else if self.rollback.lock().is_none() {
+            tracing::error!(peer = %from, self.start_sequence, "the WAL is older than one that this node used before");
+            if has_required_voter() && self.disable_waivers() {
+                tracing::warn!(
+                    "catching up under the same node id, because a group needs this node for its quorum"
+                );
+            } else {
+                self.mark_as_behind();
+            }
         }
+    }
+
+    /// Returns false, and changes nothing, if a node has already been waived.
+    fn disable_waivers(&self) -> bool {
+        let verification = self.verification.lock();
+        *self.rollback.lock() = (!verification.has_waived_node).then_some(Rollback::CatchingUp);
+        !verification.has_waived_node
     }
 
     async fn save_changes(self: Arc<Self>, runtime: Runtime, mut saved_file: StampFile) {

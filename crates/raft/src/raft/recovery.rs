@@ -42,6 +42,13 @@ impl Raft {
             .is_some_and(|recovery| recovery.vote_floor.is_none())
     }
 
+    /// Returns whether this voter has passed the check, and the other live voters are no quorum.
+    pub fn is_required_voter(&self) -> bool {
+        !self.is_recovering()
+            && self.configuration.has_voter(self.member)
+            && !(self.configuration).is_quorum(|voter| voter != self.member && self.is_live(voter))
+    }
+
     /// Returns the least last id that this replica votes for, besides its own. It is `None` while
     /// the replica is recovering, and the default id once its log has caught up.
     pub fn get_vote_floor(&self) -> Option<LogId> {
