@@ -23,12 +23,22 @@ shared, heavily loaded machine and the dev profile. Seed numbers apply only to t
 
 `crates/fault-tests/tests/regressions.rs` has a scripted test for each of the first seven.
 
-## Open defect
+## An old disk that is detected late
 
 An old disk went undetected for 7 s, until a peer with a higher stamp heard from it. By then, its node held
 a new, valid replica of a shard with two replicas. The rejoin quarantined that replica, and the shard lost
-its majority. A possible fix is to let a process whose replicas have all caught up override older stamps.
-That changes the detection protocol, and has not been tried.
+its majority. The options were compared by reasoning:
+
+| Option | Verdict |
+| --- | --- |
+| Give a restarted node no replica until every peer has accepted its stamp | One dead node would block rebuilds and collection creation. |
+| Ignore older stamps once all replicas have caught up | One replica can still wait for the witness while another is already needed. |
+| Continue if a group needs the node for its quorum | Chosen. |
+
+Unless a voter was waived, every active replica has passed the Raft check, which needs no stamps. The node
+therefore continues only if it has waived none, and waives none until all its replicas have caught up.
+Until then, peers keep the higher stamp, so that a restart cannot erase the knowledge of the rollback.
+Afterwards they reset it; otherwise the next ordinary restart would be found behind.
 
 ## Failures that are limits of the design
 
