@@ -63,6 +63,7 @@ def compute_worst_second_ratio(report: Report) -> float:
 Column = tuple[Callable[[Iterable[float]], float], str, Callable[[Report], Iterable[float | None]]]
 # The function that selects the worst value, its format, and the values of one run.
 COLUMNS: dict[str, Column] = {
+    "Busiest node, CPUs": (max, ".2f", lambda run: filter(None, [run["busiest_node_cpus"]])),
     "Steady p99, ms": (max, ".1f", lambda run: [get_steady_p99_ms(run)]),
     "Search p99 ratio": (max, ".2f", lambda run: [run["search_p99_ratio"]]),
     "Worst second ratio": (max, ".1f", lambda run: [compute_worst_second_ratio(run)]),

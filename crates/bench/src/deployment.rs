@@ -194,6 +194,15 @@ impl Deployment {
         self.iter_disks().map(ThrottledDisk::get_traffic).collect()
     }
 
+    /// Returns the CPU time of each node's process, or zero if it is not running.
+    pub fn list_cpu_times(&self) -> Result<Vec<Duration>> {
+        let read_cpu_time = |node: &LocalNode| match node.get_process() {
+            Some(process) => Ok(process.read_resource_usage()?.cpu_time),
+            None => Ok(Duration::ZERO),
+        };
+        self.iter_nodes().map(read_cpu_time).collect()
+    }
+
     /// Returns an error if a server process has exited by itself.
     pub fn check_processes(&mut self) -> Result<()> {
         self.cluster

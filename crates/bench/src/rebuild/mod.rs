@@ -78,6 +78,7 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
     }
 
     let deployment = &mut benchmark.deployment;
+    let cpu_times = deployment.list_cpu_times()?;
     let (traffic, failed_at) = (deployment.list_disk_traffic(), Instant::now());
     let rebuild = async {
         let recovery = plan.run_fault(deployment, &mut monitor);
@@ -93,6 +94,9 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
         "the transfers ended before --transfer-fault-delay {:?}",
         options.transfer_fault_delay
     );
+    let max_cpu_seconds = std::iter::zip(cpu_times, deployment.list_cpu_times()?)
+        .map(|(before, after)| after.saturating_sub(before).as_secs_f64())
+        .fold(0.0, f64::max);
     let disks = DiskReport::list_traffic_since(&traffic, deployment);
 
     let [steady, rebuild] = benchmark
@@ -124,6 +128,8 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
             &monitor.cutover_intervals,
         ),
         max_concurrent_transfer_count: monitor.max_transfer_count,
+        busiest_node_cpus: (options.fault != Fault::RollingRestart)
+            .then_some(max_cpu_seconds / after.duration_seconds),
         collection_change_ms,
         targets: targets.collect(),
         steady_disks,

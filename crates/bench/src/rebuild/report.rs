@@ -136,6 +136,8 @@ pub struct RebuildReport {
     /// An upper bound on the pause of writes at a cutover.
     pub(super) slowest_cutover_write_ms: Option<f64>,
     pub(super) max_concurrent_transfer_count: usize,
+    /// The mean number of CPUs that the busiest node used after the fault.
+    pub(super) busiest_node_cpus: Option<f64>,
     /// For each collection change, the time until all live nodes showed it. Infinite if it failed.
     pub(super) collection_change_ms: Vec<f64>,
     pub(super) targets: Vec<TargetReport>,
