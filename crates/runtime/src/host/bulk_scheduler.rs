@@ -1,7 +1,7 @@
 //! The thread that performs all bulk I/O of a disk, one small request at a time.
 //!
 //! With a single request in flight, a foreground request waits for at most one bulk request. The
-//! thread has normal priority and does its own timing, so CPU load does not distort the latencies
+//! thread preempts computations and does its own timing, so CPU load distorts few of the latencies
 //! that the [`Pacer`] sees.
 
 use std::{collections::VecDeque, io, ops::Range, sync::Arc, time::Instant};
@@ -11,7 +11,7 @@ use parking_lot::{Condvar, Mutex};
 
 use super::{
     pacer::{BulkOperation, ForegroundOperation, Pacer},
-    thread_pool::spawn_thread,
+    thread_pool::{ThreadPriority, spawn_thread},
 };
 use crate::BulkClass;
 
@@ -109,7 +109,10 @@ impl BulkScheduler {
             queue_changed: Condvar::new(),
         });
         let thread_shared = shared.clone();
-        spawn_thread("io-bulk", move || thread_shared.serve_jobs())?;
+        spawn_thread("io-bulk", move || {
+            ThreadPriority::Responsive.apply_to_current_thread();
+            thread_shared.serve_jobs();
+        })?;
         Ok(Self(shared))
     }
 

@@ -47,6 +47,8 @@ pub(super) struct IoContext {
     pub general_pool: ThreadPool,
     read_pool: ThreadPool,
     commit_pool: ThreadPool,
+    /// Bulk reads from the page cache.
+    copy_pool: ThreadPool,
     bulk_scheduler: BulkScheduler,
 }
 
@@ -56,14 +58,15 @@ impl IoContext {
             general_pool: ThreadPool::new(
                 "io-general",
                 core_count.clamp(8, 16),
-                ThreadPriority::Normal,
+                ThreadPriority::Responsive,
             )?,
             read_pool: ThreadPool::new(
                 "io-read",
                 (2 * core_count).clamp(16, 128),
-                ThreadPriority::Normal,
+                ThreadPriority::Responsive,
             )?,
-            commit_pool: ThreadPool::new("io-commit", 1, ThreadPriority::Normal)?,
+            commit_pool: ThreadPool::new("io-commit", 1, ThreadPriority::Responsive)?,
+            copy_pool: ThreadPool::new("io-copy", core_count.div_ceil(4), ThreadPriority::Low)?,
             bulk_scheduler: BulkScheduler::new()?,
         })
     }
@@ -131,7 +134,10 @@ impl HostFile {
         let read = match self.options.priority {
             // The pacer would charge the read to the disk, and mistake its speed for the disk's.
             IoPriority::Bulk(_) if !self.options.is_direct && self.is_cached(range).await? => {
-                self.run_operation(|_| read.read_blocks()).await?
+                self.context
+                    .copy_pool
+                    .run_job(|| read.read_blocks())
+                    .await?
             }
             IoPriority::Bulk(class) => {
                 let operation = if self.options.is_direct {

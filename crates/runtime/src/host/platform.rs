@@ -36,9 +36,9 @@ impl HostPlatform {
             },
         )?;
 
-        let query_pool = ThreadPool::new("query", core_count, ThreadPriority::Normal)?;
+        let query_pool = ThreadPool::new("query", core_count, ThreadPriority::Compute)?;
         let background_pool = ThreadPool::new("background", core_count, ThreadPriority::Low)?;
-        let control = build_executor("control", 1, ThreadPriority::Normal)?;
+        let control = build_executor("control", 1, ThreadPriority::Responsive)?;
         let bulk = build_executor("bulk", core_count.div_ceil(4), ThreadPriority::Low)?;
         Ok(Self {
             foreground_executor: Handle::current(),

@@ -17,19 +17,46 @@ use crate::task::{Job, run_job};
 /// Gives a thread about a tenth of a contended core, so that it slows down but never starves.
 const LOW_PRIORITY_NICE_INCREMENT: i32 = 10;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Since Linux 6.12, a waking thread can preempt one that has a longer time slice; earlier kernels
+/// ignore the slices. A slice does not change a thread's CPU share. See `journal/rebuild-latency.md`.
+#[derive(Clone, Copy)]
 pub(super) enum ThreadPriority {
-    Normal,
+    /// Runs briefly after each wakeup. While it waits for a CPU, a disk or a peer is idle.
+    Responsive,
+    /// Yields to the foreground executor, which has the kernel's default slice of at most 3 ms.
+    Compute,
+    /// Yields to all other threads, and preempts none.
     Low,
 }
 
 impl ThreadPriority {
     pub fn apply_to_current_thread(self) {
-        // On Linux, the nice value belongs to the thread.
-        if self == Self::Low
-            && let Err(error) = rustix::process::nice(LOW_PRIORITY_NICE_INCREMENT)
-        {
-            tracing::warn!(%error, "cannot lower the thread priority");
+        if let Err(error) = self.set_scheduling_attributes() {
+            tracing::warn!(%error, "cannot set the thread priority");
+        }
+    }
+
+    fn set_scheduling_attributes(self) -> io::Result<()> {
+        let (policy, nice_increment, slice_us) = match self {
+            Self::Responsive => (libc::SCHED_OTHER, 0, 300),
+            Self::Compute => (libc::SCHED_OTHER, 0, 3_500),
+            Self::Low => (libc::SCHED_BATCH, LOW_PRIORITY_NICE_INCREMENT, 4_000),
+        };
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: policy as u32,
+            sched_flags: 0,
+            // On Linux, the nice value belongs to the thread.
+            sched_nice: rustix::process::getpriority_process(None)? + nice_increment,
+            sched_priority: 0,
+            sched_runtime: 1_000 * slice_us,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel reads `attributes.size` bytes. Thread id 0 is the calling thread.
+        match unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
         }
     }
 }
