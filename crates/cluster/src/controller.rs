@@ -99,6 +99,8 @@ impl<'a> Controller<'a> {
         update_first_seen_times(&mut self.rebind_times, map.pending_rebinds.keys());
         self.record_failures(&map);
         observations.unreachable_durations = self.measure_downtimes();
+        observations.time_since_last_join =
+            (self.node_times.values().max()).map_or(Duration::ZERO, Instant::elapsed);
         observations.backoff_failure_counts = (self.failures.iter())
             .filter(|(_, failures)| Instant::now() < failures.retry_time)
             .map(|(key, failures)| (*key, failures.consecutive_count))

@@ -17,6 +17,7 @@ mod map_store;
 mod membership;
 mod metadata;
 mod operations;
+mod operator;
 mod options;
 mod outdated_data;
 mod rejoin;

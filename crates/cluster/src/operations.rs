@@ -7,8 +7,7 @@ use liveshard_model::{
     ReplicaState, Result, ShardKey, ShardOperation, TransferId, TransferInfo,
 };
 use liveshard_shard_map::{
-    Collection, Command, NodeState, Observations, Planner, ShardMap, TransferOutcome,
-    TransferRequest, TransferStage,
+    Collection, Command, NodeState, Observations, Planner, ShardMap, TransferRequest,
 };
 use tokio::time::timeout;
 
@@ -165,18 +164,10 @@ impl Cluster {
                 }
             }));
             if let Some(transfer) = &shard.transfer {
-                let stage = match transfer.stage {
-                    TransferStage::Running => "running",
-                    TransferStage::Finishing {
-                        outcome: TransferOutcome::Completed,
-                        ..
-                    } => "finishing",
-                    TransferStage::Finishing { .. } => "aborting",
-                };
                 transfers.extend(describe_transfer(
                     transfer.id,
                     &transfer.to_request(),
-                    stage,
+                    transfer.stage.get_name(),
                 ));
             }
         }

@@ -5,11 +5,14 @@
 mod backup_store;
 mod demo;
 mod dev;
+mod migrate;
+mod operator;
 mod recover;
 mod rest_client;
 mod security;
 mod serve;
 mod settings;
+mod terminal;
 
 use clap::Parser;
 
@@ -23,6 +26,10 @@ enum Command {
     Serve(Box<serve::ServeOptions>),
     /// Run a local cluster in the foreground, for development
     Dev(dev::DevOptions),
+    #[command(flatten)]
+    Operator(operator::OperatorCommand),
+    /// Copy a collection from a running Qdrant, or update and compare an earlier copy
+    Migrate(Box<migrate::MigrateOptions>),
     /// Continue a shard or the metadata group that has permanently lost its majority
     Recover(recover::RecoverOptions),
     /// Kill a node of a temporary local cluster under load, and measure its rebuild
@@ -32,6 +39,8 @@ enum Command {
 fn main() -> anyhow::Result<()> {
     match settings::parse_command()? {
         Command::Serve(options) => serve::run_server(*options),
+        Command::Operator(command) => operator::run_operator_command(command),
+        Command::Migrate(options) => migrate::run_migration(*options),
         Command::Recover(options) => recover::run_recovery(options),
         Command::Dev(options) => dev::run_dev_cluster(options),
         Command::Demo => demo::run_demo(),

@@ -2,13 +2,21 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, anyhow, bail};
-use reqwest::{Certificate, Client, Method, RequestBuilder, Url, header::AUTHORIZATION};
+use anyhow::{Context, Result, anyhow};
+use reqwest::{
+    Certificate, Client, Method, RequestBuilder, StatusCode, Url, header::AUTHORIZATION,
+};
 use serde_json::Value;
+use tokio::time::sleep;
+
+use crate::terminal::escape_text;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the server's own timeouts, whose errors name the cause.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_RETRY_COUNT: u32 = 4;
+/// Doubles with each retry.
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// The options that every operator command shares.
 #[derive(clap::Args)]
@@ -32,29 +40,11 @@ pub struct ClientOptions {
 
 impl ClientOptions {
     pub fn run_command(self, command: impl AsyncFnOnce(RestClient) -> Result<()>) -> Result<()> {
-        let mut builder = Client::builder();
-        if let Some(key) = &self.api_key {
-            let value = format!("Bearer {key}")
-                .parse()
-                .context("invalid --api-key")?;
-            builder = builder.default_headers([(AUTHORIZATION, value)].into_iter().collect());
-        }
-        if let Some(path) = &self.ca_cert {
-            let content =
-                std::fs::read(path).with_context(|| format!("cannot read --ca-cert {path:?}"))?;
-            builder = builder.tls_certs_only(Certificate::from_pem_bundle(&content)?);
-        }
-        let client = builder
-            .connect_timeout(CONNECT_TIMEOUT)
-            .timeout(RESPONSE_TIMEOUT)
-            .build()?;
+        let client = RestClient::new(self.url, self.api_key, self.ca_cert)?;
         let executor = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
-        executor.block_on(command(RestClient {
-            client,
-            base_url: self.url,
-        }))
+        executor.block_on(command(client))
     }
 }
 
@@ -64,6 +54,35 @@ pub struct RestClient {
 }
 
 impl RestClient {
+    pub fn new(
+        base_url: Url,
+        api_key: Option<String>,
+        ca_cert_path: Option<PathBuf>,
+    ) -> Result<Self> {
+        let mut builder = Client::builder();
+        if let Some(key) = api_key {
+            let value = format!("Bearer {key}")
+                .parse()
+                .context("the API key has a character that HTTP headers do not allow")?;
+            builder = builder.default_headers([(AUTHORIZATION, value)].into_iter().collect());
+        }
+        if let Some(path) = &ca_cert_path {
+            let content = std::fs::read(path)
+                .with_context(|| format!("cannot read the CA certificate {path:?}"))?;
+            builder = builder.tls_certs_only(Certificate::from_pem_bundle(&content)?);
+        }
+        let client = builder
+            .connect_timeout(CONNECT_TIMEOUT)
+            .timeout(RESPONSE_TIMEOUT)
+            .build()?;
+        Ok(Self { client, base_url })
+    }
+
+    /// The scheme, host and port, without any credentials of the URL.
+    pub fn get_origin(&self) -> String {
+        self.base_url.origin().ascii_serialization()
+    }
+
     /// Escapes `path_segments` and `query_pairs`.
     pub fn build_request(
         &self,
@@ -82,20 +101,68 @@ impl RestClient {
 
     /// Returns the `result` field of the response, or fails with the server's error message.
     pub async fn send_request(&self, request: RequestBuilder) -> Result<Value> {
-        let base_url = &self.base_url;
-        let response = request
-            .send()
-            .await
-            .with_context(|| format!("no response from --url {base_url}"))?;
+        let describe_failure = || format!("no response from {}", self.get_origin());
+        let response = request.send().await.with_context(describe_failure)?;
         let status = response.status();
-        let body: Value = response
-            .json()
-            .await
-            .with_context(|| format!("{base_url} answered {status} without a JSON body"))?;
+        let content = response.bytes().await.with_context(describe_failure)?;
+        let body = serde_json::from_slice::<Value>(&content);
         if !status.is_success() {
-            let message = body["status"]["error"].as_str();
-            bail!("{} ({status})", message.unwrap_or("the request failed"));
+            let body = body.unwrap_or_default();
+            let message = escape_text(
+                body["status"]["error"]
+                    .as_str()
+                    .unwrap_or("the request failed"),
+            );
+            return Err(ServerError { status, message }.into());
         }
-        Ok(body["result"].clone())
+        (body
+            .ok()
+            .and_then(|mut body| Some(body.get_mut("result")?.take())))
+        .with_context(|| {
+            format!(
+                "{} answered {status} without a JSON `result`",
+                self.get_origin()
+            )
+        })
+    }
+
+    /// Like `send_request`, but retries after a connection error or a temporary refusal.
+    pub async fn send_idempotent_request(&self, request: RequestBuilder) -> Result<Value> {
+        for retry_index in 0..MAX_RETRY_COUNT {
+            let attempt = request.try_clone().context("cannot build the request")?;
+            match self.send_request(attempt).await {
+                Err(error) if is_temporary(&error) => {
+                    sleep(INITIAL_RETRY_DELAY * (1 << retry_index)).await
+                }
+                result => return result,
+            }
+        }
+        self.send_request(request).await
+    }
+
+    pub async fn fetch_resource(&self, path_segments: &[&str]) -> Result<Value> {
+        self.send_idempotent_request(self.build_request(Method::GET, path_segments, &[])?)
+            .await
+    }
+
+    pub async fn has_collection(&self, name: &str) -> Result<bool> {
+        Ok(self
+            .fetch_resource(&["collections", name, "exists"])
+            .await?["exists"]
+            == true)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{message} ({status})")]
+struct ServerError {
+    status: StatusCode,
+    message: String,
+}
+
+fn is_temporary(error: &anyhow::Error) -> bool {
+    match error.downcast_ref::<ServerError>() {
+        Some(error) => matches!(error.status.as_u16(), 429 | 502..=504),
+        None => error.is::<reqwest::Error>(),
     }
 }

@@ -123,6 +123,7 @@ impl ServeOptions {
             },
             ..NodeOptions {
                 scrub_interval: self.scrub_interval.into(),
+                max_transfer_rate: self.max_transfer_rate,
                 rejoins_if_wal_is_corrupt: self.rejoin_if_wal_corrupt,
                 ..NodeOptions::new(self.peer_addr.clone(), cluster)
             }
@@ -177,9 +178,6 @@ async fn serve_until_exit(options: &ServeOptions, server: Arc<Server>) -> Result
     let runtime = Runtime::from_host(&options.data_dir)
         .with_context(|| format!("cannot open --data-dir {}", options.data_dir.display()))?;
     let runtime = options.security.secure_network(runtime)?;
-    runtime
-        .get_bulk_io()
-        .set_transfer_limit(options.max_transfer_rate);
     let bind = async |address: &str| {
         TcpListener::bind(address)
             .await

@@ -9,7 +9,7 @@ use crate::*;
 /// The implementation validates each request completely, whichever protocol carried it. A write
 /// returns once it is durable on a majority, and every read is linearizable.
 #[async_trait]
-pub trait Service: SnapshotService + Send + Sync + 'static {
+pub trait Service: OperatorService + SnapshotService + Send + Sync + 'static {
     /// Whether the node can answer requests.
     fn is_ready(&self) -> bool;
 

@@ -6,6 +6,7 @@ mod catalog;
 mod codebook;
 mod context;
 mod node;
+mod operator;
 mod read;
 mod readiness;
 mod retry;

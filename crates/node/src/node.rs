@@ -1,5 +1,6 @@
 //! Startup and shutdown.
 
+use std::num::NonZeroU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use crate::{
     admission::AdmissionController,
     codebook,
     context::Context,
-    read, readiness, snapshot,
+    operator, read, readiness, snapshot,
     space_monitor::SpaceMonitor,
     status,
     target::{Target, TargetResult},
@@ -41,6 +42,8 @@ pub struct NodeOptions {
     /// Whether a node with a corrupt WAL joins as a new incarnation instead of failing to start.
     pub rejoins_if_wal_is_corrupt: bool,
     pub backup: BackupOptions,
+    /// The limit on transfer disk traffic in bytes per second, unless an operator sets a throttle.
+    pub max_transfer_rate: Option<NonZeroU64>,
 }
 
 impl NodeOptions {
@@ -59,6 +62,7 @@ impl NodeOptions {
             scrub_interval: Self::DEFAULT_SCRUB_INTERVAL,
             rejoins_if_wal_is_corrupt: false,
             backup: BackupOptions::default(),
+            max_transfer_rate: None,
         }
     }
 }
@@ -261,5 +265,7 @@ async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Opti
         .spawn_task(space_monitor.monitor_space(context.clone(), wal))
         .detach();
     snapshot::start_tasks(&context);
+    let settings = operator::apply_settings(context.clone(), options.max_transfer_rate);
+    context.runtime.spawn_task(settings).detach();
     Ok(Some(context))
 }

@@ -88,6 +88,14 @@ pub(crate) async fn collect_reports<R: Rpc>(
         .collect()
 }
 
+pub(crate) async fn collect_transfer_progress(
+    context: &Context,
+    target_ids: BTreeSet<NodeId>,
+) -> BTreeMap<TransferId, TransferProgress> {
+    let reports = collect_reports(context, target_ids, GetTransferProgress).await;
+    reports.into_iter().flatten().collect()
+}
+
 pub(crate) async fn read_statistics(
     context: &Context,
     collection: &Arc<Collection>,
@@ -178,11 +186,7 @@ pub(crate) async fn get_collection_cluster_info(
         .iter()
         .map(|transfer| transfer.to_node_id)
         .collect();
-    let progress: BTreeMap<_, _> = collect_reports(context, target_ids, GetTransferProgress)
-        .await
-        .into_iter()
-        .flatten()
-        .collect();
+    let progress = collect_transfer_progress(context, target_ids).await;
     for transfer in &mut info.transfers {
         transfer.progress = progress
             .get(&transfer.transfer_id)

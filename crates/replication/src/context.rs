@@ -1,8 +1,8 @@
 //! The node-wide services that every group uses.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use liveshard_model::ReplicaId;
+use liveshard_model::{NodeId, ReplicaId};
 use liveshard_runtime::Runtime;
 use liveshard_transport::Transport;
 use liveshard_wal::Wal;
@@ -16,8 +16,8 @@ pub struct ReplicationOptions {
     pub rebuild_delay: Duration,
     /// The log bytes that a group retains behind its checkpoint for an absent voter.
     pub voter_retention_bytes: u64,
-    /// The same limit while a member copies a checkpoint. It also bounds the size to which such a
-    /// group lets the shared WAL grow.
+    /// The same limit while a member copies a checkpoint or is in maintenance. It also bounds the
+    /// size to which such a group lets the shared WAL grow.
     pub transfer_retention_bytes: u64,
 }
 
@@ -40,6 +40,7 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     pub barrier: ReadBarrier,
     pub stamps: Arc<Stamps>,
+    pub maintenance_node_ids: Mutex<BTreeSet<NodeId>>,
     /// The groups that wait for the WAL's durable sequence to advance.
     pub unsynced_replicas: Mutex<Vec<ReplicaId>>,
 }

@@ -83,6 +83,7 @@ impl Replication {
                 options,
                 outbox: Outbox::default(),
                 stamps,
+                maintenance_node_ids: Mutex::default(),
                 unsynced_replicas: Mutex::default(),
             }),
             peer_view: Mutex::default(),
@@ -279,6 +280,11 @@ impl Replication {
     /// Makes the replicas up to `last_id` run the old-disk check even if the WAL has no state of them.
     pub fn set_last_earlier_replica_id(&self, last_id: ReplicaId) {
         *self.0.last_earlier_replica_id.lock() = last_id;
+    }
+
+    /// Groups with a member on one of `node_ids` retain their log as they do for a transfer.
+    pub fn set_maintenance_nodes(&self, node_ids: BTreeSet<NodeId>) {
+        *self.0.context.maintenance_node_ids.lock() = node_ids;
     }
 
     pub fn get_rebuild_delay(&self) -> Duration {

@@ -62,7 +62,16 @@ impl Group {
             let raft = &mut driver.raft;
             let purged_index = raft.get_log().get_purged_index();
             let checkpoint_index = driver.retention.checkpoint_index.unwrap_or(0);
-            let (limit_bytes, pinning_index) = if !raft.has_member_catching_up() {
+            let has_member_in_maintenance =
+                (raft.get_configuration().list_members()).any(|member| {
+                    self.0
+                        .context
+                        .maintenance_node_ids
+                        .lock()
+                        .contains(&member.node_id)
+                });
+            let is_log_awaited = has_member_in_maintenance || raft.has_member_catching_up();
+            let (limit_bytes, pinning_index) = if !is_log_awaited {
                 (options.voter_retention_bytes, pinning_index)
             } else if has_full_disk || wal.get_total_bytes() > options.transfer_retention_bytes {
                 (options.transfer_retention_bytes, pinning_index)

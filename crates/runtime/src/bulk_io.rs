@@ -7,7 +7,7 @@ use std::{io, mem, num::NonZeroU64, ops::Range, path::Path, sync::Arc, time::Dur
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
     AlignedBuffer, BLOCK_BYTES, BulkClass, Disk, Executor, File, IoPriority, OpenMode, OpenOptions,
@@ -38,6 +38,8 @@ pub struct BulkIo {
 struct RateLimit {
     bytes_per_second: NonZeroU64,
     reserved_until: Instant,
+    /// Dropped with the limit, which releases the requests that wait under it.
+    release_sender: watch::Sender<()>,
 }
 
 impl BulkIo {
@@ -147,6 +149,7 @@ impl BulkIo {
         *self.transfer_limit.lock() = bytes_per_second.map(|bytes_per_second| RateLimit {
             bytes_per_second,
             reserved_until: Instant::now(),
+            release_sender: watch::Sender::new(()),
         });
     }
 
@@ -189,14 +192,14 @@ impl BulkFile {
         if self.class != BulkClass::Transfer {
             return;
         }
-        let start_time = self.bulk_io.transfer_limit.lock().as_mut().map(|limit| {
+        let reservation = self.bulk_io.transfer_limit.lock().as_mut().map(|limit| {
             let start_time = limit.reserved_until.max(Instant::now());
             let seconds = byte_count as f64 / limit.bytes_per_second.get() as f64;
             limit.reserved_until = start_time + Duration::from_secs_f64(seconds);
-            start_time
+            (start_time, limit.release_sender.subscribe())
         });
-        if let Some(start_time) = start_time {
-            tokio::time::sleep_until(start_time).await;
+        if let Some((start_time, mut release)) = reservation {
+            let _ = tokio::time::timeout_at(start_time, release.changed()).await;
         }
     }
 }

@@ -71,6 +71,9 @@ pub struct Shard {
     /// Replaces `replication_factor` for this shard after an operator adds or drops a replica,
     /// until `replication_factor` is next set.
     pub replica_count_override: Option<u32>,
+    /// The nodes on which an operator has added or removed a replica. Balancing moves no replica of
+    /// this shard from or to them.
+    pub pinned_node_ids: BTreeSet<NodeId>,
     /// The membership change in progress.
     pub transfer: Option<Transfer>,
 }

@@ -1,6 +1,6 @@
 //! The entries of the metadata log.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, num::NonZeroU64, sync::Arc, time::Duration};
 
 use liveshard_model::{
     AliasOperation, CollectionConfig, CollectionId, ContentHash, FieldSchema, JsonPath, MapVersion,
@@ -121,6 +121,33 @@ pub enum Command {
         expected_shard: Arc<Shard>,
         source: RecoverySource,
     },
+
+    Operation(OperationCommand),
+}
+
+/// The variant order is part of the stored format: append new variants.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OperationCommand {
+    SetDraining {
+        node_ids: BTreeSet<NodeId>,
+        is_draining: bool,
+    },
+    /// Sets `Node::max_maintenance_downtime`.
+    SetMaintenance {
+        node_ids: BTreeSet<NodeId>,
+        max_downtime: Option<Duration>,
+    },
+    /// Sets `ShardMap::throttle_bytes_per_second`.
+    SetTransferThrottle(Option<NonZeroU64>),
+    /// Fails while any transfer is queued or running, because `requests` do not account for it.
+    QueueRebalance {
+        requests: Vec<TransferRequest>,
+        clears_pins: bool,
+    },
+    /// Clears `Node::is_fill_pending`.
+    EndFill(Vec<NodeId>),
+    /// Aborts those that are queued or running, and ends the fills that they are part of.
+    CancelTransfers(BTreeSet<TransferId>),
 }
 
 impl Command {

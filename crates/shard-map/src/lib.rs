@@ -18,6 +18,6 @@ pub use command::*;
 pub use invariants::check_invariants;
 pub use map::*;
 pub use node::*;
-pub use planner::{ControllerPolicy, Observations, Planner};
+pub use planner::{ControllerPolicy, Forecast, Observations, Planner};
 pub use snapshot::*;
 pub use transfer::*;

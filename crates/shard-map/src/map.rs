@@ -1,6 +1,6 @@
 //! The shard map and its lookups.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc};
 
 use imbl::OrdMap;
 use liveshard_model::{
@@ -29,12 +29,14 @@ pub struct ShardMap {
     pub aliases: OrdMap<String, CollectionId>,
     /// Keyed by the version of their `BeginRebind`.
     pub pending_rebinds: OrdMap<MapVersion, Rebind>,
-    /// Operators' requests that the controller has not started. Nodes do not act on them.
+    /// Operators' requests and balancing moves that have not started. Nodes do not act on them.
     pub queued_transfers: OrdMap<TransferId, TransferRequest>,
     pub snapshots: OrdMap<SnapshotId, Arc<Snapshot>>,
     /// A shard has at most one running restore.
     pub restores: OrdMap<RestoreId, Arc<Restore>>,
     pub finished_restores: OrdMap<RestoreId, FinishedRestore>,
+    /// Replaces the transfer rate limit of every node.
+    pub throttle_bytes_per_second: Option<NonZeroU64>,
     pub(crate) last_ids: LastIds,
 }
 
@@ -71,6 +73,7 @@ impl ShardMap {
             snapshots: OrdMap::new(),
             restores: OrdMap::new(),
             finished_restores: OrdMap::new(),
+            throttle_bytes_per_second: None,
             last_ids: LastIds::default(),
         };
         let node_id = map.insert_node(join_token, location);
@@ -138,6 +141,15 @@ impl ShardMap {
             .filter(move |(_, request)| request.shard_key == shard_key)
             .map(|(id, request)| (*id, *request));
         running.into_iter().chain(queued)
+    }
+
+    /// The running and queued transfers of all shards.
+    pub fn list_undecided_transfers(&self) -> Vec<(TransferId, TransferRequest)> {
+        let running = (self
+            .iter_transfers()
+            .filter(|transfer| transfer.is_running()))
+        .map(|transfer| (transfer.id, transfer.to_request()));
+        running.chain(self.queued_transfers.clone()).collect()
     }
 
     /// The shard members on `node_id`, as `Shard::iter_members` defines them. A member is
@@ -210,7 +222,7 @@ impl ShardMap {
     }
 
     /// The number of shard members on each node, including the nodes that have none.
-    pub(crate) fn count_node_members(&self) -> BTreeMap<NodeId, usize> {
+    pub fn count_node_members(&self) -> BTreeMap<NodeId, usize> {
         let mut counts: BTreeMap<_, _> = self.nodes.keys().map(|&id| (id, 0)).collect();
         for member in self.iter_shards().flat_map(|shard| shard.iter_members()) {
             *counts.entry(member.node_id).or_default() += 1;
@@ -247,9 +259,18 @@ impl ShardMap {
             location_version: self.version,
             state: NodeState::Active,
             is_counted_in_majority: true,
+            is_fill_pending: !self.collections.is_empty(),
+            max_maintenance_downtime: None,
         };
         self.nodes.insert(id, Arc::new(node));
         id
+    }
+
+    /// Does nothing unless `node_id` is a member.
+    pub(crate) fn end_fill(&mut self, node_id: Option<NodeId>) {
+        if let Some(node) = node_id.and_then(|id| self.nodes.get_mut(&id)) {
+            Arc::make_mut(node).is_fill_pending = false;
+        }
     }
 
     pub(crate) fn allocate_replica(&mut self, node_id: NodeId) -> Replica {

@@ -1,5 +1,7 @@
 //! Cluster members and the voters of the metadata group.
 
+use std::time::Duration;
+
 use liveshard_model::{MapVersion, NodeId, TransferId};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +31,11 @@ pub struct Node {
     pub state: NodeState,
     /// False from the time a dead node's replicas are rebuilt until the node returns (G7).
     pub is_counted_in_majority: bool,
+    /// The node joined a cluster with collections, and the controller has yet to complete its share.
+    pub is_fill_pending: bool,
+    /// Set during maintenance. The node's replicas are rebuilt only after this downtime, and their
+    /// shards retain the log for them.
+    pub max_maintenance_downtime: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -32,6 +32,8 @@ pub enum TransferCause {
     ReplicationFactor,
     Operator,
     Drain,
+    /// The fill of a new node, or a rebalance.
+    Rebalance,
 }
 
 /// One voter change of one shard.
@@ -102,6 +104,17 @@ pub enum TransferEvent {
 }
 
 impl TransferStage {
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Running => "running",
+            Self::Finishing {
+                outcome: TransferOutcome::Completed,
+                ..
+            } => "finishing",
+            Self::Finishing { .. } => "aborting",
+        }
+    }
+
     /// Returns the stage after `event` commits as `version`, or `None` if it retires the transfer.
     pub fn apply_event(
         &self,

@@ -4,6 +4,7 @@ mod call;
 mod cluster;
 mod collections;
 mod filters;
+mod operator;
 mod points;
 mod queries;
 mod query_targets;

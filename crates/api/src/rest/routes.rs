@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use super::{
     call::{bind_handler, encode_error},
-    cluster, collections,
+    cluster, collections, operator,
     points::{self, Operation::*, apply_operation},
     queries, snapshots,
 };
@@ -57,6 +57,8 @@ macro_rules! define_routes {
 pub fn build_router() -> Router<Arc<dyn Service>> {
     let mut router = define_routes! {
         GET "/cluster" => cluster::get_cluster;
+        GET "/cluster/overview" => operator::get_overview;
+        POST "/cluster/operations" => operator::run_operation;
         DELETE "/cluster/peer/{peer_id}" => cluster::remove_peer;
         PUT "/cluster/peer/{peer_id}/drain" => |call| cluster::set_draining(call, true);
         DELETE "/cluster/peer/{peer_id}/drain" => |call| cluster::set_draining(call, false);

@@ -19,9 +19,8 @@ pub(super) fn get_rest_access(method: &Method, route: &str) -> Access {
     match (method.as_str(), route.strip_prefix("/collections/{name}")) {
         ("GET" | "HEAD", None) => match route {
             "/" | "/healthz" | "/livez" | "/readyz" => Access::Public,
-            "/aliases" | "/backups" | "/cluster" | "/collections" | "/metrics" | "/restores" => {
-                Access::ReadOnly
-            }
+            "/aliases" | "/backups" | "/cluster" | "/cluster/overview" | "/collections"
+            | "/metrics" | "/restores" => Access::ReadOnly,
             _ => Access::ReadWrite,
         },
         (

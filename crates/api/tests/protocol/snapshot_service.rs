@@ -1,5 +1,5 @@
-//! The snapshot operations of [`RecordingService`], which has no snapshots. The process tests of
-//! the `liveshard` crate cover their routes.
+//! The snapshot and cluster-wide operations, which [`RecordingService`] rejects. The process tests
+//! of the `liveshard` crate cover their routes.
 
 use async_trait::async_trait;
 use liveshard_model::*;
@@ -7,9 +7,9 @@ use liveshard_model::*;
 use crate::recording_service::RecordingService;
 
 macro_rules! reject_calls {
-    ($($method:ident($($parameter:ty),*) -> $output:ty;)*) => {
+    ($service:ident: $($method:ident($($parameter:ty),*) -> $output:ty;)*) => {
         #[async_trait]
-        impl SnapshotService for RecordingService {
+        impl $service for RecordingService {
             $(async fn $method(&self, $(_: $parameter),*) -> Result<$output> {
                 Err(Error::NotFound(stringify!($method).into()))
             })*
@@ -18,6 +18,13 @@ macro_rules! reject_calls {
 }
 
 reject_calls! {
+    OperatorService:
+    get_overview() -> ClusterOverview;
+    run_operation(ClusterOperation, bool) -> TransferPlan;
+}
+
+reject_calls! {
+    SnapshotService:
     create_snapshot(SnapshotScope, bool) -> Option<SnapshotInfo>;
     list_snapshots(SnapshotScope) -> Vec<SnapshotInfo>;
     download_snapshot(SnapshotScope, &str) -> (SnapshotInfo, ByteStream);

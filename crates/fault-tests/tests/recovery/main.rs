@@ -1,8 +1,9 @@
-//! Recovery from corrupt files, lost majorities and full disks.
+//! Recovery from corrupt files, lost majorities, full disks and planned downtime.
 
 mod corruption;
 mod full_disk;
 mod majority_loss;
+mod operations;
 
 use std::ops::Range;
 

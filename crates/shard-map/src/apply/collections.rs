@@ -83,6 +83,7 @@ pub fn create_collection(
             restored_version: None,
             replicas,
             replica_count_override: None,
+            pinned_node_ids: Default::default(),
             transfer: None,
         })
     });

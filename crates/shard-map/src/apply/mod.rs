@@ -3,6 +3,7 @@
 mod collections;
 mod names;
 mod nodes;
+mod operations;
 mod recovery;
 mod snapshots;
 mod transfers;
@@ -97,6 +98,7 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
             operations,
             rebind_version,
         } => names::update_aliases(map, operations, *rebind_version),
+        Command::Operation(command) => operations::apply_operation(map, command),
         Command::Snapshot(command) => snapshots::apply_snapshot_command(map, command),
         Command::RemoveLostNodes(node_ids) => recovery::remove_lost_nodes(map, node_ids),
         Command::RecoverShard {

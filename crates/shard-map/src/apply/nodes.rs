@@ -4,7 +4,7 @@ use liveshard_model::{Error, NodeId, Result, TransferId};
 
 use super::{edit_node, remove_entries};
 use crate::{
-    JoinNode, NodeLocation, NodeState, ShardMap, TransferEvent, TransferStage, VoterChange,
+    JoinNode, Node, NodeLocation, NodeState, ShardMap, TransferEvent, TransferStage, VoterChange,
     map::allocate_id,
 };
 
@@ -17,6 +17,7 @@ pub fn join_node(map: &mut ShardMap, join: &JoinNode) -> Result<()> {
         .filter(|node| node.location.peer_address == *address)
         .max_by_key(|node| node.location_version)
         .cloned();
+    let mut predecessors = Vec::new();
     if let Some(owner) = address_owner {
         if owner.location_version > join.observed_version {
             return Err(Error::Unavailable(format!(
@@ -25,12 +26,18 @@ pub fn join_node(map: &mut ShardMap, join: &JoinNode) -> Result<()> {
                 owner.id, owner.location_version, join.observed_version
             )));
         }
-        map.nodes.remove(&owner.id);
+        predecessors.extend(map.nodes.remove(&owner.id));
     }
     if let Some(predecessor_id) = join.predecessor_id {
-        map.nodes.remove(&predecessor_id);
+        predecessors.extend(map.nodes.remove(&predecessor_id));
     }
-    map.insert_node(join.join_token, join.location.clone());
+    let node_id = map.insert_node(join.join_token, join.location.clone());
+    // Rebuilds give a successor the share that its predecessor still holds.
+    let has_share =
+        |node: &Node| !node.is_fill_pending && map.iter_node_members(node.id).next().is_some();
+    if predecessors.iter().any(|node| has_share(node)) {
+        map.end_fill(Some(node_id));
+    }
     Ok(())
 }
 

@@ -61,6 +61,8 @@ pub fn queue_transfer(map: &mut ShardMap, request: &TransferRequest) -> Result<(
     }
     let id = TransferId(allocate_id(&mut map.last_ids.transfer));
     map.queued_transfers.insert(id, *request);
+    // A fill would replace the replica that the operator removes.
+    map.end_fill(request.removed_node_id);
     Ok(())
 }
 
@@ -122,7 +124,7 @@ pub fn advance_transfer(
     {
         return Ok(());
     }
-    let version = map.version;
+    let (version, nodes) = (map.version, map.nodes.clone());
     let replication_factor = map
         .require_collection(shard_key.collection_id)?
         .config
@@ -136,6 +138,11 @@ pub fn advance_transfer(
     if *event == TransferEvent::Complete {
         shard.replicas = transfer.compute_new_replicas();
         if transfer.cause == TransferCause::Operator {
+            let changed = transfer.added.iter().chain(&transfer.removed);
+            shard
+                .pinned_node_ids
+                .extend(changed.map(|replica| replica.node_id));
+            shard.pinned_node_ids.retain(|id| nodes.contains_key(id));
             let old_target = shard.replica_count_override.unwrap_or(replication_factor);
             let replica_count = shard.replicas.len() as u32;
             let new_target = match (transfer.added, transfer.removed) {

@@ -1,7 +1,9 @@
 //! Decisions that depend on the map and on observed liveness and disk usage. Their results are
 //! commands; the planner itself keeps no state.
 
+mod balance;
 mod collections;
+mod forecast;
 mod members;
 mod scheduler;
 mod transfers;
@@ -10,7 +12,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use liveshard_model::{NodeId, ShardKey};
 
-use crate::{Command, NodeState, ShardMap};
+pub use self::forecast::Forecast;
+use crate::{Command, NodeState, Shard, ShardMap};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ControllerPolicy {
@@ -39,6 +42,8 @@ pub struct Observations {
     pub shard_byte_counts: BTreeMap<ShardKey, u64>,
     /// The shards and target nodes that are in retry backoff, with their consecutive failures.
     pub backoff_failure_counts: BTreeMap<(ShardKey, NodeId), u32>,
+    /// The time since a node last joined, or since the controller started if that is shorter.
+    pub time_since_last_join: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +61,9 @@ impl Planner<'_> {
         commands.extend(self.plan_counted_nodes());
         commands.extend(self.plan_aborts());
         commands.extend(scheduler::plan_starts(*self));
+        if commands.is_empty() {
+            commands.extend(self.plan_fill());
+        }
         commands
     }
 
@@ -79,6 +87,24 @@ impl Planner<'_> {
     }
 
     /// Whether the node's replicas must be rebuilt.
+    fn requires_rebuild(&self, node_id: NodeId) -> bool {
+        let is_deferred = || {
+            (self.map.nodes.get(&node_id))
+                .filter(|node| node.state != NodeState::Leaving)
+                .and_then(|node| node.max_maintenance_downtime)
+                .is_some_and(|max_downtime| !self.is_unreachable_for(node_id, max_downtime))
+        };
+        self.is_lost(node_id) && !is_deferred()
+    }
+
+    fn get_expected_replica_count(&self, shard: &Shard) -> usize {
+        let config = &self.map.collections[&shard.key.collection_id].config;
+        shard
+            .replica_count_override
+            .unwrap_or(config.replication_factor) as usize
+    }
+
+    /// Whether no transfer and no metadata vote may wait for the node any longer.
     fn is_lost(&self, node_id: NodeId) -> bool {
         self.is_unreachable_for(node_id, self.policy.rebuild_delay)
             || self.has_state(node_id, NodeState::Leaving)

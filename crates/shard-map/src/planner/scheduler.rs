@@ -2,12 +2,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    num::NonZeroUsize,
     time::Duration,
 };
 
 use itertools::Itertools;
 use liveshard_model::{NodeId, ShardKey, TransferId};
 
+use super::transfers::list_new_node_ids;
 use crate::{Command, NodeState, Planner, Shard, TransferCause, TransferRequest};
 
 /// A shard waits this long for its best target to become reachable, because a node that has just
@@ -31,6 +33,8 @@ struct Scheduler<'a> {
     planner: Planner<'a>,
     loads: BTreeMap<NodeId, NodeLoad>,
     busy_shards: BTreeSet<ShardKey>,
+    /// Includes the transfers that the current pass has started.
+    running_requests: BTreeMap<ShardKey, TransferRequest>,
     commands: Vec<Command>,
 }
 
@@ -51,11 +55,17 @@ pub(super) fn plan_starts(planner: Planner) -> Vec<Command> {
     for shard in &shards {
         scheduler.schedule_replica_count_change(shard);
     }
-    for (&transfer_id, &request) in &planner.map.queued_transfers {
+    let (balancing_moves, operator_requests): (Vec<_>, Vec<_>) =
+        (planner.map.queued_transfers.iter())
+            .partition(|(_, request)| request.cause == TransferCause::Rebalance);
+    for (&transfer_id, &request) in operator_requests {
         scheduler.schedule_queued_request(transfer_id, request);
     }
     for shard in &shards {
         scheduler.schedule_drain(shard);
+    }
+    for (&transfer_id, &request) in balancing_moves {
+        scheduler.schedule_balancing_move(transfer_id, request);
     }
     scheduler.commands
 }
@@ -66,6 +76,7 @@ impl<'a> Scheduler<'a> {
             planner,
             loads: BTreeMap::new(),
             busy_shards: BTreeSet::new(),
+            running_requests: BTreeMap::new(),
             commands: Vec::new(),
         };
         for replica in planner.map.iter_shards().flat_map(|shard| &shard.replicas) {
@@ -82,10 +93,10 @@ impl<'a> Scheduler<'a> {
 
     fn schedule_rebuild(&mut self, shard: &Shard) {
         let planner = self.planner;
-        let Some(lost_id) = find_node(shard, |node_id| planner.is_lost(node_id)) else {
+        let Some(lost_id) = find_node(shard, |node_id| planner.requires_rebuild(node_id)) else {
             return;
         };
-        let is_surplus = shard.replicas.len() > self.get_expected_replica_count(shard);
+        let is_surplus = shard.replicas.len() > planner.get_expected_replica_count(shard);
         // A dead member keeps a replica that has no other node to go to, because it may return.
         let is_irreplaceable =
             || planner.map.is_node_removed(lost_id) && self.iter_candidates(shard).next().is_none();
@@ -97,7 +108,7 @@ impl<'a> Scheduler<'a> {
     }
 
     fn schedule_replica_count_change(&mut self, shard: &Shard) {
-        let expected_count = self.get_expected_replica_count(shard);
+        let expected_count = self.planner.get_expected_replica_count(shard);
         if shard.replicas.len() < expected_count {
             self.start_addition(shard, None, TransferCause::ReplicationFactor);
         } else if shard.replicas.len() > expected_count {
@@ -135,6 +146,24 @@ impl<'a> Scheduler<'a> {
                 self.commands
                     .push(Command::abort_transfer(shard.key, transfer_id, error))
             }
+        }
+    }
+
+    /// Waits while a replica of the shard is unreachable.
+    fn schedule_balancing_move(&mut self, transfer_id: TransferId, request: TransferRequest) {
+        let planner = self.planner;
+        let shard = (planner.map.get_shard(request.shard_key)).expect("a queued shard exists");
+        if self.busy_shards.contains(&shard.key)
+            || find_node(shard, |id| !planner.is_reachable(id)).is_some()
+        {
+            return;
+        }
+        if planner.is_move_obsolete(&request) {
+            let reason = "The shard has changed since the move was planned";
+            self.commands
+                .push(Command::abort_transfer(shard.key, transfer_id, reason));
+        } else {
+            self.schedule_queued_request(transfer_id, request);
         }
     }
 
@@ -225,12 +254,62 @@ impl<'a> Scheduler<'a> {
             .filter(|&id| self.has_disk_space(shard, id))
             .filter(|&id| get_failure_count(id) < MAX_TARGET_FAILURE_COUNT)
             .min_set_by_key(|&id| self.count_rack_replicas(shard, id, removed_node_id));
+        if removed_node_id.is_some_and(|id| {
+            planner.has_state(id, NodeState::Draining) && planner.is_reachable(id)
+        }) && let Some(target_id) = self.select_aligned_target(shard, &best_rack_targets)
+            && get_failure_count(target_id) == 0
+        {
+            return Some(target_id);
+        }
         let best_targets = (best_rack_targets.into_iter())
             .filter(|&id| !planner.is_unreachable_for(id, TARGET_CONNECT_TIMEOUT))
             .min_set_by_key(|&id| self.get_load(id).replica_count);
         (best_targets.into_iter())
             .filter(|&id| planner.is_reachable(id) && get_failure_count(id) == 0)
             .min_by_key(|&id| self.get_load(id).incoming_count)
+    }
+
+    /// Returns the new node that shares the most shards with the replicas of `shard` and has less
+    /// than its share of the drained replicas. This keeps replica sets aligned when nodes are
+    /// replaced. See `journal/rebalancing.md`.
+    fn select_aligned_target(&self, shard: &Shard, candidate_ids: &[NodeId]) -> Option<NodeId> {
+        #[derive(Default)]
+        struct Counts {
+            replica_count: usize,
+            shared_count: usize,
+        }
+
+        let planner = self.planner;
+        let mut new_nodes: BTreeMap<_, _> = (candidate_ids.iter())
+            .filter(|&&id| planner.map.nodes[&id].is_fill_pending && planner.is_reachable(id))
+            .map(|&id| (id, Counts::default()))
+            .collect();
+        let new_count = NonZeroUsize::new(new_nodes.len())?;
+        let mut drained_count = 0;
+        for other in &planner.map.collections[&shard.key.collection_id].shards {
+            let node_ids = match self.running_requests.get(&other.key) {
+                Some(request) => list_new_node_ids(other, request),
+                None => other.list_node_ids(),
+            };
+            for node_id in &node_ids {
+                if let Some(counts) = new_nodes.get_mut(node_id) {
+                    counts.replica_count += 1;
+                    counts.shared_count += node_ids
+                        .iter()
+                        .filter_map(|&id| shard.find_replica(id))
+                        .count();
+                    drained_count += 1;
+                } else if planner.has_state(*node_id, NodeState::Draining) {
+                    drained_count += 1;
+                }
+            }
+        }
+        (new_nodes.into_iter())
+            .filter(|(_, counts)| {
+                counts.shared_count > 0 && counts.replica_count < drained_count / new_count
+            })
+            .max_by_key(|(_, counts)| counts.shared_count)
+            .map(|(node_id, _)| node_id)
     }
 
     fn iter_candidates(&self, shard: &Shard) -> impl Iterator<Item = NodeId> {
@@ -257,15 +336,8 @@ impl<'a> Scheduler<'a> {
         let rack = get_rack(node_id);
         (shard.replicas.iter().map(|replica| replica.node_id))
             .filter(|&id| Some(id) != removed_node_id && get_rack(id) == rack)
-            .filter(|&id| !self.planner.is_lost(id))
+            .filter(|&id| !self.planner.requires_rebuild(id))
             .count()
-    }
-
-    fn get_expected_replica_count(&self, shard: &Shard) -> usize {
-        let config = &self.planner.map.collections[&shard.key.collection_id].config;
-        shard
-            .replica_count_override
-            .unwrap_or(config.replication_factor) as usize
     }
 
     fn can_send(&self, node_id: NodeId) -> bool {
@@ -294,6 +366,7 @@ impl<'a> Scheduler<'a> {
     }
 
     fn add_load(&mut self, request: &TransferRequest) {
+        self.running_requests.insert(request.shard_key, *request);
         if let Some(node_id) = request.added_node_id {
             let byte_count = self.planner.estimate_required_bytes(request.shard_key);
             let load = self.edit_load(node_id);

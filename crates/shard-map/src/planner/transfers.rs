@@ -15,7 +15,7 @@ use crate::{
 /// configuration that blocks the shard, so the transfer cannot wait for the rebuild delay.
 const JOINT_QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
 
-fn list_new_node_ids(shard: &Shard, request: &TransferRequest) -> Vec<NodeId> {
+pub(super) fn list_new_node_ids(shard: &Shard, request: &TransferRequest) -> Vec<NodeId> {
     replace_replica(
         &shard.list_node_ids(),
         request.removed_node_id,

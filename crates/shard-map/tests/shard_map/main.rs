@@ -2,5 +2,6 @@ mod commands;
 mod controller;
 mod fixture;
 mod membership;
+mod operations;
 mod placement;
 mod random_histories;

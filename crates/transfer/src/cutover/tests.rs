@@ -30,6 +30,7 @@ fn create_shard(added: Option<Replica>) -> Shard {
         founding_replicas: vec![REMOVED, RETAINED],
         restored_version: None,
         replica_count_override: None,
+        pinned_node_ids: Default::default(),
         transfer: Some(Transfer {
             id: TRANSFER_ID,
             shard_key: key,

@@ -1,0 +1,126 @@
+//! Describes the nodes, shards and transfers of a map for operators.
+
+use liveshard_model::{
+    ClusterOverview, NodeId, NodeOverview, PlacementProblem, PlannedTransfer, ShardKey,
+    ShardOverview, TransferOverview,
+};
+use liveshard_shard_map::{NodeState, Planner, Shard, TransferCause, TransferRequest};
+
+pub(super) fn build_overview(
+    planner: Planner,
+    metadata_leader_id: Option<NodeId>,
+) -> ClusterOverview {
+    let (mut shards, mut placement_problems) = (Vec::new(), Vec::new());
+    for shard in planner.map.iter_shards() {
+        let problem = describe_problem(planner, shard);
+        shards.push(ShardOverview {
+            collection_name: get_collection_name(planner, shard.key),
+            shard_id: shard.key.shard_id,
+            health: planner.get_shard_health(shard),
+            peer_ids: shard.list_node_ids(),
+            pinned_peer_ids: shard.pinned_node_ids.iter().copied().collect(),
+            size_bytes: get_shard_bytes(planner, shard.key),
+            waiting_copy_count: if problem.is_some() {
+                0
+            } else {
+                planner.count_required_copies(shard)
+            },
+        });
+        placement_problems.extend(problem);
+    }
+    ClusterOverview {
+        map_version: planner.map.version,
+        metadata_leader_id,
+        throttle_bytes_per_second: planner.map.throttle_bytes_per_second,
+        nodes: describe_nodes(planner),
+        shards,
+        transfers: describe_transfers(planner),
+        placement_problems,
+    }
+}
+
+fn describe_nodes(planner: Planner) -> Vec<NodeOverview> {
+    let map = planner.map;
+    let replica_counts = map.count_node_members();
+    let nodes = map.nodes.values().map(|node| NodeOverview {
+        peer_id: node.id,
+        peer_address: node.location.peer_address.clone(),
+        rack: node.location.rack.clone(),
+        is_reachable: planner.is_reachable(node.id),
+        is_metadata_voter: (map.metadata_group.voters.iter()).any(|voter| voter.node_id == node.id),
+        is_draining: node.state != NodeState::Active,
+        is_fill_pending: node.is_fill_pending,
+        max_downtime_seconds: node
+            .max_maintenance_downtime
+            .map(|downtime| downtime.as_secs()),
+        replica_count: replica_counts[&node.id],
+        free_bytes: planner.observations.free_byte_counts.get(&node.id).copied(),
+    });
+    nodes.collect()
+}
+
+fn describe_transfers(planner: Planner) -> Vec<TransferOverview> {
+    let started = (planner.map.iter_transfers()).map(|transfer| {
+        (
+            transfer.id,
+            transfer.to_request(),
+            transfer.stage.get_name(),
+            transfer.is_running(),
+        )
+    });
+    let queued =
+        (planner.map.queued_transfers.iter()).map(|(&id, &request)| (id, request, "queued", true));
+    let transfers = started
+        .chain(queued)
+        .map(
+            |(transfer_id, request, stage, is_cancellable)| TransferOverview {
+                transfer_id,
+                plan: describe_request(planner, &request),
+                stage: stage.to_owned(),
+                is_cancellable,
+                staged_bytes: 0,
+            },
+        );
+    transfers.collect()
+}
+
+pub(super) fn describe_request(planner: Planner, request: &TransferRequest) -> PlannedTransfer {
+    let cause = match request.cause {
+        TransferCause::Rebuild => "rebuild",
+        TransferCause::ReplicationFactor => "replication_factor",
+        TransferCause::Operator => "operator",
+        TransferCause::Drain => "drain",
+        TransferCause::Rebalance => "rebalance",
+    };
+    PlannedTransfer {
+        collection_name: get_collection_name(planner, request.shard_key),
+        shard_id: request.shard_key.shard_id,
+        removed_peer_id: request.removed_node_id,
+        added_peer_id: request.added_node_id,
+        cause: cause.to_owned(),
+        total_bytes: request
+            .added_node_id
+            .map_or(0, |_| get_shard_bytes(planner, request.shard_key)),
+    }
+}
+
+pub(super) fn describe_problem(planner: Planner, shard: &Shard) -> Option<PlacementProblem> {
+    Some(PlacementProblem {
+        reason: planner.find_placement_problem(shard)?,
+        collection_name: get_collection_name(planner, shard.key),
+        shard_id: shard.key.shard_id,
+    })
+}
+
+fn get_collection_name(planner: Planner, key: ShardKey) -> String {
+    planner.map.collections[&key.collection_id].name.clone()
+}
+
+fn get_shard_bytes(planner: Planner, key: ShardKey) -> u64 {
+    planner
+        .observations
+        .shard_byte_counts
+        .get(&key)
+        .copied()
+        .unwrap_or(0)
+}

@@ -1,0 +1,79 @@
+//! Maintenance mode and the fill of new nodes.
+
+use liveshard_fault_tests::{REBUILD_DELAY, RECOVERY_TIMEOUT, TestCluster, Workload};
+use liveshard_model::{ClusterOperation, OperatorService};
+use liveshard_simulator::{Simulation, wait_until};
+use tokio::time::sleep;
+
+use crate::{
+    NAME, STATIC_POINT_COUNT, finish_without_errors, list_replica_hosts, load_collection, run_seeds,
+};
+
+/// Returns whether a replica copies a checkpoint after a long downtime with many writes.
+async fn reboot_node(simulation: Simulation, host_count: usize, uses_maintenance: bool) -> bool {
+    let cluster = TestCluster::start(&simulation, host_count).await;
+    let workload = load_collection(&cluster, 3).await;
+    let host = list_replica_hosts(&cluster).remove(0);
+    let (node_id, replicas) = (
+        host.get_node_id(),
+        cluster.get_collection(NAME).shards[0].replicas.clone(),
+    );
+    if uses_maintenance {
+        cluster
+            .retry_request(|node| async move {
+                let operation = ClusterOperation::StartMaintenance {
+                    peer_ids: [node_id].into(),
+                    max_downtime_seconds: 3600,
+                };
+                node.run_operation(operation, false).await
+            })
+            .await;
+    }
+    host.machine.cut_power();
+    for _ in 0..5 {
+        workload.load_static_points(STATIC_POINT_COUNT).await;
+        sleep(REBUILD_DELAY).await;
+    }
+    host.restart_process();
+    let installs = host
+        .machine
+        .get_failpoints()
+        .count_hits("transfer.fetch_manifest");
+    workload.finish_and_check().await;
+    assert_eq!(cluster.get_collection(NAME).shards[0].replicas, replicas);
+    installs.get_hit_count() > 0
+}
+
+#[test]
+fn reboot_during_maintenance_copies_no_shard() {
+    run_seeds(async |simulation| assert!(!reboot_node(simulation, 4, true).await));
+}
+
+#[test]
+fn same_reboot_without_maintenance_copies_the_shard() {
+    run_seeds(async |simulation| assert!(reboot_node(simulation, 3, false).await));
+}
+
+#[test]
+fn new_nodes_are_filled_under_load_without_a_failed_request() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = Workload::create_collection(&cluster, NAME, 4, 3).await;
+        workload.load_static_points(STATIC_POINT_COUNT).await;
+        let new_hosts = [(); 3].map(|()| cluster.add_host());
+        new_hosts.iter().for_each(|host| host.restart_process());
+        wait_until(RECOVERY_TIMEOUT, || {
+            new_hosts.iter().all(|host| host.is_ready())
+        })
+        .await;
+        workload.take_statistics();
+        workload.start_clients(2);
+        wait_until(RECOVERY_TIMEOUT, || {
+            let map = cluster.load_latest_map();
+            (map.nodes.values())
+                .all(|node| !node.is_fill_pending && map.iter_node_members(node.id).count() == 2)
+        })
+        .await;
+        finish_without_errors(&workload).await;
+    });
+}

@@ -1,0 +1,174 @@
+//! One side of a migration, through the REST protocol that Qdrant and liveshard share.
+
+use std::{collections::BTreeMap, num::NonZeroUsize};
+
+use anyhow::{Context, Result, ensure};
+use reqwest::Method;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json, value::to_raw_value};
+use uuid::Uuid;
+
+use crate::rest_client::RestClient;
+
+/// An upsert request holds one point, or as many as fit in this size.
+const MAX_UPSERT_BYTES: usize = 16 << 20;
+
+/// The variants are in scroll order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum PointId {
+    Number(u64),
+    Uuid(Uuid),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Vectors {
+    Unnamed(Vec<f32>),
+    Named(BTreeMap<String, Vec<f32>>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Point {
+    pub id: PointId,
+    pub vector: Vectors,
+    #[serde(default)]
+    pub payload: Value,
+}
+
+impl Point {
+    /// The name of an unnamed vector is empty.
+    pub fn get_vector(&self, name: &str) -> Option<&Vec<f32>> {
+        match &self.vector {
+            Vectors::Unnamed(vector) => name.is_empty().then_some(vector),
+            Vectors::Named(vectors) => vectors.get(name),
+        }
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Page {
+    pub points: Vec<Point>,
+    pub next_page_offset: Option<PointId>,
+}
+
+pub struct RemoteCollection {
+    client: RestClient,
+    name: String,
+}
+
+impl RemoteCollection {
+    pub fn new(client: RestClient, name: &str) -> Self {
+        Self {
+            client,
+            name: name.to_owned(),
+        }
+    }
+
+    pub fn get_location(&self) -> String {
+        format!("{}/collections/{}", self.client.get_origin(), self.name)
+    }
+
+    pub async fn is_present(&self) -> Result<bool> {
+        self.client.has_collection(&self.name).await
+    }
+
+    pub async fn fetch_info(&self) -> Result<Value> {
+        self.client
+            .fetch_resource(&["collections", &self.name])
+            .await
+    }
+
+    pub async fn create_collection(&self, body: &Value) -> Result<()> {
+        let request = self
+            .client
+            .build_request(Method::PUT, &["collections", &self.name], &[])?;
+        self.client.send_request(request.json(body)).await.map(drop)
+    }
+
+    /// Creates or replaces a payload index, or deletes it if `schema` is `None`.
+    pub async fn set_index(&self, field_name: &str, schema: Option<&Value>) -> Result<()> {
+        let body = json!({"field_name": field_name, "field_schema": schema});
+        match schema {
+            Some(_) => self.send_request(Method::PUT, &["index"], &body).await?,
+            None => {
+                self.send_request(Method::DELETE, &["index", field_name], &())
+                    .await?
+            }
+        };
+        Ok(())
+    }
+
+    pub async fn count_points(&self) -> Result<u64> {
+        let result = self
+            .send_request(Method::POST, &["points", "count"], &json!({"exact": true}))
+            .await?;
+        result["count"]
+            .as_u64()
+            .context("the response lacks `count`")
+    }
+
+    pub async fn scroll_points(
+        &self,
+        offset: Option<PointId>,
+        limit: NonZeroUsize,
+    ) -> Result<Page> {
+        let body =
+            json!({"offset": offset, "limit": limit, "with_payload": true, "with_vector": true});
+        let page: Page = serde_json::from_value(
+            self.send_request(Method::POST, &["points", "scroll"], &body)
+                .await?,
+        )?;
+        // A pass deletes the ids that a range of the source lacks, so it depends on this order.
+        let ids = page
+            .points
+            .iter()
+            .map(|point| point.id)
+            .chain(page.next_page_offset);
+        ensure!(
+            offset.into_iter().chain(ids).is_sorted(),
+            "the scroll from offset {offset:?} is not in ascending id order"
+        );
+        Ok(page)
+    }
+
+    pub async fn delete_points(&self, ids: &[PointId]) -> Result<()> {
+        self.send_request(Method::POST, &["points", "delete"], &json!({"points": ids}))
+            .await
+            .map(drop)
+    }
+
+    pub async fn upsert_points(&self, points: impl Iterator<Item = &Point>) -> Result<()> {
+        let points: Vec<_> = points.map(to_raw_value).collect::<Result<_, _>>()?;
+        let mut remaining_points = points.as_slice();
+        while !remaining_points.is_empty() {
+            let mut byte_count = 0;
+            let fitting_points = remaining_points.iter().take_while(|point| {
+                byte_count += point.get().len();
+                byte_count <= MAX_UPSERT_BYTES
+            });
+            let batch;
+            (batch, remaining_points) = remaining_points.split_at(fitting_points.count().max(1));
+            self.send_request(
+                Method::PUT,
+                &["points"],
+                &BTreeMap::from([("points", batch)]),
+            )
+            .await?;
+        }
+        Ok(())
+    }
+
+    async fn send_request(
+        &self,
+        method: Method,
+        subpath: &[&str],
+        body: &impl Serialize,
+    ) -> Result<Value> {
+        let path_segments = [&["collections", self.name.as_str()], subpath].concat();
+        let request = self.client.build_request(method, &path_segments, &[])?;
+        self.client
+            .send_idempotent_request(request.json(body))
+            .await
+    }
+}

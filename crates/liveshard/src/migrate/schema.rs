@@ -1,0 +1,111 @@
+//! Converts and compares the parameters and payload indexes in collection descriptions.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use itertools::Itertools;
+use liveshard_shard_map::DEFAULT_REPLICATION_FACTOR;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+/// The name of an unnamed vector is empty.
+pub type VectorSchema = BTreeMap<String, VectorParams>;
+
+#[derive(Debug, PartialEq, Deserialize)]
+pub struct VectorParams {
+    size: u64,
+    pub distance: String,
+}
+
+/// Passes on unsupported features too, so that the target refuses them by name.
+pub fn build_creation_request(
+    source_info: &Value,
+    shard_count: Option<u32>,
+    replication_factor: Option<u32>,
+) -> Value {
+    let config = &source_info["config"];
+    let mut request = config["params"].clone();
+    for (key, value) in config.as_object().into_iter().flatten() {
+        match key.as_str() {
+            "params" => {}
+            "optimizer_config" => request["optimizers_config"] = value.clone(),
+            _ => request[key] = value.clone(),
+        }
+    }
+    if let Some(shard_count) = shard_count {
+        request["shard_number"] = shard_count.into();
+    }
+    // A shard needs a majority of its replicas, so fewer than 3 tolerate no failure.
+    let source_factor = request["replication_factor"].as_u64().unwrap_or(0);
+    let default_factor = source_factor.max(DEFAULT_REPLICATION_FACTOR.into());
+    request["replication_factor"] = replication_factor.map_or(default_factor, u64::from).into();
+    request
+}
+
+pub fn require_equal_vectors(source_info: &Value, target_info: &Value) -> Result<VectorSchema> {
+    let (source, target) = (parse_vectors(source_info)?, parse_vectors(target_info)?);
+    ensure!(
+        source == target,
+        "the target has the vectors {target:?}, expected {source:?}"
+    );
+    Ok(source)
+}
+
+fn parse_vectors(info: &Value) -> Result<VectorSchema> {
+    let named_vectors = match &info["config"]["params"]["vectors"] {
+        Value::Null => json!({}),
+        vectors if vectors["size"].is_number() => json!({"": vectors}),
+        vectors => vectors.clone(),
+    };
+    Ok(serde_json::from_value(named_vectors)?)
+}
+
+/// Returns each field whose payload index differs, with its `field_schema` in the source.
+pub fn list_index_changes<'a>(
+    source_info: &'a Value,
+    target_info: &'a Value,
+) -> Vec<(&'a str, Option<&'a Value>)> {
+    let get_schema = |info: &'a Value, field_name: &str| {
+        let index = info["payload_schema"].get(field_name)?;
+        index
+            .get("params")
+            .filter(|params| params.is_object())
+            .or(index.get("data_type"))
+    };
+    [source_info, target_info]
+        .into_iter()
+        .filter_map(|info| info["payload_schema"].as_object())
+        .flat_map(|indexes| indexes.keys())
+        .unique()
+        .map(|field_name| (field_name.as_str(), get_schema(source_info, field_name)))
+        .filter(|&(field_name, schema)| {
+            schema.map(remove_nulls) != get_schema(target_info, field_name).map(remove_nulls)
+        })
+        .collect()
+}
+
+/// Qdrant returns some unset index parameters as null.
+fn remove_nulls(schema: &Value) -> Value {
+    let mut schema = schema.clone();
+    if let Some(params) = schema.as_object_mut() {
+        params.retain(|_, value| !value.is_null());
+    }
+    schema
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn null_index_parameter_equals_an_absent_one() {
+        let [null_info, absent_info, set_info] = [
+            json!({"type": "integer", "is_principal": null}),
+            json!({"type": "integer"}),
+            json!({"type": "integer", "is_principal": true}),
+        ]
+        .map(|params| json!({"payload_schema": {"price": {"params": params}}}));
+        assert_eq!(list_index_changes(&null_info, &absent_info), []);
+        assert_eq!(list_index_changes(&set_info, &absent_info).len(), 1);
+    }
+}

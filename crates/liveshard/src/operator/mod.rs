@@ -1,0 +1,147 @@
+//! The commands that inspect and change a running cluster.
+
+mod backups;
+mod nodes;
+mod tables;
+mod transfers;
+
+use anyhow::{Result, ensure};
+use liveshard_model::{ClusterOperation, ClusterOverview, TransferPlan};
+use reqwest::Method;
+
+use crate::{
+    rest_client::{ClientOptions, RestClient},
+    terminal::OutputOptions,
+};
+
+#[derive(clap::Subcommand)]
+pub enum OperatorCommand {
+    /// Show the health of a cluster, and why replicas cannot be placed
+    Status(WithSession<NoArguments>),
+    /// List the nodes of a cluster
+    Nodes(WithSession<NoArguments>),
+    /// List shards with their health and replicas
+    Shards(WithSession<ShardsArguments>),
+    /// List, watch, throttle or cancel transfers
+    Transfers(WithSession<transfers::TransfersArguments>),
+    /// Move all replicas off nodes
+    Drain(WithSession<nodes::DrainArguments>),
+    /// Drain all nodes of a rack whose replacement has joined
+    ReplaceRack(WithSession<nodes::ReplaceRackArguments>),
+    /// Spread replicas evenly over racks and nodes
+    Rebalance(WithSession<transfers::RebalanceArguments>),
+    /// Defer the rebuild of nodes, so that their reboot copies no shard
+    Maintenance(WithSession<nodes::MaintenanceArguments>),
+    /// Create, list, verify or delete backups
+    Backup(WithSession<backups::BackupArguments>),
+    /// Restore a backup into a new or never-written collection
+    Restore(WithSession<backups::RestoreArguments>),
+}
+
+#[derive(clap::Args)]
+pub struct WithSession<T: clap::Args> {
+    #[command(flatten)]
+    arguments: T,
+    #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten, next_help_heading = "Connection")]
+    client: ClientOptions,
+}
+
+impl<T: clap::Args> WithSession<T> {
+    fn run_command(self, command: impl AsyncFnOnce(&Session, T) -> Result<()>) -> Result<()> {
+        let output = self.output;
+        self.client
+            .run_command(async |client| command(&Session { client, output }, self.arguments).await)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct NoArguments {}
+
+#[derive(clap::Args)]
+pub struct ShardsArguments {
+    /// List only the shards of this collection
+    collection: Option<String>,
+}
+
+pub fn run_operator_command(command: OperatorCommand) -> Result<()> {
+    match command {
+        OperatorCommand::Status(options) => options.run_command(show_status),
+        OperatorCommand::Nodes(options) => options.run_command(list_nodes),
+        OperatorCommand::Shards(options) => options.run_command(list_shards),
+        OperatorCommand::Transfers(options) => options.run_command(transfers::manage_transfers),
+        OperatorCommand::Drain(options) => options.run_command(nodes::manage_drain),
+        OperatorCommand::ReplaceRack(options) => options.run_command(nodes::replace_rack),
+        OperatorCommand::Rebalance(options) => options.run_command(transfers::rebalance_cluster),
+        OperatorCommand::Maintenance(options) => options.run_command(nodes::manage_maintenance),
+        OperatorCommand::Backup(options) => options.run_command(backups::manage_backups),
+        OperatorCommand::Restore(options) => options.run_command(backups::restore_backup),
+    }
+}
+
+struct Session {
+    client: RestClient,
+    output: OutputOptions,
+}
+
+impl Session {
+    async fn fetch_overview(&self) -> Result<ClusterOverview> {
+        let overview = self.client.fetch_resource(&["cluster", "overview"]).await?;
+        Ok(serde_json::from_value(overview)?)
+    }
+
+    async fn run_operation(
+        &self,
+        operation: &ClusterOperation,
+        is_dry_run: bool,
+    ) -> Result<TransferPlan> {
+        let query_pairs = [("dry_run", is_dry_run.to_string())];
+        let request =
+            self.client
+                .build_request(Method::POST, &["cluster", "operations"], &query_pairs)?;
+        let plan = self.client.send_request(request.json(operation)).await?;
+        Ok(serde_json::from_value(plan)?)
+    }
+
+    /// Runs an operation that causes no transfer.
+    async fn change_setting(
+        &self,
+        operation: ClusterOperation,
+        confirmation: String,
+    ) -> Result<()> {
+        self.run_operation(&operation, false).await?;
+        self.output.print_result(&operation, confirmation)
+    }
+}
+
+async fn show_status(session: &Session, _: NoArguments) -> Result<()> {
+    let status = tables::ClusterStatus::from_overview(session.fetch_overview().await?);
+    session.output.print_result(&status, status.to_string())
+}
+
+async fn list_nodes(session: &Session, _: NoArguments) -> Result<()> {
+    let overview = session.fetch_overview().await?;
+    session
+        .output
+        .print_result(&overview.nodes, tables::format_nodes(&overview))
+}
+
+async fn list_shards(session: &Session, arguments: ShardsArguments) -> Result<()> {
+    let mut overview = session.fetch_overview().await?;
+    if let Some(name) = arguments.collection {
+        overview
+            .shards
+            .retain(|shard| shard.collection_name == name);
+        overview
+            .placement_problems
+            .retain(|problem| problem.collection_name == name);
+        ensure!(
+            !overview.shards.is_empty(),
+            "no collection is named {name:?}"
+        );
+    }
+    session
+        .output
+        .print_result(&overview.shards, tables::format_shards(&overview))
+}

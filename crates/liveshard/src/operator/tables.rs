@@ -1,0 +1,239 @@
+//! The text forms of the overview and of transfer plans.
+
+use std::{collections::BTreeMap, fmt, num::NonZeroU64, time::Duration};
+
+use itertools::Itertools;
+use liveshard_model::{
+    ClusterOverview, MapVersion, NodeId, NodeOverview, PlacementProblem, PlannedTransfer,
+    ShardHealth, TransferOverview, TransferPlan,
+};
+use serde::Serialize;
+
+use crate::terminal::{escape_text, format_bytes, format_table};
+
+#[derive(Serialize)]
+pub struct ClusterStatus {
+    /// That of the worst shard, and at best `Degraded` without a metadata leader.
+    health: ShardHealth,
+    map_version: MapVersion,
+    metadata_leader_id: Option<NodeId>,
+    node_count: usize,
+    unreachable_node_count: usize,
+    draining_node_count: usize,
+    maintenance_node_count: usize,
+    shard_count: usize,
+    degraded_shard_count: usize,
+    unavailable_shard_count: usize,
+    transfer_count: usize,
+    throttle_bytes_per_second: Option<NonZeroU64>,
+    placement_problems: Vec<PlacementProblem>,
+}
+
+impl ClusterStatus {
+    pub fn from_overview(overview: ClusterOverview) -> Self {
+        let count_nodes =
+            |is_match: fn(&&NodeOverview) -> bool| overview.nodes.iter().filter(is_match).count();
+        let healths = overview.shards.iter().map(|shard| shard.health);
+        let count_shards = |health| healths.clone().filter(|&other| other == health).count();
+        let metadata_health = match overview.metadata_leader_id {
+            Some(_) => ShardHealth::Healthy,
+            None => ShardHealth::Degraded,
+        };
+        Self {
+            health: healths.clone().fold(metadata_health, Ord::max),
+            map_version: overview.map_version,
+            metadata_leader_id: overview.metadata_leader_id,
+            node_count: overview.nodes.len(),
+            unreachable_node_count: count_nodes(|node| !node.is_reachable),
+            draining_node_count: count_nodes(|node| node.is_draining),
+            maintenance_node_count: count_nodes(|node| node.max_downtime_seconds.is_some()),
+            shard_count: overview.shards.len(),
+            degraded_shard_count: count_shards(ShardHealth::Degraded),
+            unavailable_shard_count: count_shards(ShardHealth::Unavailable),
+            transfer_count: overview.transfers.len(),
+            throttle_bytes_per_second: overview.throttle_bytes_per_second,
+            placement_problems: overview.placement_problems,
+        }
+    }
+}
+
+impl fmt::Display for ClusterStatus {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "Health:     {:?}", self.health)?;
+        writeln!(
+            formatter,
+            "Metadata:   leader {}, map version {}",
+            format_optional(self.metadata_leader_id),
+            self.map_version
+        )?;
+        writeln!(
+            formatter,
+            "Nodes:      {} ({} unreachable, {} draining, {} in maintenance)",
+            self.node_count,
+            self.unreachable_node_count,
+            self.draining_node_count,
+            self.maintenance_node_count
+        )?;
+        writeln!(
+            formatter,
+            "Shards:     {} ({} degraded, {} unavailable)",
+            self.shard_count, self.degraded_shard_count, self.unavailable_shard_count
+        )?;
+        write!(formatter, "Transfers:  {}", self.transfer_count)?;
+        if let Some(rate) = self.throttle_bytes_per_second {
+            write!(
+                formatter,
+                ", throttled to {}/s per node",
+                format_bytes(rate.get())
+            )?;
+        }
+        formatter.write_str(&format_problems(&self.placement_problems))
+    }
+}
+
+fn format_optional(value: Option<impl ToString>) -> String {
+    value.map_or("-".to_owned(), |value| value.to_string())
+}
+
+/// Each problem begins a new line.
+pub fn format_problems(problems: &[PlacementProblem]) -> String {
+    let mut lines = problems.iter().map(|problem| {
+        let (name, reason) = (
+            escape_text(&problem.collection_name),
+            escape_text(&problem.reason),
+        );
+        format!(
+            "\nCannot place a replica of `{name}` shard {}: {reason}",
+            problem.shard_id
+        )
+    });
+    lines.join("")
+}
+
+pub fn format_nodes(overview: &ClusterOverview) -> String {
+    let nodes = overview.nodes.iter().sorted_by_key(|node| &node.rack);
+    let rows = nodes.map(|node| {
+        let is_leader = overview.metadata_leader_id == Some(node.peer_id);
+        let role = if is_leader { "leader" } else { "voter" };
+        [
+            node.peer_id.to_string(),
+            node.rack.clone(),
+            node.peer_address.clone(),
+            format_node_state(node),
+            format_optional(node.is_metadata_voter.then_some(role)),
+            node.replica_count.to_string(),
+            format_optional(node.free_bytes.map(format_bytes)),
+        ]
+    });
+    format_table(
+        [
+            "PEER", "RACK", "ADDRESS", "STATE", "METADATA", "REPLICAS", "FREE",
+        ],
+        rows,
+    )
+}
+
+fn format_node_state(node: &NodeOverview) -> String {
+    let mut state = String::from(if node.is_reachable {
+        "up"
+    } else {
+        "unreachable"
+    });
+    if node.is_draining {
+        state += if node.replica_count == 0 {
+            ", drained"
+        } else {
+            ", draining"
+        };
+    } else if node.is_fill_pending {
+        state += ", new";
+    }
+    if let Some(seconds) = node.max_downtime_seconds {
+        state += &format!(
+            ", maintenance ({})",
+            humantime::format_duration(Duration::from_secs(seconds))
+        );
+    }
+    state
+}
+
+pub fn format_shards(overview: &ClusterOverview) -> String {
+    let nodes: BTreeMap<_, _> = overview
+        .nodes
+        .iter()
+        .map(|node| (node.peer_id, node))
+        .collect();
+    let format_replica = |peer_id: &NodeId| match nodes.get(peer_id) {
+        Some(node) if node.is_reachable => format!("{peer_id} ({})", node.rack),
+        Some(node) => format!("{peer_id} ({}, unreachable)", node.rack),
+        None => format!("{peer_id} (removed)"),
+    };
+    let rows = overview.shards.iter().map(|shard| {
+        [
+            shard.collection_name.clone(),
+            shard.shard_id.to_string(),
+            format!("{:?}", shard.health),
+            format_bytes(shard.size_bytes),
+            shard.peer_ids.iter().map(format_replica).join(", "),
+            shard.pinned_peer_ids.iter().join(", "),
+        ]
+    });
+    format_table(
+        ["COLLECTION", "SHARD", "HEALTH", "SIZE", "PEERS", "PINNED"],
+        rows,
+    ) + &format_problems(&overview.placement_problems)
+}
+
+fn format_transfer_cells(transfer: &PlannedTransfer) -> [String; 6] {
+    [
+        transfer.collection_name.clone(),
+        transfer.shard_id.to_string(),
+        format_optional(transfer.removed_peer_id),
+        format_optional(transfer.added_peer_id),
+        transfer.cause.clone(),
+        format_bytes(transfer.total_bytes),
+    ]
+}
+
+pub fn format_transfers<'a>(transfers: impl IntoIterator<Item = &'a TransferOverview>) -> String {
+    let rows = transfers.into_iter().map(|transfer| {
+        let [collection, shard, from, to, cause, size] = format_transfer_cells(&transfer.plan);
+        let (id, stage) = (transfer.transfer_id.to_string(), transfer.stage.clone());
+        let copied = format_bytes(transfer.staged_bytes);
+        [id, collection, shard, from, to, cause, stage, copied, size]
+    });
+    format_table(
+        [
+            "ID",
+            "COLLECTION",
+            "SHARD",
+            "FROM",
+            "TO",
+            "CAUSE",
+            "STAGE",
+            "COPIED",
+            "SIZE",
+        ],
+        rows,
+    )
+}
+
+/// `verb` begins the summary line.
+pub fn format_plan(plan: &TransferPlan, verb: &str) -> String {
+    let byte_count = plan
+        .transfers
+        .iter()
+        .map(|transfer| transfer.total_bytes)
+        .sum();
+    let summary = format!(
+        "{verb} {} transfers, {} in total.{}",
+        plan.transfers.len(),
+        format_bytes(byte_count),
+        format_problems(&plan.placement_problems)
+    );
+    if plan.transfers.is_empty() {
+        return summary;
+    }
+    let rows = plan.transfers.iter().map(format_transfer_cells);
+    format_table(["COLLECTION", "SHARD", "FROM", "TO", "CAUSE", "SIZE"], rows) + "\n" + &summary
+}

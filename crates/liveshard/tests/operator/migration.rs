@@ -1,0 +1,151 @@
+//! The source is a collection of the same liveshard cluster.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
+
+use axum::{
+    Router,
+    body::Bytes,
+    http::{HeaderMap, Method, StatusCode, Uri},
+};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+use crate::{API_KEY, Harness, create_client};
+
+fn format_command(source_url: &str) -> String {
+    format!(
+        "migrate products --target-collection copy --batch-size 10 --source-url {source_url} --source-api-key {API_KEY}"
+    )
+}
+
+/// Returns the counts of equal, missing, changed and extra points.
+async fn run_pass(harness: &Harness, command: &str) -> [u64; 4] {
+    let summary = harness.run_json_command(command).await;
+    ["equal", "missing", "changed", "extra"]
+        .map(|kind| summary[format!("{kind}_point_count")].as_u64().unwrap())
+}
+
+async fn assert_collections_are_equal(harness: &Harness) {
+    let read_collection = async |name| {
+        let info = harness
+            .fetch_result(&format!("GET /collections/{name}"), Value::Null)
+            .await;
+        let page = harness
+            .fetch_result(
+                &format!("POST /collections/{name}/points/scroll"),
+                json!({"limit": 1000, "with_vector": true}),
+            )
+            .await;
+        let indexes = info["payload_schema"].as_object().unwrap().iter();
+        let index_types: Value = indexes
+            .map(|(field_name, index)| (field_name, index["data_type"].clone()))
+            .collect();
+        (info["config"].clone(), index_types, page)
+    };
+    assert_eq!(
+        read_collection("copy").await,
+        read_collection("products").await
+    );
+}
+
+#[tokio::test]
+async fn further_pass_copies_only_changes() {
+    let harness = Harness::start_cluster(1).await;
+    harness.create_products().await;
+    harness
+        .fetch_result(
+            "PUT /collections/products/index",
+            json!({"field_name": "price", "field_schema": "integer"}),
+        )
+        .await;
+    let command = format_command(&harness.get_url());
+    assert_eq!(run_pass(&harness, &command).await, [0, 100, 0, 0]);
+    assert_collections_are_equal(&harness).await;
+
+    let points = json!([
+        {"id": 5, "vector": [5, 1], "payload": {"price": 6}},
+        {"id": 6, "vector": [1, 6], "payload": {"price": 6}},
+        {"id": u64::MAX, "vector": {}},
+        {"id": "00000000-0000-4000-8000-000000000001", "vector": [1, 2]},
+    ]);
+    let deleted_ids: Vec<_> = (20..55).chain([0, 99]).collect();
+    let text_index =
+        json!({"field_name": "title", "field_schema": {"type": "text", "tokenizer": "prefix"}});
+    for (line, body) in [
+        (
+            "PUT /collections/products/points",
+            json!({"points": points}),
+        ),
+        (
+            "POST /collections/products/points/delete",
+            json!({"points": deleted_ids}),
+        ),
+        ("DELETE /collections/products/index/price", Value::Null),
+        ("PUT /collections/products/index", text_index),
+    ] {
+        harness.fetch_result(line, body).await;
+    }
+    harness
+        .assert_command_fails(&command, "--update overwrites")
+        .await;
+    harness
+        .assert_command_fails(&format!("{command} --verify"), "the collections differ")
+        .await;
+    assert_eq!(
+        run_pass(&harness, &format!("{command} --update")).await,
+        [61, 2, 2, 37]
+    );
+    assert_collections_are_equal(&harness).await;
+    assert_eq!(
+        run_pass(&harness, &format!("{command} --verify")).await,
+        [65, 0, 0, 0]
+    );
+}
+
+/// Forwards requests to `server_url`, except that it fails the fourth scroll.
+async fn start_proxy(server_url: String, scroll_count: Arc<AtomicUsize>) -> String {
+    let forward_request = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| async move {
+        if uri.path().ends_with("/scroll") && scroll_count.fetch_add(1, Ordering::SeqCst) == 3 {
+            return (StatusCode::INTERNAL_SERVER_ERROR, Bytes::new());
+        }
+        let request = create_client().request(method, format!("{server_url}{uri}"));
+        let response = request.headers(headers).body(body).send().await.unwrap();
+        (response.status(), response.bytes().await.unwrap())
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, Router::new().fallback(forward_request)).into_future());
+    proxy_url
+}
+
+#[tokio::test]
+async fn interrupted_pass_resumes_at_its_last_page() {
+    let harness = Harness::start_cluster(1).await;
+    harness.create_products().await;
+    let scroll_count = Arc::<AtomicUsize>::default();
+    let command = format_command(&start_proxy(harness.get_url(), scroll_count.clone()).await);
+    harness
+        .assert_command_fails(&command, "cannot read points from the source")
+        .await;
+    harness
+        .assert_command_fails(
+            &format_command(&harness.get_url()),
+            "records an unfinished pass",
+        )
+        .await;
+
+    harness.run_command(&command).await;
+    // The first run recorded 2 of the 10 pages.
+    assert_eq!(scroll_count.load(Ordering::SeqCst), 4 + 8);
+    assert_collections_are_equal(&harness).await;
+    assert!(
+        !harness
+            .directory
+            .path()
+            .join("liveshard-migrate.json")
+            .exists()
+    );
+}

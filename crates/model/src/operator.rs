@@ -1,0 +1,144 @@
+//! Cluster-wide operations and the overview that operators act on.
+//!
+//! These types never travel between peers. Their `serde` form is the JSON that the REST server and
+//! the operator commands share, in which a node is a peer.
+
+use std::{collections::BTreeSet, num::NonZeroU64};
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+
+use crate::{MapVersion, NodeId, Result, ShardId, TransferId};
+
+#[async_trait]
+pub trait OperatorService {
+    /// Works without a metadata quorum.
+    async fn get_overview(&self) -> Result<ClusterOverview>;
+    /// Returns once `operation` is committed; its transfers continue in the background. With
+    /// `is_dry_run`, it is only validated and planned.
+    async fn run_operation(
+        &self,
+        operation: ClusterOperation,
+        is_dry_run: bool,
+    ) -> Result<TransferPlan>;
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum ClusterOperation {
+    /// Starts all drains in one map version, so that no replica moves between these peers.
+    Drain {
+        peer_ids: BTreeSet<NodeId>,
+    },
+    CancelDrain {
+        peer_ids: BTreeSet<NodeId>,
+    },
+    StartMaintenance {
+        peer_ids: BTreeSet<NodeId>,
+        max_downtime_seconds: u32,
+    },
+    EndMaintenance {
+        peer_ids: BTreeSet<NodeId>,
+    },
+    Rebalance {
+        /// Also moves the replicas that an operator has placed, and ends their protection.
+        #[serde(default)]
+        unpin: bool,
+    },
+    /// `None` restores each node's own setting.
+    ThrottleTransfers {
+        bytes_per_second: Option<NonZeroU64>,
+    },
+    CancelTransfers {
+        transfer_ids: BTreeSet<TransferId>,
+    },
+}
+
+/// The transfers that an operation causes or cancels.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TransferPlan {
+    pub transfers: Vec<PlannedTransfer>,
+    pub placement_problems: Vec<PlacementProblem>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlannedTransfer {
+    pub collection_name: String,
+    pub shard_id: ShardId,
+    pub removed_peer_id: Option<NodeId>,
+    pub added_peer_id: Option<NodeId>,
+    pub cause: String,
+    pub total_bytes: u64,
+}
+
+/// Why a shard cannot get a replica that it needs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlacementProblem {
+    pub collection_name: String,
+    pub shard_id: ShardId,
+    pub reason: String,
+}
+
+/// The cluster as the answering node sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterOverview {
+    pub map_version: MapVersion,
+    pub metadata_leader_id: Option<NodeId>,
+    pub throttle_bytes_per_second: Option<NonZeroU64>,
+    pub nodes: Vec<NodeOverview>,
+    pub shards: Vec<ShardOverview>,
+    pub transfers: Vec<TransferOverview>,
+    pub placement_problems: Vec<PlacementProblem>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeOverview {
+    pub peer_id: NodeId,
+    pub peer_address: String,
+    pub rack: String,
+    pub is_reachable: bool,
+    pub is_metadata_voter: bool,
+    pub is_draining: bool,
+    /// The node is new, and the controller has yet to complete its share of the replicas.
+    pub is_fill_pending: bool,
+    /// Set during maintenance.
+    pub max_downtime_seconds: Option<u64>,
+    /// Includes the replicas that transfers are adding or removing.
+    pub replica_count: usize,
+    pub free_bytes: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardOverview {
+    pub collection_name: String,
+    pub shard_id: ShardId,
+    pub health: ShardHealth,
+    /// The preferred leader is first.
+    pub peer_ids: Vec<NodeId>,
+    /// The peers on which an operator has added or removed a replica.
+    pub pinned_peer_ids: Vec<NodeId>,
+    pub size_bytes: u64,
+    /// The copies that the controller has yet to start, apart from queued transfers.
+    pub waiting_copy_count: usize,
+}
+
+/// In ascending order of severity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShardHealth {
+    Healthy,
+    /// Fewer replicas are reachable than the shard should have.
+    Degraded,
+    /// No majority of the replicas is reachable.
+    Unavailable,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TransferOverview {
+    pub transfer_id: TransferId,
+    #[serde(flatten)]
+    pub plan: PlannedTransfer,
+    pub stage: String,
+    pub is_cancellable: bool,
+    pub staged_bytes: u64,
+}

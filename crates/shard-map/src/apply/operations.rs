@@ -1,0 +1,90 @@
+//! Commands that act on several nodes or transfers at once.
+
+use liveshard_model::{Error, Result, TransferId};
+
+use super::{
+    edit_node, edit_shard, nodes::set_draining, remove_entries, transfers::advance_transfer,
+};
+use crate::{
+    OperationCommand, ShardMap, TransferCause, TransferEvent, TransferRequest, map::allocate_id,
+};
+
+pub fn apply_operation(map: &mut ShardMap, command: &OperationCommand) -> Result<()> {
+    match command {
+        OperationCommand::SetDraining {
+            node_ids,
+            is_draining,
+        } => {
+            for &node_id in node_ids {
+                set_draining(map, node_id, *is_draining)?;
+            }
+            if *is_draining {
+                // These moves assume that the nodes stay. A pending fill is planned again.
+                remove_entries(&mut map.queued_transfers, |request| {
+                    request.cause == TransferCause::Rebalance
+                });
+            }
+        }
+        OperationCommand::SetMaintenance {
+            node_ids,
+            max_downtime,
+        } => {
+            for &node_id in node_ids {
+                edit_node(map, node_id)?.max_maintenance_downtime = *max_downtime;
+            }
+        }
+        OperationCommand::EndFill(node_ids) => {
+            for &node_id in node_ids {
+                edit_node(map, node_id)?.is_fill_pending = false;
+            }
+        }
+        OperationCommand::SetTransferThrottle(rate) => map.throttle_bytes_per_second = *rate,
+        OperationCommand::QueueRebalance {
+            requests,
+            clears_pins,
+        } => queue_rebalance(map, requests, *clears_pins)?,
+        OperationCommand::CancelTransfers(transfer_ids) => {
+            for (transfer_id, request) in map.list_undecided_transfers() {
+                if transfer_ids.contains(&transfer_id) {
+                    let reason = "An operator cancelled the transfer".to_owned();
+                    advance_transfer(
+                        map,
+                        request.shard_key,
+                        transfer_id,
+                        &TransferEvent::Abort { reason },
+                    )?;
+                    if request.cause == TransferCause::Rebalance {
+                        map.end_fill(request.added_node_id);
+                    }
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The scheduler validates each request when it is about to start.
+fn queue_rebalance(
+    map: &mut ShardMap,
+    requests: &[TransferRequest],
+    clears_pins: bool,
+) -> Result<()> {
+    let transfer_count = map.list_undecided_transfers().len();
+    if transfer_count > 0 {
+        return Err(Error::InvalidInput(format!(
+            "Cannot rebalance while {transfer_count} transfers are queued or running. Wait for \
+             them, or cancel them"
+        )));
+    }
+    for shard in map.clone().iter_shards() {
+        if clears_pins && !shard.pinned_node_ids.is_empty() {
+            edit_shard(map, shard.key)?.pinned_node_ids.clear();
+        }
+    }
+    for request in requests {
+        map.require_shard(request.shard_key)?;
+        let id = TransferId(allocate_id(&mut map.last_ids.transfer));
+        map.queued_transfers.insert(id, *request);
+    }
+    Ok(())
+}

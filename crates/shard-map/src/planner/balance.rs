@@ -1,0 +1,271 @@
+//! Plans the moves that fill new nodes and that rebalance the cluster. A plan is queued whole,
+//! because its moves keep replica sets aligned only together. See `journal/rebalancing.md`.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
+};
+
+use itertools::Itertools;
+use liveshard_model::{NodeId, ShardKey};
+
+use crate::{
+    Collection, Command, NodeState, OperationCommand, Planner, TransferCause, TransferRequest,
+};
+
+/// Half of the transfer queue. The other half remains for operators' requests.
+const MAX_MOVE_COUNT: usize = 2048;
+
+impl Planner<'_> {
+    /// Plans moves to all nodes. With `ignores_pins`, they may revert operators' moves.
+    pub fn plan_rebalance(&self, ignores_pins: bool) -> Vec<TransferRequest> {
+        self.plan_moves(self.map.nodes.keys().copied(), ignores_pins)
+    }
+
+    /// Waits until no node has joined for the rebuild delay, so that nodes which are added together
+    /// are planned together, and a drain that follows their start moves each replica once.
+    pub(super) fn plan_fill(&self) -> Option<Command> {
+        let node_ids = (self.map.nodes.values())
+            .filter(|node| node.is_fill_pending && self.is_eligible_for_balancing(node.id))
+            .map(|node| node.id)
+            .collect_vec();
+        if node_ids.is_empty()
+            || self.observations.time_since_last_join < self.policy.rebuild_delay
+            || !self.observations.backoff_failure_counts.is_empty()
+            || !self.map.queued_transfers.is_empty()
+            || !self.map.restores.is_empty()
+            || self.map.iter_transfers().next().is_some()
+        {
+            return None;
+        }
+        let requests = self.plan_moves(node_ids.iter().copied(), false);
+        Some(Command::Operation(if requests.is_empty() {
+            OperationCommand::EndFill(node_ids)
+        } else {
+            OperationCommand::QueueRebalance {
+                requests,
+                clears_pins: false,
+            }
+        }))
+    }
+
+    /// Whether the shard has changed so that its queued move would revert an operator's move or
+    /// reduce rack separation.
+    pub(super) fn is_move_obsolete(&self, request: &TransferRequest) -> bool {
+        let shard = (self.map.get_shard(request.shard_key)).expect("a queued shard exists");
+        request.get_endpoints().is_none_or(|(from_id, to_id)| {
+            shard.pinned_node_ids.contains(&from_id)
+                || shard.pinned_node_ids.contains(&to_id)
+                || self.compute_rack_gain(&shard.list_node_ids(), from_id, to_id) < 0
+        })
+    }
+
+    fn plan_moves(
+        &self,
+        target_ids: impl Iterator<Item = NodeId>,
+        ignores_pins: bool,
+    ) -> Vec<TransferRequest> {
+        let target_ids = target_ids
+            .filter(|&id| self.is_eligible_for_balancing(id))
+            .collect_vec();
+        let mut layouts = (self.map.collections.values())
+            .map(|collection| Layout::new(collection, ignores_pins))
+            .collect_vec();
+        let mut balancer = Balancer {
+            planner: *self,
+            total_counts: self
+                .map
+                .iter_shards()
+                .flat_map(|shard| shard.list_node_ids())
+                .collect(),
+            reserved_byte_counts: BTreeMap::new(),
+            requests: Vec::new(),
+        };
+        // Totals come last, because only then is it known which nodes have too many remainders.
+        for balances_totals in [false, true] {
+            for layout in &mut layouts {
+                balancer.balance_layout(layout, &target_ids, balances_totals);
+            }
+        }
+        balancer.requests
+    }
+
+    /// Whether the node may give and receive replicas for balance.
+    fn is_eligible_for_balancing(&self, node_id: NodeId) -> bool {
+        self.has_state(node_id, NodeState::Active)
+            && self.is_reachable(node_id)
+            && self.map.nodes[&node_id].max_maintenance_downtime.is_none()
+    }
+
+    /// Returns by how much a move reduces the pairs of `node_ids` that share a rack.
+    fn compute_rack_gain(&self, node_ids: &[NodeId], from_id: NodeId, to_id: NodeId) -> isize {
+        let get_rack = |id| self.map.nodes.get(&id).map(|node| &node.location.rack);
+        let (from_rack, to_rack) = (get_rack(from_id), get_rack(to_id));
+        (node_ids.iter().filter(|&&id| id != from_id))
+            .map(|&id| get_rack(id))
+            .map(|rack| isize::from(rack == from_rack) - isize::from(rack == to_rack))
+            .sum()
+    }
+}
+
+struct ReplicaCounts(BTreeMap<NodeId, isize>);
+
+impl FromIterator<NodeId> for ReplicaCounts {
+    fn from_iter<T: IntoIterator<Item = NodeId>>(node_ids: T) -> Self {
+        let counts = node_ids.into_iter().counts().into_iter();
+        Self(counts.map(|(id, count)| (id, count as isize)).collect())
+    }
+}
+
+impl ReplicaCounts {
+    fn get_count(&self, node_id: NodeId) -> isize {
+        self.0.get(&node_id).copied().unwrap_or(0)
+    }
+
+    fn record_move(&mut self, from_id: NodeId, to_id: NodeId) {
+        *self.0.entry(from_id).or_default() -= 1;
+        *self.0.entry(to_id).or_default() += 1;
+    }
+}
+
+/// The placement of one collection after the moves planned so far.
+struct Layout {
+    shards: Vec<ShardLayout>,
+    counts: ReplicaCounts,
+}
+
+struct ShardLayout {
+    key: ShardKey,
+    node_ids: Vec<NodeId>,
+    /// Includes both ends of each planned move, so that no replica moves twice.
+    pinned_node_ids: BTreeSet<NodeId>,
+}
+
+impl Layout {
+    fn new(collection: &Collection, ignores_pins: bool) -> Self {
+        let shards = collection.shards.iter().map(|shard| ShardLayout {
+            key: shard.key,
+            node_ids: shard.list_node_ids(),
+            pinned_node_ids: if ignores_pins {
+                BTreeSet::new()
+            } else {
+                shard.pinned_node_ids.clone()
+            },
+        });
+        Self {
+            counts: shards.clone().flat_map(|shard| shard.node_ids).collect(),
+            shards: shards.collect(),
+        }
+    }
+}
+
+/// The greatest candidate is the best. Ordering ties by `shard_index` makes successive targets take
+/// the replicas of one shard, which keeps replica sets aligned.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct CandidateMove {
+    rack_gain: isize,
+    /// How many more replicas of the collection the node `from_id` has than the target.
+    collection_surplus: isize,
+    total_surplus: isize,
+    shard_index: usize,
+    from_id: NodeId,
+}
+
+impl CandidateMove {
+    /// A move reduces a surplus by 2, so a surplus of 1 is neutral.
+    fn is_improvement(&self, balances_totals: bool) -> bool {
+        let total_surplus = if balances_totals {
+            self.total_surplus
+        } else {
+            1
+        };
+        (self.rack_gain, self.collection_surplus, total_surplus) > (0, 1, 1)
+    }
+}
+
+struct Balancer<'a> {
+    planner: Planner<'a>,
+    total_counts: ReplicaCounts,
+    reserved_byte_counts: BTreeMap<NodeId, u64>,
+    requests: Vec<TransferRequest>,
+}
+
+impl Balancer<'_> {
+    /// Gives the emptiest target its best move, until no target has one.
+    fn balance_layout(
+        &mut self,
+        layout: &mut Layout,
+        target_ids: &[NodeId],
+        balances_totals: bool,
+    ) {
+        let get_priority = |balancer: &Self, layout: &Layout, id| {
+            Reverse((
+                layout.counts.get_count(id),
+                balancer.total_counts.get_count(id),
+                id,
+            ))
+        };
+        let mut targets: BinaryHeap<_> = target_ids
+            .iter()
+            .map(|&id| get_priority(self, layout, id))
+            .collect();
+        while self.requests.len() < MAX_MOVE_COUNT
+            && let Some(Reverse((_, _, to_id))) = targets.pop()
+        {
+            if let Some(best) = self.find_best_move(layout, to_id)
+                && best.is_improvement(balances_totals)
+            {
+                self.record_move(layout, &best, to_id);
+                targets.push(get_priority(self, layout, to_id));
+            }
+        }
+    }
+
+    fn find_best_move(&self, layout: &Layout, to_id: NodeId) -> Option<CandidateMove> {
+        let planner = self.planner;
+        let reserved_byte_count = self.reserved_byte_counts.get(&to_id).copied().unwrap_or(0);
+        (layout.shards.iter().enumerate())
+            .filter(|(_, shard)| {
+                !shard.node_ids.contains(&to_id)
+                    && !shard.pinned_node_ids.contains(&to_id)
+                    && planner
+                        .check_disk_space(shard.key, to_id, reserved_byte_count)
+                        .is_ok()
+            })
+            .flat_map(|(shard_index, shard)| {
+                (shard.node_ids.iter().copied())
+                    .filter(move |&id| {
+                        !shard.pinned_node_ids.contains(&id)
+                            && planner.is_eligible_for_balancing(id)
+                    })
+                    .map(move |from_id| CandidateMove {
+                        rack_gain: planner.compute_rack_gain(&shard.node_ids, from_id, to_id),
+                        collection_surplus: layout.counts.get_count(from_id)
+                            - layout.counts.get_count(to_id),
+                        total_surplus: self.total_counts.get_count(from_id)
+                            - self.total_counts.get_count(to_id),
+                        shard_index,
+                        from_id,
+                    })
+            })
+            .max()
+    }
+
+    fn record_move(&mut self, layout: &mut Layout, candidate: &CandidateMove, to_id: NodeId) {
+        let (shard, from_id) = (&mut layout.shards[candidate.shard_index], candidate.from_id);
+        shard.node_ids.retain(|&id| id != from_id);
+        shard.node_ids.push(to_id);
+        shard.pinned_node_ids.extend([from_id, to_id]);
+        layout.counts.record_move(from_id, to_id);
+        self.total_counts.record_move(from_id, to_id);
+        *self.reserved_byte_counts.entry(to_id).or_default() +=
+            self.planner.estimate_required_bytes(shard.key);
+        self.requests.push(TransferRequest {
+            shard_key: shard.key,
+            added_node_id: Some(to_id),
+            removed_node_id: Some(from_id),
+            source_node_id: Some(from_id),
+            cause: TransferCause::Rebalance,
+        });
+    }
+}

@@ -1,0 +1,291 @@
+//! Fills, rebalancing, maintenance and forecasts.
+
+use std::{collections::BTreeSet, ops::Range, time::Duration};
+
+use itertools::Itertools;
+use liveshard_model::*;
+use liveshard_shard_map::*;
+
+use crate::fixture::*;
+
+fn add_nodes(fixture: &mut Fixture, host_indexes: Range<usize>, rack_count: usize) {
+    for index in host_indexes {
+        fixture.join_node(create_location(index, index % rack_count));
+    }
+    fixture.observations.time_since_last_join = REBUILD_DELAY;
+}
+
+fn run_operation(fixture: &mut Fixture, command: OperationCommand) {
+    fixture.run_command(Command::Operation(command));
+}
+
+fn run_rebalance(fixture: &mut Fixture, clears_pins: bool) {
+    let requests = fixture.get_planner().plan_rebalance(clears_pins);
+    run_operation(
+        fixture,
+        OperationCommand::QueueRebalance {
+            requests,
+            clears_pins,
+        },
+    );
+    fixture.run_until_idle();
+}
+
+fn move_replica(fixture: &mut Fixture, shard_index: usize, from_id: u64, to_id: u64) {
+    let operation = ShardOperation::Move {
+        from_node_id: NodeId(from_id),
+        to_node_id: NodeId(to_id),
+    };
+    fixture.request_operation(shard_index, operation).unwrap();
+    fixture.run_until_idle();
+}
+
+fn run_until_fill_is_queued(fixture: &mut Fixture) {
+    let is_queued = (0..100).any(|_| {
+        fixture.advance_changes();
+        fixture.run_controller();
+        !fixture.map.queued_transfers.is_empty()
+    });
+    assert!(is_queued);
+}
+
+/// The size of a greedily chosen set of nodes that hold all shards.
+fn compute_cover_size(fixture: &Fixture) -> usize {
+    let mut uncovered = fixture
+        .map
+        .iter_shards()
+        .map(|shard| shard.list_node_ids())
+        .collect_vec();
+    let cover = std::iter::from_fn(|| {
+        let counts = uncovered.iter().flatten().copied().counts();
+        let (node_id, _) = counts.into_iter().max_by_key(|&(id, count)| (count, id))?;
+        uncovered.retain(|node_ids| !node_ids.contains(&node_id));
+        Some(node_id)
+    });
+    cover.count()
+}
+
+#[test]
+fn fill_balances_replicas_and_keeps_the_cover_small() {
+    for (old_count, new_count, rack_count, shard_count) in [
+        (3, 4, 1, 64),
+        (3, 6, 1, 64),
+        (3, 6, 3, 64),
+        (6, 7, 1, 64),
+        (6, 9, 3, 64),
+        (6, 12, 3, 64),
+        (12, 20, 4, 64),
+        (60, 120, 6, 256),
+    ] {
+        let mut fixture = Fixture::new(old_count, rack_count).with_collection(shard_count, 3);
+        add_nodes(&mut fixture, old_count..new_count, rack_count);
+        fixture.run_until_idle();
+        let counts = fixture.count_replicas();
+        let (min_count, max_count) = counts.values().minmax().into_option().unwrap();
+        let cover_size = compute_cover_size(&fixture);
+        let fresh_size = compute_cover_size(
+            &Fixture::new(new_count, rack_count).with_collection(shard_count, 3),
+        );
+        println!(
+            "{old_count} to {new_count} nodes, {rack_count} racks: cover {cover_size}, fresh {fresh_size}, {min_count} to {max_count} replicas"
+        );
+        assert_eq!(counts.len(), new_count);
+        assert!(max_count - min_count <= 1);
+        assert!(cover_size <= fresh_size);
+        assert!(
+            fixture
+                .map
+                .iter_shards()
+                .all(|shard| fixture.count_racks(&shard.replicas) == rack_count.min(3))
+        );
+        assert!(fixture.map.nodes.values().all(|node| !node.is_fill_pending));
+    }
+}
+
+#[test]
+fn replacing_every_rack_keeps_the_cover_small() {
+    for (node_count, shard_count) in [(6, 12), (12, 64), (30, 64)] {
+        let mut fixture = Fixture::new(node_count, 3).with_collection(shard_count, 3);
+        let fresh_size = compute_cover_size(&fixture);
+        for rack_index in 0..3 {
+            let host_indexes = (rack_index..node_count).step_by(3);
+            for index in host_indexes.clone() {
+                fixture.join_node(create_location(node_count + index, 3 + rack_index));
+            }
+            let node_ids = host_indexes.map(|index| NodeId(index as u64 + 1)).collect();
+            run_operation(
+                &mut fixture,
+                OperationCommand::SetDraining {
+                    node_ids,
+                    is_draining: true,
+                },
+            );
+            fixture.run_until_idle();
+        }
+        let counts = fixture.count_replicas();
+        let (min_count, max_count) = counts.values().minmax().into_option().unwrap();
+        let cover_size = compute_cover_size(&fixture);
+        println!(
+            "{node_count} nodes: cover {cover_size}, fresh {fresh_size}, {min_count} to {max_count} replicas"
+        );
+        assert_eq!(counts.len(), node_count);
+        assert!(max_count - min_count <= 1);
+        assert!(cover_size <= fresh_size + 1);
+    }
+}
+
+#[test]
+fn fill_balances_collections_with_one_shard() {
+    let mut fixture = Fixture::new(2, 1);
+    for index in 0..9 {
+        fixture.create_collection(&format!("tenant{index}"), 1, 1);
+    }
+    add_nodes(&mut fixture, 2..3, 1);
+    fixture.run_until_idle();
+    assert_eq!(fixture.count_replicas(), [(1, 3), (2, 3), (3, 3)].into());
+}
+
+#[test]
+fn fill_waits_for_further_nodes_and_respects_disk_space() {
+    let mut fixture = Fixture::new(3, 1).with_collection(8, 3);
+    let node_id = fixture.join_node(create_location(3, 0));
+    fixture.observations.time_since_last_join = REBUILD_DELAY / 2;
+    fixture.run_until_idle();
+    assert_eq!(fixture.count_replicas().get(&4), None);
+
+    fixture.observations.time_since_last_join = REBUILD_DELAY;
+    fixture.observations.shard_byte_counts = fixture
+        .map
+        .iter_shards()
+        .map(|shard| (shard.key, 100))
+        .collect();
+    fixture.observations.free_byte_counts.insert(node_id, 250);
+    run_until_fill_is_queued(&mut fixture);
+    assert_eq!(fixture.map.queued_transfers.len(), 2);
+}
+
+#[test]
+fn founding_nodes_and_their_successors_are_not_filled() {
+    let mut fixture = Fixture::new(4, 1).with_collection(8, 3);
+    fixture.observations.time_since_last_join = REBUILD_DELAY;
+    fixture.set_downtime(NodeId(4), REBUILD_DELAY);
+    fixture.run_until_idle();
+    fixture.observations.unreachable_durations.clear();
+    fixture.run_until_idle();
+    assert_eq!(fixture.count_replicas().get(&4), None);
+
+    run_rebalance(&mut fixture, false);
+    assert!(fixture.count_replicas().into_values().eq([6; 4]));
+    let successor_id = fixture.join_node(create_location(3, 0));
+    assert!(!fixture.map.nodes[&successor_id].is_fill_pending);
+}
+
+#[test]
+fn operator_moves_are_reverted_only_by_unpinning() {
+    let mut fixture = Fixture::new(2, 1).with_collection(6, 1);
+    for shard_index in 0..3 {
+        move_replica(&mut fixture, shard_index, 1, 2);
+        move_replica(&mut fixture, shard_index + 3, 2, 1);
+    }
+    add_nodes(&mut fixture, 2..3, 1);
+    fixture.run_until_idle();
+    run_rebalance(&mut fixture, false);
+    assert_eq!(fixture.count_replicas(), [(1, 3), (2, 3)].into());
+
+    run_rebalance(&mut fixture, true);
+    assert_eq!(fixture.count_replicas(), [(1, 2), (2, 2), (3, 2)].into());
+    assert!(
+        fixture
+            .map
+            .iter_shards()
+            .all(|shard| shard.pinned_node_ids.is_empty())
+    );
+}
+
+#[test]
+fn cancelled_fill_does_not_start_again() {
+    let mut fixture = Fixture::new(3, 1).with_collection(8, 3);
+    add_nodes(&mut fixture, 3..4, 1);
+    run_until_fill_is_queued(&mut fixture);
+    fixture.run_controller();
+    let transfer_ids = fixture
+        .map
+        .list_undecided_transfers()
+        .into_iter()
+        .map(|(id, _)| id)
+        .collect();
+    run_operation(
+        &mut fixture,
+        OperationCommand::CancelTransfers(transfer_ids),
+    );
+    fixture.run_until_idle();
+    assert_eq!(fixture.count_replicas().get(&4), None);
+}
+
+#[test]
+fn maintenance_defers_only_the_rebuild_of_its_node() {
+    let mut fixture = Fixture::new(7, 1).with_collection(7, 5);
+    let max_downtime = Duration::from_secs(3600);
+    run_operation(
+        &mut fixture,
+        OperationCommand::SetMaintenance {
+            node_ids: [NodeId(1)].into(),
+            max_downtime: Some(max_downtime),
+        },
+    );
+    fixture.set_downtime(NodeId(1), max_downtime / 2);
+    fixture.set_downtime(NodeId(2), REBUILD_DELAY);
+    fixture.run_until_idle();
+    assert_eq!(fixture.count_replicas().get(&1), Some(&5));
+    assert_eq!(fixture.count_replicas().get(&2), None);
+
+    fixture.set_downtime(NodeId(1), max_downtime);
+    fixture.run_until_idle();
+    assert_eq!(fixture.count_replicas().get(&1), None);
+}
+
+#[test]
+fn forecast_lists_the_moves_of_a_drain_or_why_it_cannot_proceed() {
+    let mut fixture = Fixture::new(3, 1).with_collection(6, 3);
+    let [full_id, down_id] = [3, 4].map(|index| fixture.join_node(create_location(index, 0)));
+    fixture.observations.shard_byte_counts = fixture
+        .map
+        .iter_shards()
+        .map(|shard| (shard.key, 100))
+        .collect();
+    fixture.observations.free_byte_counts.insert(full_id, 50);
+    fixture.set_downtime(down_id, BRIEF_DOWNTIME);
+    run_operation(
+        &mut fixture,
+        OperationCommand::SetDraining {
+            node_ids: [NodeId(1)].into(),
+            is_draining: true,
+        },
+    );
+    assert_eq!(
+        fixture.get_planner().forecast_transfers().unwrap().requests,
+        []
+    );
+    assert_eq!(
+        fixture
+            .get_planner()
+            .find_placement_problem(&fixture.get_shard(0))
+            .unwrap(),
+        "peers [1, 2, 3] already have a replica; peers [5] are unreachable; peers [4] have too little free disk space"
+    );
+
+    fixture.observations.unreachable_durations.clear();
+    assert_eq!(
+        fixture
+            .get_planner()
+            .find_placement_problem(&fixture.get_shard(0)),
+        None
+    );
+    let requests = fixture.get_planner().forecast_transfers().unwrap().requests;
+    assert_eq!(requests.len(), 6);
+    let endpoints: BTreeSet<_> = requests
+        .iter()
+        .filter_map(TransferRequest::get_endpoints)
+        .collect();
+    assert_eq!(endpoints, [(NodeId(1), down_id)].into());
+}
