@@ -43,7 +43,8 @@ per node. The greedy cover is one node larger than the stride's in the 20-node c
 A rebuild, a drain or an added replica goes to the node that shares a rack with the fewest surviving
 replicas and then holds the fewest replicas. If that node is at its transfer limit, the shard waits
 for it. Taking the next best node would restore redundancy sooner, but nothing moves replicas for
-balance afterwards, so the imbalance would be permanent. The consequences:
+balance afterwards, so the imbalance would last until an operator rebalances (`rebalancing.md`).
+The consequences:
 
 - A node that returns with an empty disk gets as many replicas as its predecessor had.
 - With 6 nodes and no racks, a dead node's replicas go to 3 targets. With 3 racks of 2, they all go to

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use liveshard_model::*;
 use liveshard_shard_map::*;
 
-use crate::fixture::*;
+use crate::{fixture::*, placement::count_covering_nodes};
 
 fn add_nodes(fixture: &mut Fixture, host_indexes: Range<usize>, rack_count: usize) {
     for index in host_indexes {
@@ -49,22 +49,6 @@ fn run_until_fill_is_queued(fixture: &mut Fixture) {
     assert!(is_queued);
 }
 
-/// The size of a greedily chosen set of nodes that hold all shards.
-fn compute_cover_size(fixture: &Fixture) -> usize {
-    let mut uncovered = fixture
-        .map
-        .iter_shards()
-        .map(|shard| shard.list_node_ids())
-        .collect_vec();
-    let cover = std::iter::from_fn(|| {
-        let counts = uncovered.iter().flatten().copied().counts();
-        let (node_id, _) = counts.into_iter().max_by_key(|&(id, count)| (count, id))?;
-        uncovered.retain(|node_ids| !node_ids.contains(&node_id));
-        Some(node_id)
-    });
-    cover.count()
-}
-
 #[test]
 fn fill_balances_replicas_and_keeps_the_cover_small() {
     for (old_count, new_count, rack_count, shard_count) in [
@@ -82,8 +66,8 @@ fn fill_balances_replicas_and_keeps_the_cover_small() {
         fixture.run_until_idle();
         let counts = fixture.count_replicas();
         let (min_count, max_count) = counts.values().minmax().into_option().unwrap();
-        let cover_size = compute_cover_size(&fixture);
-        let fresh_size = compute_cover_size(
+        let cover_size = count_covering_nodes(&fixture);
+        let fresh_size = count_covering_nodes(
             &Fixture::new(new_count, rack_count).with_collection(shard_count, 3),
         );
         println!(
@@ -106,7 +90,7 @@ fn fill_balances_replicas_and_keeps_the_cover_small() {
 fn replacing_every_rack_keeps_the_cover_small() {
     for (node_count, shard_count) in [(6, 12), (12, 64), (30, 64)] {
         let mut fixture = Fixture::new(node_count, 3).with_collection(shard_count, 3);
-        let fresh_size = compute_cover_size(&fixture);
+        let fresh_size = count_covering_nodes(&fixture);
         for rack_index in 0..3 {
             let host_indexes = (rack_index..node_count).step_by(3);
             for index in host_indexes.clone() {
@@ -124,7 +108,7 @@ fn replacing_every_rack_keeps_the_cover_small() {
         }
         let counts = fixture.count_replicas();
         let (min_count, max_count) = counts.values().minmax().into_option().unwrap();
-        let cover_size = compute_cover_size(&fixture);
+        let cover_size = count_covering_nodes(&fixture);
         println!(
             "{node_count} nodes: cover {cover_size}, fresh {fresh_size}, {min_count} to {max_count} replicas"
         );

@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use crate::fixture::*;
 
 /// The number of nodes in a greedy cover of all shards.
-fn count_covering_nodes(fixture: &Fixture) -> usize {
+pub fn count_covering_nodes(fixture: &Fixture) -> usize {
     let mut uncovered = fixture
         .map
         .iter_shards()
