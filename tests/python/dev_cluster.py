@@ -28,7 +28,8 @@ def find_base_port() -> int:
 
 
 class DevCluster:
-    def __init__(self, data_directory: Path) -> None:
+    def __init__(self, data_directory: Path, *serve_arguments: str) -> None:
+        self.serve_arguments = serve_arguments
         self.data_directory = data_directory
         self.base_port = find_base_port()
 
@@ -39,6 +40,8 @@ class DevCluster:
             f"--nodes={NODE_COUNT}",
             f"--data-dir={self.data_directory}",
             f"--base-port={self.base_port}",
+            "--",
+            *self.serve_arguments,
         ]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
         self.node_pids: list[int] = []
@@ -56,6 +59,9 @@ class DevCluster:
         for pid in self.node_pids:
             os.kill(pid, signal.SIGKILL)
         self.process.communicate(timeout=TIMEOUT_SECONDS)
+
+    def get_url(self, node_index: int) -> str:
+        return f"http://127.0.0.1:{self.base_port + node_index * PORTS_PER_NODE}"
 
     def connect_client(self, node_index: int, protocol: str) -> QdrantClient:
         port = self.base_port + node_index * PORTS_PER_NODE

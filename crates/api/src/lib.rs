@@ -12,12 +12,14 @@
 mod admin;
 mod errors;
 mod grpc;
+mod monitoring;
 mod reads;
 mod requests;
 mod rest;
 mod server;
 
 pub use grpc::serve_grpc;
+pub use monitoring::{Event, EventLevel, EventLog, NodeMetrics, NodeStatus};
 pub use rest::serve_rest;
 pub use server::{ApiKeys, Server, ServerOptions, TlsIdentity};
 

@@ -140,6 +140,10 @@ impl Cluster {
             })
     }
 
+    pub fn is_node_reachable(&self, node_id: NodeId) -> bool {
+        self.membership.is_reachable(node_id)
+    }
+
     /// Whether this node has heard from a majority of the cluster's members in the last two
     /// seconds (G7). Cheap enough for every write.
     pub fn has_node_majority(&self) -> bool {

@@ -3,8 +3,10 @@
 #![allow(clippy::disallowed_methods, reason = "never simulated")]
 
 mod backup_store;
+mod cluster_monitor;
 mod demo;
 mod dev;
+mod logging;
 mod migrate;
 mod operator;
 mod recover;

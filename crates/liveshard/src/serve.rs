@@ -21,13 +21,17 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 use tokio_util::sync::CancellationToken;
-use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
-use crate::{backup_store::open_backup_store, security::SecurityOptions};
+use crate::{
+    backup_store::open_backup_store,
+    cluster_monitor::monitor_cluster,
+    logging::{LogFormat, install_logger},
+    security::SecurityOptions,
+};
 
 /// How long requests in flight may take after SIGTERM.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
-const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
+pub const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(clap::Args)]
 pub struct ServeOptions {
@@ -77,6 +81,9 @@ pub struct ServeOptions {
     /// If the write-ahead log is corrupt, join as a new peer and rebuild the replicas from other peers
     #[arg(long)]
     rejoin_if_wal_corrupt: bool,
+    /// Format of the log on standard error
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
     #[command(flatten, next_help_heading = "Security and limits")]
     security: SecurityOptions,
 }
@@ -144,14 +151,7 @@ pub fn run_server(options: ServeOptions) -> Result<()> {
         &options.peer_addr,
     )?;
     options.validate_advertised_address()?;
-    let filter = EnvFilter::builder()
-        .with_default_directive(LevelFilter::INFO.into())
-        .from_env()?;
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_ansi(false)
-        .with_writer(std::io::stderr)
-        .init();
+    install_logger(options.log_format)?;
     // Each replica keeps its vector and payload files open.
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     // Acknowledged writes are durable and startup always recovers from the log, so the node's tasks
@@ -184,6 +184,7 @@ async fn serve_until_exit(options: &ServeOptions, server: Arc<Server>) -> Result
             .with_context(|| format!("cannot listen on {address}"))
     };
     let (node, shutdown) = (Node::new(), CancellationToken::new());
+    let _monitor = runtime.spawn_task(monitor_cluster(node.clone(), server.clone()));
     let rest = runtime.spawn_task(liveshard_api::serve_rest(
         bind(&options.http_addr).await?,
         node.clone(),

@@ -67,6 +67,15 @@ impl Installer {
         find_running_transfer(&self.context.cluster.load_map(), self.target).is_some()
     }
 
+    /// The `transfer_id` field of log records.
+    fn find_transfer_id(&self) -> Option<u64> {
+        Some(
+            find_running_transfer(&self.context.cluster.load_map(), self.target)?
+                .id
+                .0,
+        )
+    }
+
     /// Makes one attempt to stage a checkpoint at `min_log_index` or later. Cancel safe.
     pub async fn stage_checkpoint(&mut self, min_log_index: u64) -> Result<Manifest> {
         let context = &*self.context;
@@ -98,7 +107,8 @@ impl Installer {
                 "the disk is too full for the replica to grow to {size_bytes} bytes"
             )));
         }
-        tracing::info!(%source_id, log_index, size_bytes, "staging a checkpoint");
+        let transfer_id = self.find_transfer_id();
+        tracing::info!(transfer_id, %source_id, log_index, size_bytes, "staging a checkpoint");
 
         let start_time = Instant::now();
         let peers = Arc::new(checkpoint.create_source(&node_ids));
@@ -118,7 +128,7 @@ impl Installer {
             result = download => result?,
             error = checkpoint.renew_until_obsolete(&node_ids) => return Err(error),
         }
-        tracing::info!(duration = ?start_time.elapsed(), "staged the checkpoint");
+        tracing::info!(transfer_id, duration = ?start_time.elapsed(), "staged the checkpoint");
         Ok(manifest)
     }
 
@@ -147,11 +157,12 @@ impl Installer {
     /// Waits before the next attempt, and aborts a transfer that has exhausted its retries. A voter
     /// has no transfer to abort, so it retries until the map removes it.
     pub async fn handle_failure(&mut self, error: Error) {
+        let transfer_id = self.find_transfer_id();
         // The files of an install that cannot finish must not keep the disk full.
         if let Error::DiskFull(_) = error
             && let Err(error) = self.staging.discard_files().await
         {
-            tracing::warn!(%error, "cannot delete the staged files");
+            tracing::warn!(transfer_id, %error, "cannot delete the staged files");
         }
         let mut outage_duration = Duration::ZERO;
         if let Error::Unavailable(_) = error {
@@ -159,13 +170,13 @@ impl Installer {
             self.outage
                 .take_if(|(_, byte_count)| staged_byte_count > *byte_count);
             let (start_time, _) = self.outage.get_or_insert_with(|| {
-                tracing::info!(%error, "waiting for a source");
+                tracing::info!(transfer_id, %error, "waiting for a source");
                 (Instant::now(), staged_byte_count)
             });
             outage_duration = start_time.elapsed();
         } else {
             self.failure_count = self.failure_count.saturating_add(1);
-            tracing::warn!(%error, failure_count = self.failure_count, "cannot open or install the replica");
+            tracing::warn!(transfer_id, %error, failure_count = self.failure_count, "cannot open or install the replica");
         }
 
         let cluster = &self.context.cluster;

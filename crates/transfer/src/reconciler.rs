@@ -183,7 +183,12 @@ fn start_supervisors(
                 member,
                 staging.clone(),
             );
-            let span = tracing::error_span!("replica", shard = %shard.key, id = %replica_id);
+            let span = tracing::error_span!(
+                "replica",
+                collection_name = collection.name,
+                shard_id = shard.key.shard_id.0,
+                replica_id = replica_id.0
+            );
             let supervision = supervisor.supervise_replica().instrument(span);
             tasks.push(runtime.spawn_task(supervision.map(move |()| replica_id)));
         }
@@ -201,7 +206,12 @@ fn start_supervisors(
                 replica_id,
                 staging: staging.clone(),
             };
-            let span = tracing::error_span!("restore", id = %restore.id, %shard_id);
+            let span = tracing::error_span!(
+                "restore",
+                collection_name = restore.scope.collection_name,
+                shard_id = shard_id.0,
+                restore_id = restore.id.0
+            );
             let install = installer.run_until_decided().instrument(span);
             tasks.push(runtime.spawn_task(install.map(move |()| replica_id)));
         }

@@ -108,5 +108,10 @@ pub(crate) async fn request_abort(
 ) {
     let command = Command::abort_transfer(shard_key, transfer_id, reason);
     let result = context.cluster.submit_command(command).await;
-    tracing::warn!(%transfer_id, reason, ?result, "requested the abort of the transfer");
+    tracing::warn!(
+        transfer_id = transfer_id.0,
+        reason,
+        ?result,
+        "requested the abort of the transfer"
+    );
 }

@@ -1,9 +1,13 @@
 //! The REST server.
 
+mod assets;
 mod call;
 mod cluster;
 mod collections;
 mod filters;
+mod monitoring;
+#[cfg(test)]
+mod openapi_tests;
 mod operator;
 mod points;
 mod queries;
@@ -47,7 +51,7 @@ pub async fn serve_rest(
         .compress_when(SizeAbove::new(MIN_COMPRESSED_RESPONSE_BYTES).and(
             NotForContentType::const_new(snapshots::ARCHIVE_CONTENT_TYPE),
         ));
-    let router = routes::build_router().with_state(service);
+    let router = routes::build_router(server.clone()).with_state(service);
     let router = Protocol::Rest
         .guard_routes(router, server.clone())
         .layer(compression)

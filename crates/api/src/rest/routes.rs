@@ -12,20 +12,20 @@ use liveshard_model::Service;
 use serde_json::{Value, json};
 
 use super::{
+    assets,
     call::{bind_handler, encode_error},
-    cluster, collections, operator,
+    cluster, collections, monitoring, operator,
     points::{self, Operation::*, apply_operation},
     queries, snapshots,
 };
 use crate::{
-    PROTOCOL_VERSION, SERVER_TITLE,
+    PROTOCOL_VERSION, SERVER_TITLE, Server,
     errors::{LEGACY_GROUPS, LEGACY_RECOMMEND, SHARD_KEYS, build_unsupported_error},
 };
 
 /// Each path, and every path below it, reports its feature as unsupported.
 const UNSUPPORTED_PATHS: &[(&str, &str)] = &[
     ("/snapshots", "whole-node snapshots"),
-    ("/metrics", "metrics"),
     ("/telemetry", "telemetry"),
     ("/issues", "issue reports"),
     ("/quotas", "quotas"),
@@ -54,7 +54,7 @@ macro_rules! define_routes {
     };
 }
 
-pub fn build_router() -> Router<Arc<dyn Service>> {
+pub fn build_router(server: Arc<Server>) -> Router<Arc<dyn Service>> {
     let mut router = define_routes! {
         GET "/cluster" => cluster::get_cluster;
         GET "/cluster/overview" => operator::get_overview;
@@ -114,6 +114,8 @@ pub fn build_router() -> Router<Arc<dyn Service>> {
             .route(&format!("{path}/{{*suffix}}"), reject_request(feature));
     }
     router
+        .merge(assets::build_router())
+        .merge(monitoring::build_router(server))
         .merge(snapshots::build_router())
         .route("/collections/{name}/shards", reject_request(SHARD_KEYS))
         .route("/", get(get_version))

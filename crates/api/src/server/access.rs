@@ -18,9 +18,12 @@ pub(super) enum Access {
 pub(super) fn get_rest_access(method: &Method, route: &str) -> Access {
     match (method.as_str(), route.strip_prefix("/collections/{name}")) {
         ("GET" | "HEAD", None) => match route {
-            "/" | "/healthz" | "/livez" | "/readyz" => Access::Public,
-            "/aliases" | "/backups" | "/cluster" | "/cluster/overview" | "/collections"
-            | "/metrics" | "/restores" => Access::ReadOnly,
+            "/" | "/healthz" | "/livez" | "/readyz" | "/console" | "/openapi.yaml" => {
+                Access::Public
+            }
+            _ if route.starts_with("/console/") => Access::Public,
+            "/aliases" | "/backups" | "/cluster" | "/cluster/events" | "/cluster/overview"
+            | "/collections" | "/metrics" | "/metrics/cluster" | "/restores" => Access::ReadOnly,
             _ => Access::ReadWrite,
         },
         (

@@ -19,7 +19,7 @@ use super::{
     body::{BodyKind, BodyMeter},
     browser::check_origin,
 };
-use crate::{grpc, rest};
+use crate::{grpc, monitoring::RequestTimer, rest};
 
 /// How long the body of a refused HTTP/1 request is read and discarded. A client that sends its
 /// whole request before it reads would otherwise see a closed connection instead of the refusal.
@@ -53,7 +53,8 @@ pub(super) enum Refusal {
     BodyTimeout(Duration),
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, strum::EnumCount, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
 pub(crate) enum Protocol {
     Rest,
     Grpc,
@@ -73,19 +74,20 @@ impl Protocol {
         mut request: Request,
         next: Next,
     ) -> Response {
+        let timer = RequestTimer::new(&server.metrics, self, &request);
         let version = request.version();
         let (refusal, body) = match self.admit_request(&server, &request) {
             Err(refusal) => (refusal, request.into_body()),
             Ok(body_kind) => {
-                let meter = BodyMeter::attach_meter(server, body_kind, request.body_mut());
+                let meter = BodyMeter::attach_meter(server.clone(), body_kind, request.body_mut());
                 let response = next.run(request).await;
                 match meter.take_refusal() {
                     Some(refusal) => refusal,
-                    None => return response,
+                    None => return timer.record_response(response),
                 }
             }
         };
-        self.refuse_request(refusal, version, body).await
+        timer.record_response(self.refuse_request(refusal, version, body).await)
     }
 
     fn admit_request(self, server: &Server, request: &Request) -> Result<BodyKind, Refusal> {

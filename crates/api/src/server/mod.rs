@@ -15,6 +15,7 @@ pub use self::{access::ApiKeys, tls::TlsIdentity};
 pub(crate) use self::{
     body::MAX_PUBLIC_BODY_BYTES, connections::serve_connections, guard::Protocol,
 };
+use crate::{EventLog, NodeMetrics};
 
 #[derive(Clone)]
 pub struct ServerOptions {
@@ -51,6 +52,8 @@ impl Default for ServerOptions {
 
 /// The state that the REST and gRPC listeners of a node share.
 pub struct Server {
+    pub metrics: NodeMetrics,
+    pub events: EventLog,
     options: ServerOptions,
     connection_permits: Arc<Semaphore>,
     body_byte_permits: Semaphore,
@@ -58,12 +61,32 @@ pub struct Server {
 
 impl Server {
     pub fn new(options: ServerOptions) -> Arc<Self> {
-        let create_semaphore =
-            |limit: NonZeroUsize| Semaphore::new(limit.get().min(Semaphore::MAX_PERMITS));
+        let create_semaphore = |limit| Semaphore::new(compute_permit_count(limit));
         Arc::new(Self {
             connection_permits: Arc::new(create_semaphore(options.max_connections)),
             body_byte_permits: create_semaphore(options.max_inflight_body_bytes),
+            metrics: NodeMetrics::new(),
+            events: EventLog::default(),
             options,
         })
     }
+
+    pub(crate) fn encode_metrics(&self, is_ready: bool) -> String {
+        let count_acquired_permits = |semaphore: &Semaphore, limit| {
+            (compute_permit_count(limit) - semaphore.available_permits()) as i64
+        };
+        let (metrics, options) = (&self.metrics, &self.options);
+        let connection_count =
+            count_acquired_permits(&self.connection_permits, options.max_connections);
+        let body_bytes =
+            count_acquired_permits(&self.body_byte_permits, options.max_inflight_body_bytes);
+        metrics.is_ready.set(is_ready.into());
+        metrics.connection_count.set(connection_count);
+        metrics.inflight_body_bytes.set(body_bytes);
+        metrics.encode_text()
+    }
+}
+
+fn compute_permit_count(limit: NonZeroUsize) -> usize {
+    limit.get().min(Semaphore::MAX_PERMITS)
 }

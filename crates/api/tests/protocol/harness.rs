@@ -13,6 +13,7 @@ use crate::recording_service::{Call, RecordingService};
 
 pub struct Harness {
     pub service: Arc<RecordingService>,
+    pub server: Arc<Server>,
     pub channel: Channel,
     pub points: PointsClient<Channel>,
     pub collections: CollectionsClient<Channel>,
@@ -45,12 +46,13 @@ impl Harness {
         servers.spawn(serve_grpc(
             grpc_listener,
             service.clone(),
-            server,
+            server.clone(),
             shutdown.clone(),
         ));
         let channel = Channel::from_shared(grpc_url).unwrap().connect_lazy();
         Self {
             service,
+            server,
             points: PointsClient::new(channel.clone()),
             collections: CollectionsClient::new(channel.clone()),
             channel,

@@ -1,0 +1,290 @@
+/** @file Views of `/cluster/overview` and `/cluster/events`. */
+
+import {
+  createElement,
+  createGroup,
+  createSpan,
+  createTable,
+  getElement,
+  updateChildren,
+} from "./dom.js";
+
+/**
+ * @typedef {object} Overview
+ * @property {number} map_version
+ * @property {number | null} metadata_leader_id
+ * @property {number | null} throttle_bytes_per_second
+ * @property {Peer[]} nodes
+ * @property {Shard[]} shards
+ * @property {Transfer[]} transfers
+ * @property {{collection_name: string, shard_id: number, reason: string}[]} placement_problems
+ */
+
+/**
+ * @typedef {object} Peer
+ * @property {number} peer_id
+ * @property {string} peer_address
+ * @property {string} rack
+ * @property {boolean} is_reachable
+ * @property {boolean} is_metadata_voter
+ * @property {boolean} is_draining
+ * @property {boolean} is_fill_pending
+ * @property {number | null} max_downtime_seconds
+ * @property {number} replica_count
+ * @property {number | null} free_bytes
+ */
+
+/**
+ * @typedef {object} Shard
+ * @property {string} collection_name
+ * @property {number} shard_id
+ * @property {"healthy" | "degraded" | "unavailable"} health
+ * @property {number[]} peer_ids
+ * @property {number} size_bytes
+ */
+
+/**
+ * @typedef {object} Transfer
+ * @property {number} transfer_id
+ * @property {string} collection_name
+ * @property {number} shard_id
+ * @property {number | null} removed_peer_id
+ * @property {number | null} added_peer_id
+ * @property {string} cause
+ * @property {string} stage
+ * @property {number} staged_bytes
+ * @property {number} total_bytes
+ */
+
+/** @typedef {{time: string, map_version: number, level: string, message: string}} ClusterEvent */
+
+/** The tiles of a larger collection list their peers only in a tooltip. */
+const MAX_DETAILED_SHARD_COUNT = 48;
+const MAX_TRANSFER_ROW_COUNT = 500;
+
+/**
+ * @param {Overview} overview
+ * @param {number | null} selectedPeerId
+ * @returns {void}
+ */
+export function renderOverview(overview, selectedPeerId) {
+  const peer = overview.nodes.find((node) => node.peer_id === selectedPeerId);
+  const shards = overview.shards.filter((shard) => !peer || shard.peer_ids.includes(peer.peer_id));
+  const transfers = overview.transfers.filter(
+    (transfer) =>
+      !peer || [transfer.removed_peer_id, transfer.added_peer_id].includes(peer.peer_id),
+  );
+  renderSummary(overview);
+  renderRacks(overview.nodes, selectedPeerId);
+  renderShards(shards, new Set(overview.transfers.map(formatShard)));
+  renderTransfers(transfers);
+  const problems = overview.placement_problems.map((problem) =>
+    createElement("li", { class: "warning" }, [`${formatShard(problem)}: ${problem.reason}`]),
+  );
+  updateChildren("problems", problems);
+  const throttle = overview.throttle_bytes_per_second;
+  getElement("throttle").textContent = throttle
+    ? `limited to ${formatBytes(throttle)}/s per node`
+    : "";
+  updateChildren("selection", peer ? [createSpan("", describePeer(peer))] : []);
+}
+
+/**
+ * @param {ClusterEvent[]} events
+ * @returns {void}
+ */
+export function renderEvents(events) {
+  const rows = events.map((event) => [
+    createElement("time", { title: event.time }, [new Date(event.time).toLocaleTimeString()]),
+    `${event.map_version}`,
+    createSpan(`wrapped ${event.level}`, event.message),
+  ]);
+  updateChildren("events", [
+    createTable(["Time", "Map", "Event"], rows, "No events since this node started."),
+  ]);
+}
+
+/**
+ * @param {Overview} overview
+ * @returns {void}
+ */
+function renderSummary({ nodes, shards, transfers, map_version, metadata_leader_id }) {
+  const reachableCount = nodes.filter((node) => node.is_reachable).length;
+  const healthyCount = shards.filter((shard) => shard.health === "healthy").length;
+  const worstHealth = ["unavailable", "degraded"].find((health) =>
+    shards.some((shard) => shard.health === health),
+  );
+  const hasLeader = metadata_leader_id !== null;
+  const items = [
+    [
+      "Reachable nodes",
+      `${reachableCount} of ${nodes.length}`,
+      reachableCount < nodes.length ? "degraded" : "healthy",
+    ],
+    ["Healthy shards", `${healthyCount} of ${shards.length}`, worstHealth ?? "healthy"],
+    ["Transfers", `${transfers.length}`, ""],
+    ["Map version", `${map_version}`, ""],
+    [
+      "Metadata leader",
+      hasLeader ? `peer ${metadata_leader_id}` : "none",
+      hasLeader ? "" : "unavailable",
+    ],
+  ];
+  const elements = items.map(([label, value, state]) =>
+    createElement("div", {}, [
+      createElement("dt", { class: "muted" }, [label]),
+      createElement("dd", { class: state }, [value]),
+    ]),
+  );
+  updateChildren("summary", elements);
+}
+
+/**
+ * @param {Peer[]} nodes
+ * @param {number | null} selectedPeerId
+ * @returns {void}
+ */
+function renderRacks(nodes, selectedPeerId) {
+  const groups = groupByName(nodes, (node) => node.rack).map(([rack, peers]) => {
+    const tiles = peers.map((peer) => {
+      const state = getPeerState(peer);
+      const attributes = {
+        id: `peer-${peer.peer_id}`,
+        value: `${peer.peer_id}`,
+        class: `tile ${state}`,
+        title: describePeer(peer),
+        "aria-pressed": `${peer.peer_id === selectedPeerId}`,
+      };
+      const detail = state === "up" ? formatCount(peer.replica_count, "replica") : state;
+      return createElement("button", attributes, [
+        `peer ${peer.peer_id}`,
+        createElement("small", {}, [detail]),
+      ]);
+    });
+    const reachableCount = peers.filter((peer) => peer.is_reachable).length;
+    return createGroup(rack, `${reachableCount} of ${peers.length} reachable`, [
+      createElement("div", { class: "tiles" }, tiles),
+    ]);
+  });
+  updateChildren("racks", groups);
+}
+
+/**
+ * @param {Shard[]} allShards
+ * @param {Set<string>} transferringShards Results of `formatShard`.
+ * @returns {void}
+ */
+function renderShards(allShards, transferringShards) {
+  const groups = groupByName(allShards, (shard) => shard.collection_name).map(([name, shards]) => {
+    const isCompact = shards.length > MAX_DETAILED_SHARD_COUNT;
+    const tiles = shards.map((shard) => {
+      const isTransferring =
+        shard.health === "healthy" && transferringShards.has(formatShard(shard));
+      const state = isTransferring ? "transferring" : shard.health;
+      const peers = shard.peer_ids.join(", ");
+      const title = `${formatShard(shard)}: ${state}, ${formatBytes(shard.size_bytes)}, on peers ${peers}`;
+      const content = isCompact
+        ? [`${shard.shard_id}`]
+        : [`shard ${shard.shard_id}`, createElement("small", {}, [`on ${peers}`])];
+      return createElement("div", { class: `tile ${state}`, title }, content);
+    });
+    const sizeBytes = shards.reduce((sum, shard) => sum + shard.size_bytes, 0);
+    return createGroup(name, `${formatCount(shards.length, "shard")}, ${formatBytes(sizeBytes)}`, [
+      createElement("div", { class: isCompact ? "tiles compact" : "tiles" }, tiles),
+    ]);
+  });
+  updateChildren("shards", groups.length > 0 ? groups : [createSpan("muted", "No shards.")]);
+}
+
+/**
+ * @param {Transfer[]} transfers Started transfers precede queued ones.
+ * @returns {void}
+ */
+function renderTransfers(transfers) {
+  const rows = transfers.slice(0, MAX_TRANSFER_ROW_COUNT).map((transfer) => {
+    const fraction =
+      transfer.stage === "finishing"
+        ? 1
+        : transfer.staged_bytes / Math.max(transfer.total_bytes, 1);
+    return [
+      `${transfer.transfer_id}`,
+      createSpan("wrapped", formatShard(transfer)),
+      `${transfer.removed_peer_id ?? "new"} → ${transfer.added_peer_id ?? "drop"}`,
+      transfer.cause.replace("_", " "),
+      createSpan(`badge ${transfer.stage}`, transfer.stage),
+      createElement("label", {}, [
+        createElement("progress", { value: `${fraction}` }),
+        `${Math.floor(100 * fraction)}% of ${formatBytes(transfer.total_bytes)}`,
+      ]),
+    ];
+  });
+  const headings = ["Id", "Shard", "Peers", "Cause", "Stage", "Copied"];
+  const omittedCount = transfers.length - rows.length;
+  updateChildren("transfers", [
+    createTable(headings, rows, "No transfers."),
+    createSpan("muted", omittedCount > 0 ? `and ${omittedCount} more` : ""),
+  ]);
+}
+
+/**
+ * @param {Peer} peer
+ * @returns {string}
+ */
+function getPeerState(peer) {
+  if (peer.max_downtime_seconds !== null) return "maintenance";
+  if (!peer.is_reachable) return "unreachable";
+  if (peer.is_draining) return "draining";
+  return peer.is_fill_pending ? "filling" : "up";
+}
+
+/**
+ * @param {Peer} peer
+ * @returns {string}
+ */
+function describePeer(peer) {
+  const details = [
+    peer.is_reachable ? "reachable" : "unreachable",
+    formatCount(peer.replica_count, "replica"),
+    peer.free_bytes !== null && `${formatBytes(peer.free_bytes)} free`,
+    peer.is_metadata_voter && "metadata voter",
+  ];
+  return `Peer ${peer.peer_id} at ${peer.peer_address}: ${details.filter(Boolean).join(", ")}`;
+}
+
+/**
+ * @template T
+ * @param {T[]} items
+ * @param {(item: T) => string} getName
+ * @returns {[string, T[]][]} The groups in natural order of their names.
+ */
+function groupByName(items, getName) {
+  const collator = new Intl.Collator(undefined, { numeric: true });
+  return [...Map.groupBy(items, getName)].sort(([left], [right]) => collator.compare(left, right));
+}
+
+/**
+ * @param {{collection_name: string, shard_id: number}} shard
+ * @returns {string}
+ */
+function formatShard(shard) {
+  return `${shard.collection_name}/${shard.shard_id}`;
+}
+
+/**
+ * @param {number} count
+ * @param {string} noun
+ * @returns {string}
+ */
+function formatCount(count, noun) {
+  return `${count} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/**
+ * @param {number} byteCount
+ * @returns {string}
+ */
+function formatBytes(byteCount) {
+  const exponent = Math.floor(Math.log2(Math.max(byteCount, 1)) / 10);
+  const unit = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"][exponent];
+  return `${Number((byteCount / 1024 ** exponent).toFixed(1))} ${unit}`;
+}

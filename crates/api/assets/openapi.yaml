@@ -1,0 +1,463 @@
+openapi: 3.1.0
+info:
+  title: liveshard
+  version: 0.1.0
+  description: >-
+    The routes that liveshard adds to Qdrant's REST interface. On a server with API keys, GET
+    requests accept the read-only key, and all others need the read-write key.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+security:
+  - ApiKey: []
+  - Bearer: []
+
+paths:
+  /cluster/overview:
+    get:
+      operationId: getOverview
+      summary: Describe the nodes, shards and transfers. Works without a metadata quorum.
+      responses:
+        "200": { $ref: "#/components/responses/Overview" }
+        default: { $ref: "#/components/responses/Error" }
+  /cluster/events:
+    get:
+      operationId: listEvents
+      summary: List the last 500 changes that the answering process has observed, newest first.
+      responses:
+        "200": { $ref: "#/components/responses/EventList" }
+        default: { $ref: "#/components/responses/Error" }
+  /cluster/operations:
+    post:
+      operationId: runOperation
+      summary: Commit a cluster-wide operation. Its transfers continue in the background.
+      parameters:
+        - $ref: "#/components/parameters/DryRun"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Operation" }
+      responses:
+        "200": { $ref: "#/components/responses/TransferPlan" }
+        default: { $ref: "#/components/responses/Error" }
+  /cluster/peer/{peer_id}/drain:
+    put:
+      operationId: drainPeer
+      summary: Start moving all replicas away from a peer.
+      parameters:
+        - $ref: "#/components/parameters/PeerId"
+      responses:
+        "200": { $ref: "#/components/responses/Success" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: cancelDrain
+      summary: Let a draining peer hold replicas again.
+      parameters:
+        - $ref: "#/components/parameters/PeerId"
+      responses:
+        "200": { $ref: "#/components/responses/Success" }
+        default: { $ref: "#/components/responses/Error" }
+  /cluster/metadata/recover:
+    post:
+      operationId: recoverMetadata
+      summary: Continue the metadata group without its majority, and remove all unreachable peers.
+      parameters:
+        - $ref: "#/components/parameters/AcceptDataLoss"
+      responses:
+        "200": { $ref: "#/components/responses/Recovery" }
+        default: { $ref: "#/components/responses/Error" }
+  /collections/{name}/shards/{id}/recover:
+    post:
+      operationId: recoverShard
+      summary: Continue a shard without its majority, from its surviving replicas or empty.
+      parameters:
+        - $ref: "#/components/parameters/CollectionName"
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/AcceptDataLoss"
+      responses:
+        "200": { $ref: "#/components/responses/Recovery" }
+        default: { $ref: "#/components/responses/Error" }
+  /collections/{name}/backups:
+    post:
+      operationId: createBackup
+      summary: Upload a backup of a collection to the backup store.
+      parameters:
+        - $ref: "#/components/parameters/CollectionName"
+        - $ref: "#/components/parameters/Full"
+        - $ref: "#/components/parameters/Wait"
+      responses:
+        "200": { $ref: "#/components/responses/Backup" }
+        default: { $ref: "#/components/responses/Error" }
+  /backups:
+    get:
+      operationId: listBackups
+      summary: List the backups in the store.
+      responses:
+        "200": { $ref: "#/components/responses/BackupList" }
+        default: { $ref: "#/components/responses/Error" }
+  /backups/{backup}:
+    delete:
+      operationId: deleteBackup
+      summary: Delete a backup, or cancel a running one.
+      parameters:
+        - $ref: "#/components/parameters/BackupName"
+      responses:
+        "200": { $ref: "#/components/responses/Success" }
+        default: { $ref: "#/components/responses/Error" }
+  /backups/{backup}/verify:
+    post:
+      operationId: verifyBackup
+      summary: Read and verify every file of a backup.
+      parameters:
+        - $ref: "#/components/parameters/BackupName"
+      responses:
+        "200": { $ref: "#/components/responses/Verification" }
+        default: { $ref: "#/components/responses/Error" }
+  /backups/{backup}/restore:
+    post:
+      operationId: restoreBackup
+      summary: Restore a backup into a missing or never-written collection.
+      parameters:
+        - $ref: "#/components/parameters/BackupName"
+        - $ref: "#/components/parameters/Wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/RestoreRequest" }
+      responses:
+        "200": { $ref: "#/components/responses/RestoreId" }
+        default: { $ref: "#/components/responses/Error" }
+  /restores:
+    get:
+      operationId: listRestores
+      summary: List the running restores and the last 256 finished ones.
+      responses:
+        "200": { $ref: "#/components/responses/RestoreList" }
+        default: { $ref: "#/components/responses/Error" }
+  /restores/{id}:
+    delete:
+      operationId: abortRestore
+      summary: Abort a running restore.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200": { $ref: "#/components/responses/Success" }
+        default: { $ref: "#/components/responses/Error" }
+  /metrics:
+    get:
+      operationId: getNodeMetrics
+      summary: Read the metrics of the answering node. Contacts no other node.
+      responses:
+        "200": { $ref: "#/components/responses/Metrics" }
+        default: { $ref: "#/components/responses/Error" }
+  /metrics/cluster:
+    get:
+      operationId: getClusterMetrics
+      summary: Read the metrics of the whole cluster. Contacts every reachable node.
+      responses:
+        "200": { $ref: "#/components/responses/Metrics" }
+        default: { $ref: "#/components/responses/Error" }
+  /openapi.yaml:
+    get:
+      operationId: getOpenApiDocument
+      summary: Read this document.
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Document" }
+
+components:
+  securitySchemes:
+    ApiKey: { type: apiKey, in: header, name: api-key }
+    Bearer: { type: http, scheme: bearer }
+
+  parameters:
+    BackupName: { name: backup, in: path, required: true, schema: { type: string } }
+    CollectionName: { name: name, in: path, required: true, schema: { type: string } }
+    Id: { name: id, in: path, required: true, schema: { type: integer } }
+    PeerId: { name: peer_id, in: path, required: true, schema: { type: integer } }
+    AcceptDataLoss:
+      name: accept_data_loss
+      in: query
+      description: If false, the request changes nothing, and its error describes the effects.
+      schema: { type: boolean, default: false }
+    DryRun:
+      name: dry_run
+      in: query
+      description: Only validate and plan the operation.
+      schema: { type: boolean, default: false }
+    Full:
+      name: full
+      in: query
+      description: Also upload the files that the previous backup has.
+      schema: { type: boolean, default: false }
+    Wait:
+      name: wait
+      in: query
+      description: If false, return once the operation has begun.
+      schema: { type: boolean, default: true }
+
+  responses:
+    Error:
+      description: After status 504, the outcome of the request is unknown.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status, time]
+            properties:
+              status: { type: object, required: [error], properties: { error: { type: string } } }
+              time: { type: number }
+    Document:
+      description: An OpenAPI document
+      content: { application/yaml: {} }
+    Metrics:
+      description: Prometheus's text format
+      content: { text/plain: { schema: { type: string } } }
+    Success:
+      description: The change is committed
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties: { result: { const: true } }
+    Overview:
+      description: The cluster as the answering node sees it
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties: { result: { $ref: "#/components/schemas/Overview" } }
+    EventList:
+      description: The events
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties: { result: { type: array, items: { $ref: "#/components/schemas/Event" } } }
+    TransferPlan:
+      description: The transfers that the operation causes or cancels
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties: { result: { $ref: "#/components/schemas/TransferPlan" } }
+    Recovery:
+      description: The most up-to-date survivor and the removed peers
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties: { result: { $ref: "#/components/schemas/Recovery" } }
+    Backup:
+      description: The backup
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties: { result: { $ref: "#/components/schemas/Backup" } }
+    BackupList:
+      description: The backups
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties: { result: { type: array, items: { $ref: "#/components/schemas/Backup" } } }
+    Verification:
+      description: The result of the verification
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties: { result: { $ref: "#/components/schemas/Verification" } }
+    RestoreId:
+      description: The id of the restore
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties: { result: { $ref: "#/components/schemas/RestoreId" } }
+    RestoreList:
+      description: The restores
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties: { result: { type: array, items: { $ref: "#/components/schemas/Restore" } } }
+
+  schemas:
+    Envelope:
+      type: object
+      required: [result, status, time]
+      properties:
+        result: {}
+        status: { const: ok }
+        time: { type: number, description: Processing time in seconds }
+    Overview:
+      type: object
+      required: [map_version, metadata_leader_id, throttle_bytes_per_second, nodes, shards,
+        transfers, placement_problems]
+      properties:
+        map_version: { type: integer }
+        metadata_leader_id: { type: [integer, "null"] }
+        throttle_bytes_per_second: { type: [integer, "null"] }
+        nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+        shards: { type: array, items: { $ref: "#/components/schemas/Shard" } }
+        transfers: { type: array, items: { $ref: "#/components/schemas/Transfer" } }
+        placement_problems: { type: array, items: { $ref: "#/components/schemas/PlacementProblem" } }
+    Node:
+      type: object
+      required: [peer_id, peer_address, rack, is_reachable, is_metadata_voter, is_draining,
+        is_fill_pending, max_downtime_seconds, replica_count, free_bytes]
+      properties:
+        peer_id: { type: integer }
+        peer_address: { type: string }
+        rack: { type: string }
+        is_reachable: { type: boolean }
+        is_metadata_voter: { type: boolean }
+        is_draining: { type: boolean }
+        is_fill_pending: { type: boolean }
+        max_downtime_seconds: { type: [integer, "null"] }
+        replica_count: { type: integer }
+        free_bytes: { type: [integer, "null"] }
+    Shard:
+      type: object
+      required: [collection_name, shard_id, health, peer_ids, pinned_peer_ids, size_bytes,
+        waiting_copy_count]
+      properties:
+        collection_name: { type: string }
+        shard_id: { type: integer }
+        health: { enum: [healthy, degraded, unavailable] }
+        peer_ids: { type: array, items: { type: integer } }
+        pinned_peer_ids: { type: array, items: { type: integer } }
+        size_bytes: { type: integer }
+        waiting_copy_count: { type: integer }
+    PlannedTransfer:
+      type: object
+      required: [collection_name, shard_id, removed_peer_id, added_peer_id, cause, total_bytes]
+      properties:
+        collection_name: { type: string }
+        shard_id: { type: integer }
+        removed_peer_id: { type: [integer, "null"] }
+        added_peer_id: { type: [integer, "null"] }
+        cause: { enum: [rebuild, replication_factor, operator, drain, rebalance] }
+        total_bytes: { type: integer }
+    Transfer:
+      $ref: "#/components/schemas/PlannedTransfer"
+      required: [transfer_id, stage, is_cancellable, staged_bytes]
+      properties:
+        transfer_id: { type: integer }
+        stage: { enum: [queued, running, finishing, aborting] }
+        is_cancellable: { type: boolean }
+        staged_bytes: { type: integer }
+    PlacementProblem:
+      type: object
+      required: [collection_name, shard_id, reason]
+      properties:
+        collection_name: { type: string }
+        shard_id: { type: integer }
+        reason: { type: string }
+    TransferPlan:
+      type: object
+      required: [transfers, placement_problems]
+      properties:
+        transfers: { type: array, items: { $ref: "#/components/schemas/PlannedTransfer" } }
+        placement_problems: { type: array, items: { $ref: "#/components/schemas/PlacementProblem" } }
+    Event:
+      type: object
+      required: [time, map_version, level, message, peer_id, collection_name, shard_id, transfer_id]
+      properties:
+        time: { type: string, format: date-time }
+        map_version: { type: integer }
+        level: { enum: [info, warning] }
+        message: { type: string }
+        peer_id: { type: [integer, "null"] }
+        collection_name: { type: [string, "null"] }
+        shard_id: { type: [integer, "null"] }
+        transfer_id: { type: [integer, "null"] }
+    Operation:
+      type: object
+      minProperties: 1
+      maxProperties: 1
+      additionalProperties: false
+      properties:
+        drain:
+          type: object
+          required: [peer_ids]
+          properties:
+            peer_ids: { type: array, items: { type: integer } }
+        cancel_drain:
+          type: object
+          required: [peer_ids]
+          properties:
+            peer_ids: { type: array, items: { type: integer } }
+        start_maintenance:
+          type: object
+          required: [peer_ids, max_downtime_seconds]
+          properties:
+            peer_ids: { type: array, items: { type: integer } }
+            max_downtime_seconds: { type: integer }
+        end_maintenance:
+          type: object
+          required: [peer_ids]
+          properties:
+            peer_ids: { type: array, items: { type: integer } }
+        rebalance:
+          type: object
+          properties:
+            unpin: { type: boolean }
+        throttle_transfers:
+          type: object
+          properties:
+            bytes_per_second: { type: [integer, "null"] }
+        cancel_transfers:
+          type: object
+          required: [transfer_ids]
+          properties:
+            transfer_ids: { type: array, items: { type: integer } }
+    Recovery:
+      type: object
+      required: [source_peer_id, removed_peer_ids]
+      properties:
+        source_peer_id: { type: [integer, "null"] }
+        removed_peer_ids: { type: array, items: { type: integer } }
+    Backup:
+      type: object
+      required: [name, collection_name, creation_time, status, shard_number, points_count,
+        size_bytes, uploaded_bytes]
+      properties:
+        name: { type: string }
+        collection_name: { type: string }
+        creation_time: { type: string, format: date-time }
+        status: { enum: [complete, incomplete] }
+        shard_number: { type: integer }
+        points_count: { type: integer }
+        size_bytes: { type: integer }
+        uploaded_bytes: { type: integer }
+    Verification:
+      type: object
+      required: [valid, errors]
+      properties:
+        valid: { type: boolean }
+        errors: { type: array, items: { type: string } }
+    RestoreRequest:
+      type: object
+      required: [collection_name]
+      properties:
+        collection_name: { type: string }
+        replication_factor: { type: [integer, "null"] }
+    RestoreId:
+      type: object
+      required: [id]
+      properties:
+        id: { type: [integer, "null"] }
+    Restore:
+      type: object
+      required: [id, collection_name, shard_id, status, error, staged_bytes, total_bytes]
+      properties:
+        id: { type: integer }
+        collection_name: { type: string }
+        shard_id: { type: [integer, "null"] }
+        status: { enum: [running, completed, aborted] }
+        error: { type: [string, "null"] }
+        staged_bytes: { type: integer }
+        total_bytes: { type: integer }

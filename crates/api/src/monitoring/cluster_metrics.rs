@@ -1,0 +1,92 @@
+//! The cluster overview as gauges. The number of series depends only on the number of nodes.
+
+use liveshard_model::{ClusterOverview, NodeOverview, ShardHealth};
+use prometheus::{IntGauge, IntGaugeVec, Opts, Registry};
+
+use super::{encode_registry, register_metric};
+
+const SHARD_HEALTH_LABELS: [(ShardHealth, &str); 3] = [
+    (ShardHealth::Healthy, "healthy"),
+    (ShardHealth::Degraded, "degraded"),
+    (ShardHealth::Unavailable, "unavailable"),
+];
+
+pub(crate) fn encode_cluster_metrics(overview: &ClusterOverview) -> String {
+    let registry = Registry::new_custom(Some("liveshard_cluster".into()), None)
+        .expect("the prefix is not empty");
+    let register_gauges = |name: &str, help: &str, labels: &[&str]| {
+        register_metric(&registry, IntGaugeVec::new(Opts::new(name, help), labels))
+    };
+    let set_gauge = |name: &str, help: &str, value: u64| {
+        register_metric(&registry, IntGauge::new(name, help)).set(value as i64);
+    };
+    let set_node_gauges = |name, help, find_value: fn(&NodeOverview) -> Option<u64>| {
+        let gauges = register_gauges(name, help, &["peer_id", "rack"]);
+        for node in &overview.nodes {
+            if let Some(value) = find_value(node) {
+                let labels = [&node.peer_id.to_string(), &node.rack];
+                gauges.with_label_values(&labels).set(value as i64);
+            }
+        }
+    };
+
+    set_gauge(
+        "has_metadata_leader",
+        "1 if a metadata leader confirmed its quorum",
+        overview.metadata_leader_id.is_some().into(),
+    );
+    set_gauge(
+        "placement_problems",
+        "Shards that need a replica that no node can take",
+        overview.placement_problems.len() as u64,
+    );
+
+    set_node_gauges(
+        "node_reachable",
+        "1 if the scraped node reaches the node",
+        |node| Some(node.is_reachable.into()),
+    );
+    set_node_gauges("node_draining", "1 if the node is draining", |node| {
+        Some(node.is_draining.into())
+    });
+    set_node_gauges(
+        "node_maintenance",
+        "1 if the node is in maintenance",
+        |node| Some(node.max_downtime_seconds.is_some().into()),
+    );
+    set_node_gauges("node_free_bytes", "Free disk space of the node", |node| {
+        node.free_bytes
+    });
+
+    let shards = register_gauges("shards", "Shards of all collections", &["health"]);
+    for (health, label) in SHARD_HEALTH_LABELS {
+        let matching = overview
+            .shards
+            .iter()
+            .filter(|shard| shard.health == health);
+        shards
+            .with_label_values(&[label])
+            .set(matching.count() as i64);
+    }
+
+    let transfers = register_gauges("transfers", "Unfinished transfers", &["stage"]);
+    for stage in ["queued", "running", "finishing", "aborting"] {
+        transfers.with_label_values(&[stage]).set(0);
+    }
+    let mut remaining_bytes = 0;
+    for transfer in &overview.transfers {
+        transfers.with_label_values(&[&transfer.stage]).inc();
+        if transfer.is_cancellable {
+            remaining_bytes += transfer
+                .plan
+                .total_bytes
+                .saturating_sub(transfer.staged_bytes);
+        }
+    }
+    set_gauge(
+        "transfer_remaining_bytes",
+        "Bytes that queued and running transfers have yet to copy",
+        remaining_bytes,
+    );
+    encode_registry(&registry)
+}

@@ -1,0 +1,76 @@
+//! The metrics of one node. A scrape reads only local state, so it works in any cluster state.
+
+use liveshard_model::MapVersion;
+use prometheus::{IntGauge, Opts, Registry};
+
+use super::{encode_registry, register_metric, request_metrics::RequestMetrics};
+
+/// The cluster as this node sees it.
+pub struct NodeStatus {
+    pub map_version: MapVersion,
+    pub replica_count: usize,
+    pub unreachable_peer_count: usize,
+}
+
+pub struct NodeMetrics {
+    registry: Registry,
+    pub(super) requests: RequestMetrics,
+    pub(crate) is_ready: IntGauge,
+    pub(crate) connection_count: IntGauge,
+    pub(crate) inflight_body_bytes: IntGauge,
+    map_version: IntGauge,
+    replica_count: IntGauge,
+    unreachable_peer_count: IntGauge,
+}
+
+impl NodeMetrics {
+    pub(crate) fn new() -> Self {
+        let registry = Registry::new();
+        #[cfg(target_os = "linux")]
+        registry
+            .register(Box::new(
+                prometheus::process_collector::ProcessCollector::for_self(),
+            ))
+            .expect("the registry is empty");
+        let build_info = Opts::new("liveshard_build_info", "Always 1")
+            .const_label("version", env!("CARGO_PKG_VERSION"));
+        register_metric(&registry, IntGauge::with_opts(build_info)).set(1);
+        let register_gauge = |name, help| register_metric(&registry, IntGauge::new(name, help));
+        Self {
+            requests: RequestMetrics::new(&registry),
+            is_ready: register_gauge("liveshard_ready", "1 if /readyz succeeds"),
+            connection_count: register_gauge(
+                "liveshard_client_connections",
+                "Open REST and gRPC connections",
+            ),
+            inflight_body_bytes: register_gauge(
+                "liveshard_inflight_body_bytes",
+                "Body size of all unanswered requests",
+            ),
+            map_version: register_gauge(
+                "liveshard_map_version",
+                "Version of this node's shard map",
+            ),
+            replica_count: register_gauge(
+                "liveshard_replicas",
+                "Replicas that the shard map assigns to this node",
+            ),
+            unreachable_peer_count: register_gauge(
+                "liveshard_unreachable_peers",
+                "Peers that this node cannot reach",
+            ),
+            registry,
+        }
+    }
+
+    pub fn set_status(&self, status: NodeStatus) {
+        self.map_version.set(status.map_version.0 as i64);
+        self.replica_count.set(status.replica_count as i64);
+        self.unreachable_peer_count
+            .set(status.unreachable_peer_count as i64);
+    }
+
+    pub(crate) fn encode_text(&self) -> String {
+        encode_registry(&self.registry)
+    }
+}

@@ -1,0 +1,201 @@
+//! Derives events and gauges from the node's shard map and failure detector.
+//!
+//! A node may skip map versions, so events are differences of states, not a complete history.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use liveshard_api::{Event, EventLevel, NodeStatus, Server};
+use liveshard_model::{CollectionId, NodeId, TransferId};
+use liveshard_node::Node;
+use liveshard_shard_map::{NodeState, ShardMap, Transfer, TransferOutcome, TransferStage};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Node(NodeId),
+    Collection(CollectionId),
+    Alias(String),
+    Transfer(TransferId),
+}
+
+struct SubjectState {
+    /// The ids of the subject, and its description as the message.
+    template: Event,
+    level: EventLevel,
+    state: String,
+}
+
+impl SubjectState {
+    fn new(template: Event, level: EventLevel, state: impl Into<String>) -> Self {
+        Self {
+            template,
+            level,
+            state: state.into(),
+        }
+    }
+
+    fn build_event(&self, level: EventLevel, state: &str) -> Event {
+        Event {
+            level,
+            message: format!("{} {state}", self.template.message),
+            ..self.template.clone()
+        }
+    }
+}
+
+type ClusterState = BTreeMap<Subject, SubjectState>;
+
+pub async fn monitor_cluster(node: Arc<Node>, server: Arc<Server>) {
+    let cluster = loop {
+        match node.get_cluster() {
+            Some(cluster) => break cluster,
+            None => tokio::time::sleep(crate::serve::READINESS_POLL_INTERVAL).await,
+        }
+    };
+    let mut maps = cluster.subscribe_map();
+    let (mut previous_inputs, mut previous_state) = (None, None);
+    loop {
+        let map = maps.borrow_and_update().clone();
+        let unreachable_ids: Vec<_> = (map.nodes.keys().copied())
+            .filter(|&node_id| !cluster.is_node_reachable(node_id))
+            .collect();
+        let inputs = Some((map.version, unreachable_ids.clone()));
+        if inputs != previous_inputs {
+            server.metrics.set_status(NodeStatus {
+                map_version: map.version,
+                replica_count: map.iter_node_members(cluster.get_node_id()).count(),
+                unreachable_peer_count: unreachable_ids.len(),
+            });
+            let state = describe_cluster(&map, &unreachable_ids);
+            for event in list_changes(previous_state.as_ref().unwrap_or(&state), &state) {
+                tracing::info!(
+                    map_version = map.version.0,
+                    peer_id = event.peer_id.map(|id| id.0),
+                    collection_name = event.collection_name,
+                    shard_id = event.shard_id.map(|id| id.0),
+                    transfer_id = event.transfer_id.map(|id| id.0),
+                    "{}",
+                    event.message
+                );
+                server.events.record_event(map.version, event);
+            }
+            (previous_inputs, previous_state) = (inputs, Some(state));
+        }
+        drop(map);
+        let _ = tokio::time::timeout(POLL_INTERVAL, maps.changed()).await;
+    }
+}
+
+fn list_changes(old_state: &ClusterState, new_state: &ClusterState) -> Vec<Event> {
+    let mut events = Vec::new();
+    for (subject, old) in old_state {
+        if !new_state.contains_key(subject) {
+            let state = match subject {
+                Subject::Node(_) => "left the cluster",
+                Subject::Collection(_) | Subject::Alias(_) => "was deleted",
+                Subject::Transfer(_) => "was retired",
+            };
+            events.push(old.build_event(EventLevel::Info, state));
+        }
+    }
+    for (subject, new) in new_state {
+        match (subject, old_state.get(subject)) {
+            // A new node is unreachable until its first heartbeat, which is not a failure.
+            (Subject::Node(_), None) => {
+                events.push(new.build_event(EventLevel::Info, "joined the cluster"))
+            }
+            (_, Some(old)) if old.state == new.state => {}
+            _ => events.push(new.build_event(new.level, &new.state)),
+        }
+    }
+    events
+}
+
+/// Quotes names with `Debug`, so that none can add a line to the text log.
+fn describe_cluster(map: &ShardMap, unreachable_ids: &[NodeId]) -> ClusterState {
+    let mut states = ClusterState::new();
+    for node in map.nodes.values() {
+        let state = describe_node(node, !unreachable_ids.contains(&node.id));
+        states.insert(Subject::Node(node.id), state);
+    }
+    let describe_name = |message, collection_name: &str, state: &str| {
+        let template = Event {
+            message,
+            collection_name: Some(collection_name.into()),
+            ..Event::default()
+        };
+        SubjectState::new(template, EventLevel::Info, state)
+    };
+    for (name, &collection_id) in &map.collection_names {
+        let state = describe_name(format!("collection {name:?}"), name, "was created");
+        states.insert(Subject::Collection(collection_id), state);
+    }
+    for alias in map.list_aliases() {
+        let (name, target) = (alias.alias_name, alias.collection_name);
+        let state = describe_name(
+            format!("alias {name:?}"),
+            &target,
+            &format!("refers to {target:?}"),
+        );
+        states.insert(Subject::Alias(name), state);
+    }
+    for transfer in map.iter_transfers() {
+        states.insert(
+            Subject::Transfer(transfer.id),
+            describe_transfer(map, transfer),
+        );
+    }
+    states
+}
+
+fn describe_node(node: &liveshard_shard_map::Node, is_reachable: bool) -> SubjectState {
+    let template = Event {
+        message: format!("peer {} in rack {:?}", node.id, node.location.rack),
+        peer_id: Some(node.id),
+        ..Event::default()
+    };
+    let mut subject = match is_reachable {
+        true => SubjectState::new(template, EventLevel::Info, "is reachable"),
+        false => SubjectState::new(template, EventLevel::Warning, "is unreachable"),
+    };
+    if node.state != NodeState::Active {
+        subject.state += " and draining";
+    }
+    if node.max_maintenance_downtime.is_some() {
+        subject.state += " and in maintenance";
+    }
+    subject
+}
+
+fn describe_transfer(map: &ShardMap, transfer: &Transfer) -> SubjectState {
+    let (id, shard_id) = (transfer.id, transfer.shard_key.shard_id);
+    let name = &map.collections[&transfer.shard_key.collection_id].name;
+    let mut message = format!("transfer {id} of {name:?} shard {shard_id}");
+    for (direction, replica) in [("from", transfer.removed), ("to", transfer.added)] {
+        if let Some(replica) = replica {
+            message += &format!(" {direction} peer {}", replica.node_id);
+        }
+    }
+    let template = Event {
+        message,
+        peer_id: transfer
+            .added
+            .or(transfer.removed)
+            .map(|replica| replica.node_id),
+        collection_name: Some(name.clone()),
+        shard_id: Some(shard_id),
+        transfer_id: Some(id),
+        ..Event::default()
+    };
+    let (level, state) = match &transfer.stage {
+        TransferStage::Running => (EventLevel::Info, "started".into()),
+        TransferStage::Finishing { outcome, .. } => match outcome {
+            TransferOutcome::Completed => (EventLevel::Info, "completed".into()),
+            TransferOutcome::Aborted { reason } => {
+                (EventLevel::Warning, format!("was aborted: {reason}"))
+            }
+        },
+    };
+    SubjectState::new(template, level, state)
+}

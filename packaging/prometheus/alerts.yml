@@ -1,0 +1,60 @@
+# Example rules for one cluster that is scraped as in docs/monitoring.md. Adjust the thresholds.
+groups:
+  - name: liveshard
+    rules:
+      - alert: LiveshardShardsUnavailable
+        expr: max(liveshard_cluster_shards{health="unavailable"}) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} shards have no reachable majority. Run `liveshard shards`."
+      - alert: LiveshardNoMetadataLeader
+        expr: absent(liveshard_cluster_has_metadata_leader == 1)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: No scraped node reports a metadata leader. Rebuilds cannot start without one.
+      - alert: LiveshardRequestsFailing
+        expr: >-
+          sum by (operation) (rate(liveshard_requests_total{outcome=~"refused|server_error"}[5m]))
+          / sum by (operation) (rate(liveshard_requests_total{operation!="other"}[5m])) > 0.01
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of {{ $labels.operation }} requests fail."
+      - alert: LiveshardSearchLatencyHigh
+        expr: >-
+          histogram_quantile(0.99, sum by (le) (
+            rate(liveshard_request_duration_seconds_bucket{operation="search"}[5m]))) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The search p99 is {{ $value | humanizeDuration }}.
+      - alert: LiveshardNodeUnreachable
+        expr: >-
+          max by (peer_id, rack) (
+            liveshard_cluster_node_reachable + liveshard_cluster_node_maintenance) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Peer {{ $labels.peer_id }} is unreachable and not in maintenance.
+      - alert: LiveshardShardsDegraded
+        expr: max(liveshard_cluster_shards{health="degraded"}) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} shards lack a replica. Run `liveshard transfers`."
+      - alert: LiveshardPlacementImpossible
+        expr: max(liveshard_cluster_placement_problems) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: No node can take a replica of {{ $value }} shards. Run `liveshard status`.
+      - alert: LiveshardDiskFilling
+        expr: >-
+          min by (peer_id, rack) (
+            predict_linear(liveshard_cluster_node_free_bytes[1h], 4 * 3600)) < 5 * 2 ^ 30
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: Peer {{ $labels.peer_id }} will have less than 5 GiB free within 4 hours.

@@ -1,0 +1,31 @@
+# Run with `promtool test rules`.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'liveshard_cluster_node_reachable{peer_id="1",rack="a"}', values: 0+0x10 }
+      - { series: 'liveshard_cluster_node_maintenance{peer_id="1",rack="a"}', values: 0+0x10 }
+      - { series: 'liveshard_cluster_node_reachable{peer_id="2",rack="a"}', values: 0+0x10 }
+      - { series: 'liveshard_cluster_node_maintenance{peer_id="2",rack="a"}', values: 1+0x10 }
+      - { series: liveshard_cluster_has_metadata_leader, values: 1+0x5 0+0x4 }
+      - { series: 'liveshard_requests_total{operation="write",outcome="ok"}', values: 0+90x10 }
+      - { series: 'liveshard_requests_total{operation="write",outcome="refused"}', values: 0+10x10 }
+      - { series: 'liveshard_requests_total{operation="other",outcome="refused"}', values: 0+10x10 }
+    alert_rule_test:
+      - alertname: LiveshardNodeUnreachable
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: warning, peer_id: "1", rack: a }
+            exp_annotations: { summary: Peer 1 is unreachable and not in maintenance. }
+      - alertname: LiveshardRequestsFailing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical, operation: write }
+            exp_annotations: { summary: 10% of write requests fail. }
+      - { alertname: LiveshardNoMetadataLeader, eval_time: 5m, exp_alerts: [] }
+      - alertname: LiveshardNoMetadataLeader
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No scraped node reports a metadata leader. Rebuilds cannot start without one.

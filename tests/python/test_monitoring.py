@@ -1,0 +1,136 @@
+"""Metrics, events, JSON logs and the OpenAPI document of a real cluster."""
+
+import json
+import re
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import httpx
+import jsonschema
+import openapi_spec_validator
+import pytest
+import yaml
+from dev_cluster import TIMEOUT_SECONDS, DevCluster
+
+REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+VECTOR_PARAMETERS = {"size": 2, "distance": "Dot"}
+
+
+@pytest.fixture(name="cluster", scope="module")
+def run_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[DevCluster]:
+    store_flag = f"--backup-store={tmp_path_factory.mktemp('backups')}"
+    cluster = DevCluster(tmp_path_factory.mktemp("cluster"), "--log-format=json", store_flag)
+    cluster.start_nodes()
+    yield cluster
+    cluster.stop_nodes()
+
+
+@pytest.fixture(name="http")
+def connect_http_client(cluster: DevCluster) -> Iterator[httpx.Client]:
+    with httpx.Client(
+        base_url=cluster.get_url(0), timeout=TIMEOUT_SECONDS, trust_env=False
+    ) as http:
+        yield http
+
+
+def wait_until(is_done: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not is_done():
+        assert time.monotonic() < deadline, f"the condition is false after {TIMEOUT_SECONDS} s"
+        time.sleep(0.1)
+
+
+def fetch_result(http: httpx.Client, path: str) -> dict | list:
+    return http.get(path).raise_for_status().json()["result"]
+
+
+def test_documented_metrics_are_the_served_ones(http: httpx.Client) -> None:
+    text = http.get("/metrics").text + http.get("/metrics/cluster").text
+    served_names = set(re.findall(r"# TYPE (liveshard_\w+)", text))
+    documented_names, alert_names = (
+        {
+            name.removesuffix("_bucket")
+            for name in re.findall(r"liveshard_\w+", (REPOSITORY_DIRECTORY / path).read_text())
+        }
+        for path in ["docs/monitoring.md", "packaging/prometheus/alerts.yml"]
+    )
+    assert documented_names == served_names
+    assert alert_names <= served_names
+    assert "liveshard_ready 1\n" in text
+    assert len(re.findall(r"liveshard_cluster_node_free_bytes\{.*\} [1-9]", text)) == 3
+
+
+def test_events_and_logs_name_the_shard_and_transfer(
+    cluster: DevCluster, http: httpx.Client
+) -> None:
+    body = {"vectors": VECTOR_PARAMETERS, "shard_number": 1, "replication_factor": 2}
+    http.put("/collections/moved", json=body).raise_for_status()
+    overview = fetch_result(http, "/cluster/overview")
+    [shard] = [shard for shard in overview["shards"] if shard["collection_name"] == "moved"]
+    source_id = shard["peer_ids"][0]
+    [target_id] = {node["peer_id"] for node in overview["nodes"]} - set(shard["peer_ids"])
+    move = {"shard_id": 0, "from_peer_id": source_id, "to_peer_id": target_id}
+    http.post("/collections/moved/cluster", json={"move_shard": move}).raise_for_status()
+
+    def list_transfer_events() -> list[dict]:
+        return [event for event in fetch_result(http, "/cluster/events") if event["transfer_id"]]
+
+    wait_until(lambda: any("retired" in event["message"] for event in list_transfer_events()))
+    event = list_transfer_events()[-1]
+    assert f'of "moved" shard 0 from peer {source_id} to peer {target_id}' in event["message"]
+    records = {
+        record["message"]: record
+        for path in cluster.data_directory.glob("*.log")
+        for record in map(json.loads, path.read_text().split("\n")[:-1])
+    }
+    expected_fields = {
+        "collection_name": "moved",
+        "shard_id": 0,
+        "transfer_id": event["transfer_id"],
+    }
+    staging_record = records["staged the checkpoint"]
+    for fields in [event, records[event["message"]], staging_record | staging_record["span"]]:
+        assert fields.items() >= expected_fields.items()
+    map_version = re.search(r"liveshard_map_version (\d+)", http.get("/metrics").text)[1]
+    assert int(map_version) >= event["map_version"]
+
+
+def test_responses_match_the_openapi_document(http: httpx.Client) -> None:
+    document = yaml.safe_load(http.get("/openapi.yaml").text)
+    openapi_spec_validator.validate(document)
+    components = document["components"]
+    # Clients must tolerate new fields, but the document must list all current ones.
+    for name, schema in components["schemas"].items():
+        if name != "PlannedTransfer":  # `Transfer` extends it.
+            schema["unevaluatedProperties"] = False
+
+    def validate_content(value: dict, description: dict) -> None:
+        schema = description["content"]["application/json"]["schema"]
+        jsonschema.validate(value, schema | {"components": components})
+
+    def check_request(
+        route: str, body: dict | None = None, status: str = "200", **parameters: object
+    ) -> dict:
+        method, path = route.split()
+        operation = document["paths"][path.split("?")[0]][method.lower()]
+        if body is not None:
+            validate_content(body, operation["requestBody"])
+        envelope = http.request(method, path.format(**parameters), json=body).json()
+        response_name = operation["responses"][status]["$ref"].split("/")[-1]
+        validate_content(envelope, components["responses"][response_name])
+        return envelope
+
+    http.put(
+        "/collections/source",
+        json={"vectors": VECTOR_PARAMETERS, "shard_number": 3, "replication_factor": 2},
+    ).raise_for_status()
+    backup = check_request("POST /collections/{name}/backups", name="source")["result"]["name"]
+    check_request("POST /backups/{backup}/verify", backup=backup)
+    check_request("POST /backups/{backup}/restore", {"collection_name": "copy"}, backup=backup)
+    for path in ["/backups", "/restores", "/cluster/events", "/cluster/overview"]:
+        assert check_request(f"GET {path}")["result"]
+    check_request("DELETE /backups/{backup}", backup=backup)
+    plan = check_request("POST /cluster/operations?dry_run=true", {"drain": {"peer_ids": [1]}})
+    assert plan["result"]["transfers"]
+    check_request("POST /cluster/metadata/recover", status="default")
