@@ -41,13 +41,29 @@ new vectors and payloads:
 The outlier did not recur in run 3, which listed the uploaded files, so its cause is inferred. Its
 extra 26 MB match the index files of two shards, and the merge policy let 500 new rows trigger the
 rewrite of all of them. A checkpoint now rewrites at most 8 times its new rows, until a table has
-more than 8 small files. Two runs do not prove the gain. A merge, a compaction or a new codebook
-between two backups can still exceed 10%.
+more than 8 small files. Two runs do not prove the gain, and
+[a longer series](#110-successive-increments) shows that single backups still exceed 10%.
 
 In runs 1 and 2, a further backup ran during upserts, deletes and searches (about 900 and 1,000
 points/s), with no failed request. The cluster was killed and its disks were deleted. Three new
 nodes restored it in 3.0 s and 3.9 s, already indexed. No write acknowledged before the backup was
 missing, and no deleted point returned. The new cluster's first backup uploaded 0.02%.
+
+## 110 successive increments
+
+`crates/storage/tests/storage/increments.rs` simulates one such shard at 1/10 scale, and counts the new
+bytes of each checkpoint after 1% of the points, chosen at random, were replaced.
+
+| Policy | Mean | Maximum | At 10% or more | Mean stored size |
+|---|---|---|---|---|
+| Deferred merges (kept) | 3.7% | 15.4% | 7, first the 26th | 7.97 MB |
+| Index files of at most 1/8 of the rows | 3.7% | 17.6% | 7 | 8.02 MB |
+| The same, and compaction of the worst extent when 1/6 of the log is dead | 3.2% | 10.9% | 1 | 8.20 MB |
+| The same, and record files from 2 MiB instead of 4 MiB | 3.2% | 10.2% | 1 | 8.21 MB |
+
+So the main cause is compaction, not index files: uniform updates take all extents to their garbage
+limit at about the same time. A limit on the whole log spreads that work, but retains more garbage.
+No variant met the target for every backup, so none was kept.
 
 ## Rebuilds from a backup
 

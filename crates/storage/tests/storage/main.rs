@@ -2,6 +2,7 @@
 
 mod files;
 mod harness;
+mod increments;
 mod maintenance;
 mod recovery;
 mod reference;
