@@ -44,6 +44,10 @@ These were found by the simulation tests.
 - Staged files took the last free bytes, and the manifest did not fit. `ENOSPC` became `Error::Internal`,
   so the files stayed, and the replica's restart waited for a WAL that had no space. It now becomes
   `Error::DiskFull`, which deletes them.
+- A full follower compared the leader's checkpoint with its own manifest, and refused to "grow", although
+  its directory also held outputs whose checkpoint had not fit. It now measures the directory.
+- A new codebook made the next checkpoint rewrite all postings beside the old ones. It never fit, and no
+  later checkpoint could start. After `ENOSPC`, a checkpoint now leaves new indexes to the next one.
 
 A run of three processes on 160 MiB file systems found one more: above the reserve, an idle replica kept
 the inputs of its last compactions, and the scrub did not see their outputs. Compaction now makes an idle

@@ -32,7 +32,7 @@ pub(crate) struct Installer {
     codebooks: Vec<Arc<StoredCodebook>>,
     /// Selects the source of the next manifest.
     attempt_count: usize,
-    /// By how much the latest manifest exceeds the running replica, if one was running.
+    /// By how much the latest manifest exceeds the files of the running replica, if one was running.
     growth_bytes: Option<u64>,
     failure_count: u32,
     /// When the sources became unavailable, and the staged byte count at that time.
@@ -93,14 +93,11 @@ impl Installer {
         let (checkpoint, manifest) =
             PeerCheckpoint::acquire_lease(context, source_id, self.target, min_log_index).await?;
         let (log_index, size_bytes) = (manifest.get_log_index(), manifest.get_size_bytes());
-        let local_bytes = (context.find_replica(self.target.shard_key)).map(|replica| {
-            replica
-                .get_store()
-                .get_checkpoint()
-                .get_manifest()
-                .get_size_bytes()
-        });
-        self.growth_bytes = local_bytes.map(|local_bytes| size_bytes.saturating_sub(local_bytes));
+        self.growth_bytes = None;
+        if context.find_replica(self.target.shard_key).is_some() {
+            let local_bytes = self.staging.measure_replica_bytes().await?;
+            self.growth_bytes = Some(size_bytes.saturating_sub(local_bytes));
+        }
         if context.storage.get_space_level() == SpaceLevel::Exhausted && self.growth_bytes > Some(0)
         {
             return Err(Error::DiskFull(format!(

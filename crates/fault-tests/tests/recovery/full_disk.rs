@@ -154,3 +154,34 @@ fn one_full_node_of_three_fails_no_request_and_catches_up() {
         finish_without_errors(&workload).await;
     });
 }
+
+#[test]
+fn outdated_replica_reclaims_the_files_that_its_manifest_does_not_list() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 3).await;
+        let hosts = list_replica_hosts(&cluster);
+        let replica_id = cluster.get_collection(NAME).shards[0].replicas[2].replica_id;
+        let machine = &hosts[2].machine;
+        simulation.get_network().isolate_nodes([machine]);
+        // The file represents compaction outputs whose checkpoint did not fit.
+        let (runtime, path) = (
+            machine.get_runtime(),
+            format!("replicas/{replica_id}/unlisted"),
+        );
+        let content = vec![0; CAPACITY_BYTES as usize].into();
+        runtime
+            .get_disk()
+            .write_atomically(path.as_ref(), content)
+            .await
+            .unwrap();
+        for batch_index in 0..20 {
+            fill_disk(&hosts[2]);
+            let first_key = FIRST_KEY + batch_index * BATCH_POINT_COUNT;
+            upsert_batch(&workload, &hosts[0], first_key).await.unwrap();
+            sleep(Duration::from_millis(500)).await;
+        }
+        simulation.get_network().heal_partitions();
+        workload.finish_and_check().await;
+    });
+}

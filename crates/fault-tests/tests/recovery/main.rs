@@ -15,10 +15,11 @@ const NAME: &str = "products";
 const STATIC_POINT_COUNT: u64 = 200;
 const STATIC_KEYS: Range<u64> = FIRST_STATIC_KEY..FIRST_STATIC_KEY + STATIC_POINT_COUNT;
 
-/// `SEED_COUNT` raises the number of seeds.
+/// `SEED_COUNT` raises the number of seeds, and `FIRST_SEED` selects others.
 fn run_seeds(test: impl AsyncFn(Simulation)) {
-    let seed_count = std::env::var("SEED_COUNT").map_or(2, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
+    let [first_seed, seed_count]: [u64; 2] = [("FIRST_SEED", 0), ("SEED_COUNT", 2)]
+        .map(|(name, default)| std::env::var(name).map_or(default, |text| text.parse().unwrap()));
+    for seed in first_seed..first_seed + seed_count {
         println!("seed {seed}");
         run_simulation(seed, &test);
     }

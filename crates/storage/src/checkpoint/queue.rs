@@ -14,7 +14,7 @@ const MAX_INTERVAL_COUNT: u64 = 4;
 /// An idle replica is checkpointed after this many times `StorageOptions::idle_delay`.
 const IDLE_DELAY_FACTOR: u32 = 10;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct RowChanges {
     /// Rows that were added, updated or removed.
     pub point_rows: RoaringBitmap,
@@ -33,6 +33,22 @@ pub(crate) struct CheckpointRequest {
     /// The differences between `view` and the preceding checkpoint.
     pub changes: RowChanges,
     pub waiters: Vec<oneshot::Sender<Arc<Checkpoint>>>,
+}
+
+impl CheckpointRequest {
+    /// Returns a copy without waiters, whose view lacks the field indexes of `changes.built_fields`.
+    pub fn omit_built_fields(&self) -> Self {
+        let mut view = View::clone(&self.view);
+        (view.field_indexes).retain(|(path, _)| !self.changes.built_fields.contains(&**path));
+        Self {
+            log_index: self.log_index,
+            replication_state: self.replication_state.clone(),
+            view: Arc::new(view),
+            layouts: self.layouts.clone(),
+            changes: self.changes.clone(),
+            waiters: Vec::new(),
+        }
+    }
 }
 
 pub(crate) struct CheckpointQueue {

@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
-use liveshard_model::{JsonPath, Result, SpaceLevel};
+use liveshard_model::{Error, JsonPath, Result, SpaceLevel};
 use roaring::RoaringBitmap;
 
 use super::{
     Checkpoint, MANIFEST_FILE_NAME, Manifest,
     manifest::{ExtentContent, LogEntry},
-    queue::CheckpointRequest,
-    row_table::{RowFile, RowTables, plan_tables},
+    queue::{CheckpointRequest, RowChanges},
+    row_table::{RowFile, RowTables, TableKey, plan_tables},
 };
 use crate::{
     maintenance::wait_before_retry,
@@ -50,12 +50,21 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
     }
 
     // The request holds the only record of its changed rows, so it is retried until it succeeds.
-    let request = Arc::new(request);
+    let (mut request, mut deferred_changes) = (Arc::new(request), None);
     let checkpoint = loop {
-        match write_checkpoint(replica, &request).await {
+        let error = match write_checkpoint(replica, &request, deferred_changes.as_mut()).await {
             Ok(checkpoint) => break Arc::new(checkpoint),
-            Err(error) => wait_before_retry(replica, &error).await,
+            Err(error) => error,
+        };
+        // Only a checkpoint frees files, so indexes that do not fit are left to the next one.
+        if let Error::DiskFull(_) = error {
+            request = Arc::new(request.omit_built_fields());
+            deferred_changes = Some(RowChanges {
+                built_fields: request.changes.built_fields.clone(),
+                ..RowChanges::default()
+            });
         }
+        wait_before_retry(replica, &error).await;
     };
     replica.checkpoint.store(checkpoint.clone());
     let has_garbage = checkpoint
@@ -65,6 +74,15 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
         .any(|file| file.is_collectible(true));
     replica
         .submit_update(move |state| {
+            if let Some(deferred) = deferred_changes {
+                // A pending request is the next checkpoint, and has already taken its changes.
+                let changes = match &mut state.checkpoints.request {
+                    Some(pending) => &mut pending.changes,
+                    None => &mut state.checkpoints.changes,
+                };
+                changes.vector_rows |= deferred.vector_rows;
+                changes.built_fields.extend(deferred.built_fields);
+            }
             state.checkpoints.is_running = false;
             state.checkpoints.has_collectible_rows = has_garbage;
         })
@@ -77,8 +95,9 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
 async fn write_checkpoint(
     replica: &Replica,
     request: &Arc<CheckpointRequest>,
+    deferred_changes: Option<&mut RowChanges>,
 ) -> Result<Checkpoint> {
-    let row_tables = write_row_tables(replica, request.clone()).await?;
+    let row_tables = write_row_tables(replica, request.clone(), deferred_changes).await?;
     let request = request.clone();
     let checkpoint = replica
         .run_in_background(move || assemble_checkpoint(&request, row_tables))
@@ -96,7 +115,12 @@ async fn write_checkpoint(
     Ok(checkpoint)
 }
 
-async fn write_row_tables(replica: &Replica, request: Arc<CheckpointRequest>) -> Result<RowTables> {
+/// With `deferred_changes`, adds the rows of new posting files to it instead of writing them.
+async fn write_row_tables(
+    replica: &Replica,
+    request: Arc<CheckpointRequest>,
+    mut deferred_changes: Option<&mut RowChanges>,
+) -> Result<RowTables> {
     let (view, previous) = (request.view.clone(), replica.checkpoint.load_full());
     let is_space_low = replica.context.get_space_level() >= SpaceLevel::Low;
     let max_file_rows = replica.get_options().max_row_file_rows;
@@ -113,6 +137,11 @@ async fn write_row_tables(replica: &Replica, request: Arc<CheckpointRequest>) ->
     for plan in replica.run_in_background(job).await {
         let mut files = plan.retained_files;
         for rows in plan.new_files {
+            if let (TableKey::Postings { .. }, Some(deferred)) = (&plan.key, &mut deferred_changes)
+            {
+                deferred.vector_rows |= rows;
+                continue;
+            }
             let (key, view) = (plan.key.clone(), view.clone());
             let (content, valid_rows) = replica
                 .run_in_background(move || (key.encode_file(&view, &rows), rows))

@@ -391,3 +391,46 @@ fn merge_planning_counts_the_buffer_that_a_running_merge_holds() {
         replica.check_content().await;
     });
 }
+
+#[test]
+fn checkpoint_defers_the_indexes_that_do_not_fit() {
+    for stays_full in [false, true] {
+        run_simulation(11, async |simulation| {
+            let mut replica = TestReplica::create(simulation.add_node("a")).await;
+            replica
+                .apply_write(Workload::new(11).generate_upsert(0..1000, None))
+                .await;
+            let manifest_bytes = replica
+                .take_final_checkpoint()
+                .await
+                .get_manifest_bytes()
+                .len() as u64;
+            let disk = replica.node.get_disk().clone();
+            disk.set_capacity(Some(disk.get_used_bytes() + 2 * manifest_bytes));
+            replica
+                .store
+                .set_index_targets(create_targets(Some(1), &[("price", FieldType::Integer)]));
+            wait_for_background_work().await;
+            replica.apply_write(create_deletion([1])).await;
+            timeout(Duration::from_secs(30), replica.start_checkpoint())
+                .await
+                .unwrap();
+            if !stays_full {
+                disk.set_capacity(None);
+                wait_for_background_work().await;
+            }
+            replica.node.cut_power();
+            disk.set_capacity(None);
+            replica.restart_node().await;
+            let statistics = replica.store.load_view().get_statistics();
+            let expected = if stays_full { (0, 0) } else { (2 * 999, 1) };
+            assert_eq!(
+                (
+                    statistics.indexed_vector_count,
+                    statistics.indexed_point_counts.len()
+                ),
+                expected
+            );
+        });
+    }
+}

@@ -77,6 +77,19 @@ impl Staging {
         Ok(disk.has_path(&self.directory).await? || disk.has_path(&self.replica_directory).await?)
     }
 
+    /// Includes the outputs of flushes and compactions that no manifest lists yet.
+    pub async fn measure_replica_bytes(&self) -> io::Result<u64> {
+        let (disk, mut size_bytes) = (self.runtime.get_disk(), 0);
+        for name in list_names(&self.runtime, &self.replica_directory).await? {
+            size_bytes += match disk.open_file(&self.replica_directory.join(name)).await {
+                // The running replica has renamed or deleted the file.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+                file => file?.get_len().await?,
+            };
+        }
+        Ok(size_bytes)
+    }
+
     /// Makes the directory contain exactly `files`. It reads from `source` only what neither an
     /// earlier attempt nor the replica directory provides. Cancel safe; the replica may be running.
     pub async fn stage_files(
