@@ -20,22 +20,28 @@ Report = dict[str, Any]
 RELEASE_DIRECTORY = Path(__file__).resolve().parent.parent / "target" / "release"
 COMMON_ARGUMENTS = (
     "--nodes=6 --shards=12 --points=600000 --cpus-per-node=1 --disk-mib-per-second=20 "
-    "--search-rate=500 --rebuild-timeout=10m --work-directory=/dev/shm"
+    "--search-rate=600 --steady-duration=20s --rebuild-timeout=10m --work-directory=/dev/shm"
 )
 RACK_REPLACEMENT = "--fault=drain --whole-rack --nodes=15 --racks=3 --spare-nodes=5 --shards=20"
 EVICTION = "--eviction-interval=10s --disk-mib-per-second=60"
+CONTROL = "--control --rebuild-delay=20s"
+LARGE_SHARDS = "--shards=2 --points=660000 --dimension=1536 --cpus-per-node=2 --search-rate=500"
 SCENARIOS = {
-    "control": "--control --rebuild-delay=30s",
     "kill": "",
-    "kill-2gb": "--shards=2 --points=660000 --dimension=1536 --cpus-per-node=2",
+    "kill-control": CONTROL,
+    "kill-2gb": LARGE_SHARDS,
     "kill-evicted": EVICTION,
+    "kill-evicted-control": f"{EVICTION} {CONTROL}",
+    "kill-fast-disk": f"{LARGE_SHARDS} --disk-mib-per-second=2000",
     "pause": "--fault=pause",
+    "pause-2gb": f"--fault=pause {LARGE_SHARDS}",
     "kill-rack": "--whole-rack --racks=3",
+    "kill-rack-control": f"--whole-rack --racks=3 {CONTROL}",
     "replace-rack": RACK_REPLACEMENT,
     "replace-rack-evicted": f"{RACK_REPLACEMENT} {EVICTION}",
     "snapshot-2gb": (
-        "--fault=restore-snapshot --nodes=4 --shards=1 --points=330000 --dimension=1536 "
-        "--cpus-per-node=2 --disk-mib-per-second=16"
+        f"--fault=restore-snapshot {LARGE_SHARDS} --nodes=4 --shards=1 --points=330000 "
+        "--disk-mib-per-second=16"
     ),
     "backup": "--fault=restore-backup",
     "kill-source": "--fault=drain --transfer-fault=kill-source",
