@@ -23,6 +23,15 @@ shared, heavily loaded machine and the dev profile. Seed numbers apply only to t
 
 `crates/fault-tests/tests/regressions.rs` has a scripted test for each of the first seven.
 
+Sweeps with the `simulation` profile, at about 0.4 CPU-seconds per seed, found these rarer ones. Each has a
+regression test.
+
+| Defect | Found by | Fix |
+| --- | --- | --- |
+| One disk error at startup kept a predecessor's files until the next restart. | Convergence | The error counts as a possible directory, and the reclaimer retries. |
+| A connection reset hit the probe with which an earlier incarnation recognizes its own address, so it exited as removed. | G8 | The probe is repeated. |
+| A join committed, and all voters restarted before the response. They waited for the new member's stamp verdict, and it waited for their quorum. | Convergence | A member answers a committed join from its own map. |
+
 ## An old disk that is detected late
 
 An old disk went undetected for 7 s, until a peer with a higher stamp heard from it. By then, its node held

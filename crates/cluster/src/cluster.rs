@@ -203,7 +203,15 @@ impl Cluster {
                 request.cluster_id
             )));
         }
-        self.submit_command(Command::JoinNode(request.join)).await?;
+        // A committed join completes without a quorum, because restarted voters may wait for the
+        // new member's stamp verdict before they form one (G8).
+        if self
+            .load_map()
+            .find_node_by_token(request.join.join_token)
+            .is_none()
+        {
+            self.submit_command(Command::JoinNode(request.join)).await?;
+        }
         Ok(self.load_map())
     }
 

@@ -31,12 +31,54 @@ pub(crate) async fn quarantine_files(runtime: &Runtime, predecessor_id: NodeId) 
 /// Deletes the quarantined files once no shard has a replica on a removed node.
 pub(crate) async fn reclaim_files(runtime: &Runtime, store: &MapStore) {
     let directory = Path::new(DIRECTORY);
-    if let Ok(true) = runtime.get_disk().has_path(directory).await {
+    // The reclaimer retries after a disk error, and ignores a missing path.
+    if runtime.get_disk().has_path(directory).await.unwrap_or(true) {
         wait_for_map(&mut store.subscribe_map(), |map| {
             (map.iter_shards().flat_map(|shard| shard.iter_members()))
                 .all(|member| !map.is_node_removed(member.node_id))
         })
         .await;
         runtime.get_reclaimer().enqueue_removal(directory.into());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Arc, time::Duration};
+
+    use liveshard_model::ClusterId;
+    use liveshard_shard_map::{JoinToken, NodeLocation, ShardMap};
+    use liveshard_simulator::{DiskOperation, run_simulation, wait_until};
+
+    use super::*;
+
+    #[test]
+    fn quarantined_files_are_deleted_after_a_disk_error_at_startup() {
+        run_simulation(1, async |simulation| {
+            let machine = simulation.add_node("host");
+            let (runtime, disk) = (machine.get_runtime(), machine.get_disk());
+            let path = Path::new("wal-stamps");
+            runtime
+                .get_disk()
+                .write_atomically(path, "content".into())
+                .await
+                .unwrap();
+            quarantine_files(&runtime, NodeId(7)).await.unwrap();
+            assert_eq!(disk.list_files(DIRECTORY).len(), 1);
+            let location = NodeLocation {
+                peer_address: "host:7000".into(),
+                rack: "rack".into(),
+            };
+            let map = Arc::new(ShardMap::new(ClusterId(1), JoinToken(1), location));
+            let store = MapStore::open_store(&runtime, map).await;
+
+            disk.set_failure_probability(DiskOperation::Metadata, 1.0);
+            reclaim_files(&runtime, &store).await;
+            disk.set_failure_probability(DiskOperation::Metadata, 0.0);
+            wait_until(Duration::from_secs(60), || {
+                disk.list_files(DIRECTORY).is_empty()
+            })
+            .await;
+        });
     }
 }

@@ -8,11 +8,13 @@ use tokio::time::sleep;
 
 use crate::{
     Cluster, Membership,
-    discovery::{Probe, ProbeResponse, probe_address},
+    discovery::{PROBE_INTERVAL, Probe, ProbeResponse, probe_address},
     identity::{Identity, Predecessor},
 };
 
 const MAP_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// One probe can fail because of a connection reset or a pause.
+const MAX_SUCCESSOR_PROBE_COUNT: usize = 20;
 
 impl Cluster {
     /// An old disk has no trace of the replicas that were created after it was copied, although
@@ -78,12 +80,19 @@ impl Membership {
     /// has then been rolled back to an earlier incarnation.
     pub(crate) async fn has_displaced_successor(&self) -> bool {
         let address = &self.options.location.peer_address;
-        (self.load_map().nodes.values()).any(|node| node.location.peer_address == *address)
-            && matches!(
-                probe_address(&self.transport, address, &Probe(None)).await,
-                Some(ProbeResponse::Member { announcement, .. })
-                    if announcement.node_id == self.node_id
-            )
+        if !(self.load_map().nodes.values()).any(|node| node.location.peer_address == *address) {
+            return false;
+        }
+        for _ in 0..MAX_SUCCESSOR_PROBE_COUNT {
+            match probe_address(&self.transport, address, &Probe(None)).await {
+                Some(ProbeResponse::Member { announcement, .. }) => {
+                    return announcement.node_id == self.node_id;
+                }
+                Some(_) => return false,
+                None => sleep(PROBE_INTERVAL).await,
+            }
+        }
+        false
     }
 
     /// Makes the next start join as a new incarnation.

@@ -44,6 +44,53 @@ fn disk_of_an_earlier_incarnation_rejoins_without_an_operator() {
 }
 
 #[test]
+fn disk_of_an_earlier_incarnation_rejoins_despite_connection_resets() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (host, network) = (cluster.get_host(1), simulation.get_network());
+        let image = host.machine.get_disk().save_image();
+        host.restart_with_empty_disk();
+        cluster.wait_for_convergence().await;
+
+        let replaced_id = host.get_node_id();
+        network.set_link_latency_ms(&host.machine, &host.machine, 10..=10);
+        restart_with_image(&host, &image);
+        for _ in 0..300 {
+            network.reset_connections(&host.machine, &host.machine);
+            sleep(Duration::from_millis(5)).await;
+        }
+        wait_until(RECOVERY_TIMEOUT, || host.find_node_id() > Some(replaced_id)).await;
+    });
+}
+
+#[test]
+fn committed_join_completes_without_a_metadata_quorum() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (members, joiner) = (cluster.list_hosts(), cluster.add_host());
+        for member in &members {
+            simulation.get_network().set_link_latency_ms(
+                &member.machine,
+                &joiner.machine,
+                100..=100,
+            );
+        }
+        joiner.restart_process();
+        wait_until(RECOVERY_TIMEOUT, || {
+            members[0].load_map().unwrap().nodes.len() == 4
+        })
+        .await;
+        assert_eq!(joiner.find_node_id(), None);
+
+        members[1..]
+            .iter()
+            .for_each(|member| member.machine.kill_process());
+        joiner.restart_process();
+        wait_until(RECOVERY_TIMEOUT, || joiner.find_node_id().is_some()).await;
+    });
+}
+
+#[test]
 fn disk_from_before_a_collection_does_not_found_its_shard_again() {
     run_simulation(1, async |simulation| {
         let (cluster, network) = (

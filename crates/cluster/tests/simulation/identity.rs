@@ -83,7 +83,8 @@ fn power_losses_during_a_join_add_one_node() {
         }
         drop(failpoint);
         joiner.restart_process();
-        assert_eq!(harness.wait_for_convergence().await.version.0, 5);
+        // The last attempt finds its join in the published map, and commits no command.
+        assert_eq!(harness.wait_for_convergence().await.version.0, 4);
         assert_eq!(joiner.get_node_id(), NodeId(2));
     });
 }
