@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
 use reqwest::Method;
 use serde::Deserialize;
 use serde_json::Value;
 
 use crate::COLLECTION_NAME;
+use crate::options::CollectionOptions;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -65,6 +67,21 @@ impl Placement {
 
     pub fn iter_replicas(&self) -> impl Iterator<Item = &Replica> {
         self.local_shards.iter().chain(&self.remote_shards)
+    }
+
+    pub fn count_missing_replicas(
+        &self,
+        collection: &CollectionOptions,
+        excluded_peer_ids: &[u64],
+    ) -> usize {
+        let active_counts = self
+            .iter_replicas()
+            .filter(|replica| replica.is_active() && !excluded_peer_ids.contains(&replica.peer_id))
+            .counts_by(|replica| replica.shard_id);
+        (0..collection.shard_count.get())
+            .map(|shard_id| active_counts.get(&shard_id).copied().unwrap_or(0))
+            .map(|count| collection.replication_factor.get().saturating_sub(count))
+            .sum()
     }
 
     pub fn count_peer_replicas(&self, peer_id: u64) -> usize {

@@ -16,7 +16,7 @@ use crate::client::Client;
 use crate::deployment::{Deployment, assign_cpus};
 use crate::ingest::{IngestReport, ingest_catalog, verify_catalog};
 use crate::load::{Load, Record, TrafficMix, Workload};
-use crate::options::CommonOptions;
+use crate::options::{CollectionOptions, CommonOptions};
 use crate::queries::QuerySet;
 use crate::requests::SearchEffort;
 use crate::statistics::WindowSummary;
@@ -303,11 +303,7 @@ fn prepare_workload(options: &CommonOptions, client: Client) -> Result<Arc<Workl
         traffic,
         ..
     } = options;
-    let point_count = collection.point_count.get();
-    let catalog = match &collection.dataset_directory {
-        Some(directory) => Catalog::from_dataset(directory, point_count)?,
-        None => Catalog::from_seed(collection.seed, point_count, collection.dimension.get()),
-    };
+    let catalog = open_catalog(collection)?;
     let queries = QuerySet::new(
         &catalog,
         QueryPurpose::Reporting,
@@ -315,4 +311,12 @@ fn prepare_workload(options: &CommonOptions, client: Client) -> Result<Arc<Workl
         traffic.limit.get(),
     )?;
     Ok(Arc::new(Workload::new(catalog, queries, client, traffic)?))
+}
+
+pub fn open_catalog(collection: &CollectionOptions) -> Result<Catalog> {
+    let point_count = collection.point_count.get();
+    Ok(match &collection.dataset_directory {
+        Some(directory) => Catalog::from_dataset(directory, point_count)?,
+        None => Catalog::from_seed(collection.seed, point_count, collection.dimension.get()),
+    })
 }

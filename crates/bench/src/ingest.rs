@@ -108,7 +108,7 @@ pub async fn wait_until_green(deployment: &Deployment) -> Result<Instant> {
     Ok(green_since.expect("the wait ends only when green"))
 }
 
-async fn create_collection(
+pub async fn create_collection(
     deployment: &Deployment,
     dimension: usize,
     options: &CommonOptions,
@@ -182,7 +182,9 @@ where
     T: Send + 'static,
     F: Future<Output = Result<T>> + Send + 'static,
 {
-    let batches = workload.catalog.split_ids(BATCH_BYTES);
+    let batches = workload
+        .partition
+        .select_items(workload.catalog.split_ids(BATCH_BYTES));
     let batch_count = batches.len();
     let mut results = futures::stream::iter(batches)
         .map(|ids| tokio::spawn(process_batch(workload.clone(), ids)))

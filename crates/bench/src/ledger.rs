@@ -1,7 +1,9 @@
 //! The record of all writes, from which the checker derives the versions that a read may return.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum WriteKind {
@@ -11,7 +13,7 @@ pub enum WriteKind {
 }
 
 /// A point after `version` writes. The default is the point as loaded.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PointState {
     pub version: u32,
     /// The version written by the latest upsert.
@@ -32,16 +34,30 @@ struct WriteEntry {
     acknowledged_at: Option<Instant>,
 }
 
-#[derive(Default)]
+/// A write for another client's ledger, with times relative to the clients' epoch.
+#[derive(Serialize, Deserialize)]
+pub struct ExportedWrite {
+    id: u64,
+    state: PointState,
+    sent_at: Duration,
+    acknowledged_at: Option<Duration>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
 struct PointHistory {
-    /// Entry `i` wrote version `i + 1`. Only the last entry can be unacknowledged.
+    /// The last acknowledged state before `entries`.
+    initial_state: PointState,
+    /// The state of a discarded entry that was never acknowledged. No entry can follow it.
+    unacknowledged_state: Option<PointState>,
+    /// Consecutive versions. Only the last entry can be unacknowledged.
+    #[serde(skip)]
     entries: Vec<WriteEntry>,
     /// Whether a request for this point may still take effect.
     has_pending_request: bool,
 }
 
 /// A point has at most one pending request, so the order of its versions is known.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Ledger {
     histories: BTreeMap<u64, PointHistory>,
 }
@@ -57,8 +73,7 @@ impl Ledger {
         let previous = history
             .entries
             .last()
-            .map(|entry| entry.state)
-            .unwrap_or_default();
+            .map_or(history.initial_state, |entry| entry.state);
         let kind = if previous.is_deleted {
             WriteKind::Upsert
         } else {
@@ -98,10 +113,10 @@ impl Ledger {
         id: u64,
         read_interval: &std::ops::Range<Instant>,
     ) -> Vec<PointState> {
-        let entries = self
-            .histories
-            .get(&id)
-            .map_or(&[][..], |history| &history.entries);
+        let Some(history) = self.histories.get(&id) else {
+            return vec![PointState::default()];
+        };
+        let entries = &history.entries;
         let oldest_version = entries.partition_point(|entry| {
             entry
                 .acknowledged_at
@@ -112,10 +127,61 @@ impl Ledger {
             .map(|version| {
                 version
                     .checked_sub(1)
-                    .map(|index| entries[index].state)
-                    .unwrap_or_default()
+                    .map_or(history.initial_state, |index| entries[index].state)
             })
+            .chain(history.unacknowledged_state)
             .collect()
+    }
+
+    /// Undoes `begin_write` for a write that the server refused without applying it.
+    pub fn cancel_write(&mut self, id: u64) {
+        let history = self.histories.get_mut(&id).expect("the write has begun");
+        history.entries.pop();
+        history.has_pending_request = false;
+    }
+
+    pub fn export_writes(&self, epoch: Instant) -> Vec<ExportedWrite> {
+        let writes = self.histories.iter().flat_map(|(&id, history)| {
+            history.entries.iter().map(move |entry| ExportedWrite {
+                id,
+                state: entry.state,
+                sent_at: entry.sent_at - epoch,
+                acknowledged_at: entry.acknowledged_at.map(|time| time - epoch),
+            })
+        });
+        writes.collect()
+    }
+
+    /// Adds writes to other clients' keys. Each interval is widened by `clock_error` on both sides.
+    pub fn import_writes(
+        &mut self,
+        writes: impl IntoIterator<Item = ExportedWrite>,
+        epoch: Instant,
+        clock_error: Duration,
+    ) {
+        for write in writes {
+            self.histories
+                .entry(write.id)
+                .or_default()
+                .entries
+                .push(WriteEntry {
+                    state: write.state,
+                    sent_at: epoch + write.sent_at - clock_error,
+                    acknowledged_at: write.acknowledged_at.map(|time| epoch + time + clock_error),
+                });
+        }
+    }
+
+    /// Keeps only what reads that start from now on may observe. Only that part is serialized.
+    pub fn discard_superseded_writes(&mut self) {
+        for history in self.histories.values_mut() {
+            for entry in std::mem::take(&mut history.entries) {
+                match entry.acknowledged_at {
+                    Some(_) => history.initial_state = entry.state,
+                    None => history.unacknowledged_state = Some(entry.state),
+                }
+            }
+        }
     }
 
     pub fn count_acknowledged_writes(&self) -> usize {
@@ -129,6 +195,28 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn imported_writes_allow_for_the_clock_error_and_survive_serialization() {
+        let (mut writer, mut reader, epoch) =
+            (Ledger::default(), Ledger::default(), Instant::now());
+        let to_instant = |milliseconds| epoch + Duration::from_millis(milliseconds);
+        writer.begin_write(7, WriteKind::Upsert, to_instant(10));
+        writer.acknowledge_write(7, to_instant(20), false);
+        writer.begin_write(7, WriteKind::Upsert, to_instant(40));
+        reader.import_writes(writer.export_writes(epoch), epoch, Duration::from_millis(2));
+        let list_versions = |ledger: &Ledger, time_ms| -> Vec<_> {
+            let states = ledger.list_allowed_states(7, &(to_instant(time_ms)..to_instant(time_ms)));
+            states.iter().map(|state| state.version).collect()
+        };
+        assert_eq!(list_versions(&reader, 7), [0]);
+        assert_eq!(list_versions(&reader, 9), [0, 1]);
+        assert_eq!(list_versions(&reader, 21), [0, 1]);
+        assert_eq!(list_versions(&reader, 23), [1]);
+        reader.discard_superseded_writes();
+        let restored = postcard::from_bytes(&postcard::to_stdvec(&reader).unwrap()).unwrap();
+        assert_eq!(list_versions(&restored, 50), [1, 2]);
+    }
 
     #[test]
     fn point_with_a_pending_or_retried_write_is_not_written_again() {

@@ -9,6 +9,7 @@ mod catalog;
 mod checker;
 mod client;
 mod deployment;
+mod distributed;
 mod ingest;
 mod ledger;
 mod load;
@@ -23,6 +24,7 @@ mod steady;
 mod tuning;
 
 pub use benchmark::{Report, run_scenario};
+pub use distributed::{DistributedOptions, DistributedReport, measure_distributed_load};
 pub use options::CommonOptions;
 pub use rebuild::{RebuildOptions, RebuildReport, measure_rebuild};
 pub use steady::{SteadyOptions, SteadyReport, measure_steady_state};

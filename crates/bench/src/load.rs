@@ -45,6 +45,22 @@ pub struct TrafficMix {
     pub effort: SearchEffort,
 }
 
+/// One client's part of the keys and of the bulk work.
+#[derive(Clone, Copy)]
+pub struct Partition {
+    pub index: u64,
+    pub count: u64,
+}
+
+impl Partition {
+    pub const ALL: Self = Self { index: 0, count: 1 };
+
+    pub fn select_items<T>(self, items: Vec<T>) -> Vec<T> {
+        let items = items.into_iter().skip(self.index as usize);
+        items.step_by(self.count as usize).collect()
+    }
+}
+
 /// The data, the connections and the write history of one benchmark.
 pub struct Workload {
     pub catalog: Catalog,
@@ -52,6 +68,7 @@ pub struct Workload {
     pub client: Client,
     pub requests: RequestBuilder,
     pub ledger: RwLock<Ledger>,
+    pub partition: Partition,
     request_timeout: Duration,
     query_ranks: Zipf<f64>,
     key_ranks: Zipf<f64>,
@@ -78,6 +95,7 @@ impl Workload {
             request_timeout: options.request_timeout,
             requests: RequestBuilder::new(options.is_strongly_consistent),
             ledger: RwLock::default(),
+            partition: Partition::ALL,
             catalog,
             queries,
             client,
@@ -106,6 +124,9 @@ impl Workload {
             let permuted_id =
                 (rank as u128 * ID_STRIDE % u128::from(self.catalog.point_count)) as u64;
             let id = self.hot_ids.get(rank).copied().unwrap_or(permuted_id);
+            if id % self.partition.count != self.partition.index {
+                return None;
+            }
             self.ledger.write().begin_write(id, kind, Instant::now())
         })
     }
@@ -165,6 +186,11 @@ impl Workload {
             self.ledger
                 .write()
                 .acknowledge_write(write.id, sample.finished_at, reply.is_retried);
+        } else if let (Some(write), Err(status)) = (write, &reply.result)
+            && status.code() == tonic::Code::ResourceExhausted
+            && !reply.is_retried
+        {
+            self.ledger.write().cancel_write(write.id);
         }
         Record {
             sample,

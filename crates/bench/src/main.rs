@@ -2,7 +2,8 @@
 
 use clap::Parser;
 use liveshard_bench::{
-    RebuildOptions, SteadyOptions, measure_rebuild, measure_steady_state, run_scenario,
+    DistributedOptions, RebuildOptions, SteadyOptions, measure_distributed_load, measure_rebuild,
+    measure_steady_state, run_scenario,
 };
 
 #[global_allocator]
@@ -15,12 +16,17 @@ enum Scenario {
     Steady(SteadyOptions),
     /// Kill a node under load and measure until redundancy is restored
     Rebuild(RebuildOptions),
+    /// Send load from several machines to a running cluster, while something else injects faults
+    Distributed(DistributedOptions),
 }
 
 fn main() -> anyhow::Result<()> {
     match Scenario::parse() {
         Scenario::Steady(options) => {
             run_scenario(&options.common, measure_steady_state(&options)).map(drop)
+        }
+        Scenario::Distributed(options) => {
+            run_scenario(&options.common, measure_distributed_load(&options)).map(drop)
         }
         Scenario::Rebuild(options) => {
             run_scenario(&options.common, measure_rebuild(&options)).map(drop)

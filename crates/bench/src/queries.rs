@@ -6,10 +6,12 @@ use itertools::Itertools;
 use ndarray::{Array2, ArrayView1};
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use crate::catalog::{
     Catalog, FilterKind, Product, ProductFilter, QueryPurpose, Stream, create_rng,
 };
+use crate::load::Partition;
 
 /// Neighbors kept per requested result. The surplus replaces neighbors that writes remove.
 const NEIGHBORS_PER_RESULT: usize = 3;
@@ -24,6 +26,7 @@ pub struct QueryKey {
     pub limit: usize,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Neighbor {
     pub id: u64,
     pub score: f32,
@@ -58,6 +61,7 @@ impl FilteredQuery {
 
 /// Each query vector with one filter of each kind.
 pub struct QuerySet {
+    neighbor_count: usize,
     vectors: Array2<f32>,
     /// Indexed by row, then by `FilterKind`.
     queries: Vec<Vec<FilteredQuery>>,
@@ -71,48 +75,68 @@ impl QuerySet {
         row_count: usize,
         limit: usize,
     ) -> Result<Self> {
-        let vectors = catalog.load_queries(purpose, row_count)?;
+        let mut queries = Self::from_catalog(catalog, purpose, row_count, limit)?;
+        queries.score_points(catalog, Partition::ALL);
+        Ok(queries)
+    }
+
+    /// Returns queries that have no neighbors yet.
+    pub fn from_catalog(
+        catalog: &Catalog,
+        purpose: QueryPurpose,
+        row_count: usize,
+        limit: usize,
+    ) -> Result<Self> {
         let rng = &mut create_rng(Stream::Filters, &[purpose as u64]);
         let mut create_query = |&kind| FilteredQuery {
             filter: ProductFilter::new(kind, rng),
             neighbors: Vec::new(),
         };
-        let queries: Vec<Mutex<Vec<_>>> = (0..row_count)
-            .map(|_| {
-                Mutex::new(
-                    FilterKind::value_variants()
-                        .iter()
-                        .map(&mut create_query)
-                        .collect(),
-                )
-            })
-            .collect();
-
-        let neighbor_count = LARGE_LIMIT.max(limit * NEIGHBORS_PER_RESULT);
-        catalog
-            .split_ids(BLOCK_BYTES)
-            .into_par_iter()
-            .for_each(|ids| {
-                let products = ids.clone().map(|id| Product::new(id, 0)).collect_vec();
-                let points = catalog.build_matrix(products.len(), |row| {
-                    catalog.generate_vector(ids.start + row as u64, 0)
-                });
-                let scores = vectors.dot(&points.t());
-                for (scores, queries) in
-                    scores.as_standard_layout().rows().into_iter().zip(&queries)
-                {
-                    let scores = scores
-                        .as_slice()
-                        .expect("rows in standard layout are contiguous");
-                    for query in queries.lock().iter_mut() {
-                        query.add_block(ids.start, scores, &products, neighbor_count);
-                    }
-                }
-            });
+        let kinds = FilterKind::value_variants();
         Ok(Self {
-            vectors,
-            queries: queries.into_iter().map(Mutex::into_inner).collect(),
+            neighbor_count: LARGE_LIMIT.max(limit * NEIGHBORS_PER_RESULT),
+            vectors: catalog.load_queries(purpose, row_count)?,
+            queries: (0..row_count)
+                .map(|_| kinds.iter().map(&mut create_query).collect())
+                .collect(),
         })
+    }
+
+    /// Adds the points of `partition` to the neighbors.
+    pub fn score_points(&mut self, catalog: &Catalog, partition: Partition) {
+        let queries = self.queries.iter_mut().map(Mutex::new).collect_vec();
+        let blocks = partition.select_items(catalog.split_ids(BLOCK_BYTES));
+        blocks.into_par_iter().for_each(|ids| {
+            let products = ids.clone().map(|id| Product::new(id, 0)).collect_vec();
+            let points = catalog.build_matrix(products.len(), |row| {
+                catalog.generate_vector(ids.start + row as u64, 0)
+            });
+            let scores = self.vectors.dot(&points.t());
+            for (scores, queries) in scores.as_standard_layout().rows().into_iter().zip(&queries) {
+                let scores = scores
+                    .as_slice()
+                    .expect("rows in standard layout are contiguous");
+                for query in queries.lock().iter_mut() {
+                    query.add_block(ids.start, scores, &products, self.neighbor_count);
+                }
+            }
+        });
+    }
+
+    pub fn list_neighbors(&self) -> Vec<Vec<Neighbor>> {
+        let queries = self.queries.iter().flatten();
+        queries.map(|query| query.neighbors.clone()).collect()
+    }
+
+    /// Replaces the neighbors with the best of several `list_neighbors` results over disjoint points.
+    pub fn merge_neighbors(&mut self, mut parts: Vec<Vec<Vec<Neighbor>>>) {
+        for (index, query) in self.queries.iter_mut().flatten().enumerate() {
+            query.neighbors = (parts.iter_mut())
+                .map(|part| std::mem::take(&mut part[index]))
+                .kmerge_by(|left, right| left.score > right.score)
+                .take(self.neighbor_count)
+                .collect();
+        }
     }
 
     pub fn get_row_count(&self) -> usize {

@@ -6,11 +6,11 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::client::Reply;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Operation {
     Search,
     Write,
@@ -25,7 +25,42 @@ pub struct Sample {
     pub error: Option<tonic::Status>,
 }
 
+/// A [`Sample`] for another client.
+#[derive(Serialize, Deserialize)]
+pub struct ExportedSample {
+    operation: Operation,
+    /// When it was scheduled, sent and finished, relative to the clients' epoch.
+    times_us: [u64; 3],
+    is_retried: bool,
+    error: Option<(i32, String)>,
+}
+
 impl Sample {
+    pub fn to_exported(&self, epoch: Instant) -> ExportedSample {
+        ExportedSample {
+            operation: self.operation,
+            times_us: [self.scheduled_at, self.sent_at, self.finished_at]
+                .map(|time| (time - epoch).as_micros() as u64),
+            is_retried: self.is_retried,
+            error: (self.error.as_ref())
+                .map(|status| (status.code().into(), status.message().into())),
+        }
+    }
+
+    pub fn from_exported(sample: ExportedSample, epoch: Instant) -> Self {
+        let [scheduled_at, sent_at, finished_at] = sample
+            .times_us
+            .map(|time_us| epoch + Duration::from_micros(time_us));
+        Self {
+            operation: sample.operation,
+            scheduled_at,
+            sent_at,
+            finished_at,
+            is_retried: sample.is_retried,
+            error: (sample.error).map(|(code, message)| tonic::Status::new(code.into(), message)),
+        }
+    }
+
     pub fn from_reply<T>(
         operation: Operation,
         scheduled_at: Instant,
@@ -90,6 +125,9 @@ pub struct LatencySummary {
     pub p99_ms: f64,
     pub p999_ms: f64,
     pub max_ms: f64,
+    /// The time until the response, separately for successful and for failed requests.
+    pub success_p99_ms: f64,
+    pub failure_p99_ms: f64,
 }
 
 impl LatencySummary {
@@ -98,7 +136,17 @@ impl LatencySummary {
             samples.iter().map(|sample| sample.get_latency_ms()),
             [500, 990, 999, 1000],
         );
+        let [success_p99_ms, failure_p99_ms] = [false, true].map(|is_failure| {
+            let selected = samples
+                .iter()
+                .filter(|sample| sample.error.is_some() == is_failure);
+            let times_ms =
+                selected.map(|sample| to_milliseconds(sample.finished_at - sample.scheduled_at));
+            compute_percentiles(times_ms, [990])[0]
+        });
         Self {
+            success_p99_ms,
+            failure_p99_ms,
             request_count: samples.len(),
             error_count: samples
                 .iter()

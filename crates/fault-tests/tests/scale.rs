@@ -24,10 +24,7 @@ fn cluster_of_60_nodes_repairs_a_lost_rack() {
 #[test]
 #[ignore = "needs many gigabytes and minutes; run it with --release --nocapture"]
 fn cluster_of_1000_nodes_repairs_a_lost_rack() {
-    repair_lost_rack(
-        std::env::var("N").map_or(1000, |n| n.parse().unwrap()),
-        1024,
-    );
+    repair_lost_rack(1000, 1024);
 }
 
 fn repair_lost_rack(host_count: usize, shard_count: u32) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::FutureExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
@@ -67,6 +67,7 @@ impl CollectionChanger {
     async fn apply_change(&self, change_index: usize) -> Result<Duration> {
         let live_admins = self.live_admins.lock().await;
         let admins = live_admins.values().collect_vec();
+        ensure!(!admins.is_empty(), "no node is reachable");
         let (started_at, value) = (Instant::now(), FIRST_CHANGED_VALUE + change_index as u64);
         admins[change_index % admins.len()]
             .set_optimizer_parameter(CHANGED_PARAMETER, value)

@@ -1,7 +1,7 @@
 //! The `rebuild` scenario: a fault or an operation under load, measured until the cluster has
 //! full redundancy again.
 
-mod changes;
+pub(crate) mod changes;
 mod faults;
 mod monitor;
 mod options;

@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use super::changes::CollectionChanger;
 use super::options::{RebuildOptions, TransferFault};
-use crate::admin::{AdminClient, Placement, Transfer};
+use crate::admin::{AdminClient, Transfer};
 use crate::deployment::{Deployment, POLL_INTERVAL};
 use crate::options::System;
 use crate::qdrant;
@@ -147,7 +147,8 @@ impl<'a> RebuildMonitor<'a> {
             }
         }
 
-        let missing_count = self.count_missing_replicas(&placement);
+        let missing_count =
+            placement.count_missing_replicas(&common.collection, &self.excluded_peer_ids);
         let progress = transfers.iter().find_map(|transfer| {
             Some(format!(
                 " (shard {}: {})",
@@ -170,24 +171,6 @@ impl<'a> RebuildMonitor<'a> {
             .await?;
         }
         Ok(missing_count == 0 && transfers.is_empty())
-    }
-
-    fn count_missing_replicas(&self, placement: &Placement) -> usize {
-        let collection = &self.options.common.collection;
-        let active_counts = placement
-            .iter_replicas()
-            .filter(|replica| {
-                replica.is_active() && !self.excluded_peer_ids.contains(&replica.peer_id)
-            })
-            .counts_by(|replica| replica.shard_id);
-        (0..collection.shard_count.get())
-            .map(|shard_id| {
-                collection
-                    .replication_factor
-                    .get()
-                    .saturating_sub(*active_counts.get(&shard_id).unwrap_or(&0))
-            })
-            .sum()
     }
 
     fn record_transfers(
