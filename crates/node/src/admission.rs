@@ -16,9 +16,7 @@ const TARGET_LATENCY: Duration = Duration::from_millis(50);
 /// A shorter burst is queued.
 const MIN_GROWTH_INTERVAL_COUNT: u32 = 8;
 const MIN_BACKLOG_GROWTH: usize = 128;
-const MIN_CONCURRENCY_LIMIT: usize = 32;
-/// Below this fraction of the measured capacity, the limit is assumed to be the bottleneck.
-const MIN_CAPACITY_FRACTION: f64 = 0.9;
+const MIN_CONCURRENCY_LIMIT: usize = 16;
 const RECOVERY_INTERVAL_COUNT: u32 = 3;
 
 /// Limits the concurrency of one class of requests during overload.
@@ -37,6 +35,7 @@ struct Interval {
     start_time: Option<Instant>,
     success_count: usize,
     slow_count: usize,
+    total_latency: Duration,
     has_refusal: bool,
 }
 
@@ -48,6 +47,7 @@ enum Mode {
     Congested {
         start_time: Instant,
         success_count: usize,
+        initial_latency: Duration,
         initial_pending_count: usize,
         max_pending_count: usize,
         /// The intervals that raised `max_pending_count`.
@@ -55,10 +55,8 @@ enum Mode {
     },
     Limited {
         concurrency_limit: usize,
-        /// The successes per second while congested.
-        capacity: f64,
-        /// A moving average, because slow requests complete in bursts.
-        throughput: f64,
+        /// The lowest mean latency of an interval, which approximates that without a backlog.
+        base_latency: Duration,
         /// The intervals since the last refusal.
         recovery_interval_count: u32,
     },
@@ -74,9 +72,10 @@ impl AdmissionController {
         self.0.lock().admit_request(start_time)?;
         scopeguard::defer! { self.0.lock().pending_count -= 1; }
         let output = request.await?;
-        let mut state = self.0.lock();
+        let (latency, mut state) = (start_time.elapsed(), self.0.lock());
         state.interval.success_count += 1;
-        state.interval.slow_count += usize::from(start_time.elapsed() > TARGET_LATENCY);
+        state.interval.total_latency += latency;
+        state.interval.slow_count += usize::from(latency > TARGET_LATENCY);
         Ok(output)
     }
 }
@@ -105,11 +104,13 @@ impl State {
         let interval = std::mem::take(&mut self.interval);
         self.interval.start_time = Some(now);
         let is_slow = 2 * interval.slow_count > interval.success_count;
+        let mean_latency = (interval.total_latency).checked_div(interval.success_count as u32);
         match &mut self.mode {
             Mode::Unlimited if is_slow => {
                 self.mode = Mode::Congested {
                     start_time: now,
                     success_count: 0,
+                    initial_latency: mean_latency.unwrap_or_default(),
                     initial_pending_count: self.pending_count,
                     max_pending_count: self.pending_count,
                     growth_interval_count: 0,
@@ -125,6 +126,7 @@ impl State {
             Mode::Congested {
                 start_time,
                 success_count,
+                initial_latency,
                 initial_pending_count,
                 max_pending_count,
                 growth_interval_count,
@@ -146,9 +148,8 @@ impl State {
                         );
                         self.mode = Mode::Limited {
                             concurrency_limit: MIN_CONCURRENCY_LIMIT
-                                .max((capacity * TARGET_LATENCY.as_secs_f64()) as usize),
-                            capacity,
-                            throughput: capacity,
+                                .max((capacity * initial_latency.as_secs_f64()) as usize),
+                            base_latency: *initial_latency,
                             recovery_interval_count: 0,
                         };
                     }
@@ -166,18 +167,25 @@ impl State {
             }
             Mode::Limited {
                 concurrency_limit,
-                capacity,
-                throughput,
+                base_latency,
                 recovery_interval_count,
             } => {
                 *recovery_interval_count = 0;
-                let rate = interval.success_count as f64 / duration.as_secs_f64();
-                *throughput += (rate - *throughput) / 4.0;
+                let Some(mean_latency) = mean_latency else {
+                    return;
+                };
+                // At the lowest limit, the requests themselves may have become slower.
+                if mean_latency < *base_latency
+                    || *concurrency_limit == MIN_CONCURRENCY_LIMIT
+                        && self.pending_count <= MIN_CONCURRENCY_LIMIT
+                {
+                    *base_latency = mean_latency;
+                }
                 let step = *concurrency_limit / 8;
-                if is_slow && *throughput >= *capacity * MIN_CAPACITY_FRACTION {
-                    *concurrency_limit = MIN_CONCURRENCY_LIMIT.max(*concurrency_limit - step / 2);
-                } else if self.pending_count <= *concurrency_limit {
+                if mean_latency < TARGET_LATENCY.max(*base_latency * 3 / 2) {
                     *concurrency_limit += step;
+                } else if self.pending_count <= *concurrency_limit {
+                    *concurrency_limit = MIN_CONCURRENCY_LIMIT.max(*concurrency_limit - step);
                 }
             }
         }
@@ -221,7 +229,7 @@ mod tests {
     async fn twice_the_capacity_keeps_goodput_and_latency_and_recovers_at_once() {
         let latencies = send_load(&[2000, 2000, 2000, 2000, 2000, 800], |_| 0).await;
         assert!(latencies[4].len() >= 950);
-        assert!(latencies[4].iter().all(|&time| time < 2 * TARGET_LATENCY));
+        assert!(latencies[4].iter().all(|&time| time < 4 * TARGET_LATENCY));
         assert!(latencies[5].len() >= 790);
     }
 

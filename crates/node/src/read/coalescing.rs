@@ -21,14 +21,12 @@ use tokio::{
     time::timeout,
 };
 
-use super::search::search_all_shards;
+use super::{fan_out::WIDE_READ_NODE_COUNT, search::search_all_shards};
 use crate::{
     context::Context,
     target::{Target, TargetError, TargetResult},
 };
 
-/// With fewer nodes per search, messages are a small part of its cost.
-const MIN_COVER_NODE_COUNT: usize = 8;
 const MAX_DELAY: Duration = Duration::from_millis(10);
 const MAX_FOLLOWER_COUNT: usize = 31;
 /// A batch ends with its slowest search, so expensive searches run alone.
@@ -125,7 +123,7 @@ fn is_coalescible(context: &Context, target: &Target, request: &SearchRequest) -
     let config = &target.collection.config;
     let node_count = context.cluster.load_map().nodes.len();
     let cover_node_count = node_count / config.replication_factor as usize;
-    cover_node_count.min(config.shard_count as usize) >= MIN_COVER_NODE_COUNT
+    cover_node_count.min(config.shard_count as usize) >= WIDE_READ_NODE_COUNT
         && request.limit <= MAX_LIMIT
         && matches!(
             request.effort,

@@ -10,6 +10,11 @@ use tokio::time::Instant;
 
 /// How long a node is the last choice after it failed a read or lost to a hedge.
 const PENALTY_DURATION: Duration = Duration::from_millis(20);
+/// A response is an outlier above this multiple of the mean latency, and `MIN_HEDGE_DELAY`.
+const OUTLIER_FACTOR: f64 = 1.5;
+/// The penalty for an outlier, as a multiple of its latency.
+const OUTLIER_PENALTY_FACTOR: f64 = 20.0;
+const MAX_PENALTY_DURATION: Duration = Duration::from_secs(2);
 /// A local read needs no round trip, so it is chosen unless it has this many more pending reads.
 const REMOTE_COST: u32 = 8;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(3);
@@ -140,6 +145,16 @@ impl ReadRouter {
             .entry(node_id)
             .or_default()
             .penalty_end_time = Some(Instant::now() + PENALTY_DURATION);
+    }
+
+    /// Avoids `node_id` for a while if `latency` is far above the mean.
+    pub(super) fn penalize_outlier(&self, node_id: NodeId, latency: Duration) {
+        let mut state = self.state.lock();
+        if latency > MIN_HEDGE_DELAY.max(state.mean_latency.mul_f64(OUTLIER_FACTOR)) {
+            let duration = MAX_PENALTY_DURATION.min(latency.mul_f64(OUTLIER_PENALTY_FACTOR));
+            state.loads.entry(node_id).or_default().penalty_end_time =
+                Some(Instant::now() + duration);
+        }
     }
 
     /// Records a successful attempt of a hedged operation.

@@ -19,6 +19,7 @@ use crate::{
 
 /// The number of tasks over which a node spreads one batch of searches.
 const MAX_BATCH_TASKS: usize = 8;
+const COALESCED_SEARCHES_PER_TASK: usize = 4;
 /// A node with a larger share of the shards would save too little by a lower limit.
 const MAX_REDUCED_SHARE: f64 = 0.3;
 const MAX_REPETITION_PROBABILITY: f64 = 0.004;
@@ -129,7 +130,10 @@ impl ReadOperation for Search {
             ]);
         }
         let result_size = Arc::<ResultSize>::default();
-        let chunks = (self.requests).chunks(self.requests.len().div_ceil(MAX_BATCH_TASKS));
+        let chunks = self.requests.chunks(match self.is_coalesced {
+            true => COALESCED_SEARCHES_PER_TASK,
+            false => self.requests.len().div_ceil(MAX_BATCH_TASKS),
+        });
         let tasks = chunks.map(|requests| {
             let (task_runtime, views) = (runtime.clone(), views.clone());
             let (requests, result_size) = (requests.to_vec(), result_size.clone());
