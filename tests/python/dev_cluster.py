@@ -14,7 +14,7 @@ from qdrant_client import QdrantClient
 NODE_COUNT = 3
 PORTS_PER_NODE = 10
 TIMEOUT_SECONDS = 120
-DEFAULT_BINARY_PATH = Path(__file__).parents[2] / "target/debug/liveshard"
+DEFAULT_BINARY_PATH = Path(__file__).resolve().parents[2] / "target/debug/liveshard"
 
 
 def find_base_port() -> int:

@@ -58,7 +58,8 @@ def test_documented_metrics_are_the_served_ones(http: httpx.Client) -> None:
     assert documented_names == served_names
     assert alert_names <= served_names
     assert "liveshard_ready 1\n" in text
-    assert len(re.findall(r"liveshard_cluster_node_free_bytes\{.*\} [1-9]", text)) == 3
+    pattern = re.compile(r"liveshard_cluster_node_free_bytes\{.*\} [1-9]")
+    wait_until(lambda: len(pattern.findall(http.get("/metrics/cluster").text)) == 3)
 
 
 def test_events_and_logs_name_the_shard_and_transfer(
