@@ -31,6 +31,7 @@ regression test.
 | One disk error at startup kept a predecessor's files until the next restart. | Convergence | The error counts as a possible directory, and the reclaimer retries. |
 | A connection reset hit the probe with which an earlier incarnation recognizes its own address, so it exited as removed. | G8 | The probe is repeated. |
 | A join committed, and all voters restarted before the response. They waited for the new member's stamp verdict, and it waited for their quorum. | Convergence | A member answers a committed join from its own map. |
+| After one read error, a metadata voter only tried to fetch its checkpoint from a leader, which could not be elected without it. | Convergence | It also keeps reading the file. |
 
 ## An old disk that is detected late
 

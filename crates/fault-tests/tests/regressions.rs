@@ -91,6 +91,36 @@ fn committed_join_completes_without_a_metadata_quorum() {
 }
 
 #[test]
+fn metadata_voter_starts_without_a_leader_after_a_transient_read_error() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 1).await;
+        let (host, path) = (cluster.get_host(0), Path::new("metadata/checkpoint"));
+        let (runtime, saved_path) = (host.machine.restart_process(), Path::new("saved"));
+        runtime
+            .get_disk()
+            .rename_path(path, saved_path)
+            .await
+            .unwrap();
+        runtime
+            .get_disk()
+            .write_atomically(path, "unreadable".into())
+            .await
+            .unwrap();
+        host.restart_process();
+        sleep(Duration::from_secs(5)).await;
+
+        let runtime = host.machine.get_runtime();
+        runtime
+            .get_disk()
+            .rename_path(saved_path, path)
+            .await
+            .unwrap();
+        Workload::create_collection(&cluster, NAME, 1, 1).await;
+        cluster.wait_for_convergence().await;
+    });
+}
+
+#[test]
 fn disk_from_before_a_collection_does_not_found_its_shard_again() {
     run_simulation(1, async |simulation| {
         let (cluster, network) = (

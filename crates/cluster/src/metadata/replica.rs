@@ -46,7 +46,7 @@ impl ReplicaHost {
         }
     }
 
-    /// Covers the lifetime of one replica id.
+    /// Covers the lifetime of one replica id. Returns early if its checkpoint must be read again.
     async fn run_replica(&self) -> Result<(), FatalError> {
         let Membership {
             node_id,
@@ -60,7 +60,9 @@ impl ReplicaHost {
             store.receive_snapshot(recovered.map);
         }
         // The log and the vote are in the WAL, so a damaged checkpoint can be fetched again.
-        let mut checkpoint = (Checkpoint::read_file(runtime).await)
+        let read_result = Checkpoint::read_file(runtime).await;
+        let is_unreadable = read_result.is_err();
+        let mut checkpoint = read_result
             .inspect_err(|error| tracing::error!(%error, "cannot read the metadata checkpoint"))
             .unwrap_or_default()
             .filter(|checkpoint| checkpoint.map.cluster_id == store.load_map().cluster_id);
@@ -70,10 +72,14 @@ impl ReplicaHost {
                 checkpoint.replica
             }
             None => {
-                let map = wait_for_map(&mut maps, |map| {
+                let assignment = wait_for_map(&mut maps, |map| {
                     map.metadata_group.find_member(*node_id).is_some()
-                })
-                .await;
+                });
+                let map = tokio::select! {
+                    biased;
+                    map = assignment => map,
+                    () = self.wait_for_readable_checkpoint(), if is_unreadable => return Ok(()),
+                };
                 map.metadata_group
                     .find_member(*node_id)
                     .expect("the map has a member on this node")
@@ -99,6 +105,7 @@ impl ReplicaHost {
                 Some(checkpoint) = async { checkpoint.take() } => (checkpoint, true),
                 Some(checkpoint) = async { replacement.take() } => (checkpoint, false),
                 checkpoint = self.fetch_checkpoint(replica) => (checkpoint, false),
+                () = self.wait_for_readable_checkpoint(), if is_unreadable => return Ok(()),
             };
             if !is_stored && let Err(error) = checkpoint.write_file(runtime).await {
                 tracing::warn!(%error, "cannot store the metadata checkpoint");
@@ -125,6 +132,19 @@ impl ReplicaHost {
             .destroy_group(replica.replica_id)
             .await;
         Ok(())
+    }
+
+    /// A read error may be transient, and without this replica there may be no leader to fetch from.
+    async fn wait_for_readable_checkpoint(&self) {
+        loop {
+            sleep(INSTALL_RETRY_DELAY).await;
+            if Checkpoint::read_file(&self.membership.runtime)
+                .await
+                .is_ok()
+            {
+                return;
+            }
+        }
     }
 
     /// Resolves once `group` is behind the leader's purged log. The replica keeps voting during the
