@@ -48,7 +48,16 @@ These were found by the simulation tests.
   its directory also held outputs whose checkpoint had not fit. It now measures the directory.
 - A new codebook made the next checkpoint rewrite all postings beside the old ones. It never fit, and no
   later checkpoint could start. After `ENOSPC`, a checkpoint now leaves new indexes to the next one.
+  Retrying them at once made the space level, and so the leadership, oscillate; they now wait for space.
+- The WAL kept four free files at low space, and the log of a replica whose files were deleted: up to
+  280 KB of the 1 MiB disk. It now keeps one free file, and the applied entries are purged.
 
 A run of three processes on 160 MiB file systems found one more: above the reserve, an idle replica kept
 the inputs of its last compactions, and the scrub did not see their outputs. Compaction now makes an idle
 checkpoint due at any level.
+
+## Limit
+
+`deleting_points_makes_full_disks_writable` passed 59 of the seeds 0 to 59. In the other, a follower below
+a quarter of the reserve refused a checkpoint larger than its files, and stayed behind. Such a replica
+needs an operator.

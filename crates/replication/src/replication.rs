@@ -191,6 +191,16 @@ impl Replication {
         Some(self.0.context.wal.get_group_state(replica_id)?.purged.index)
     }
 
+    /// Discards the applied entries of a stopped replica whose owner has deleted its checkpoint.
+    pub fn purge_applied_entries(&self, group: &Group) {
+        assert!(group.get_status().is_stopped, "the group is running");
+        let (replica_id, progress) = (group.get_member().replica_id, group.get_progress());
+        self.0
+            .context
+            .wal
+            .purge_prefix(replica_id, progress.applied_index);
+    }
+
     /// Waits until each of `groups` has published every write acknowledged before this call, and
     /// returns the outcomes in the same order. Waits through a failover; fails at once for a group
     /// without a reachable quorum. All concurrent calls share one message per peer.

@@ -129,7 +129,8 @@ impl Installer {
         Ok(manifest)
     }
 
-    /// Whether the latest manifest would fit on the disk without the running replica's files.
+    /// Whether the latest manifest would fit on the disk without the running replica's files. Like
+    /// a follower that receives entries, the replica may grow until `SpaceLevel::Exhausted`.
     pub async fn fits_without_old_files(&self) -> bool {
         let space = self.context.runtime.get_disk().get_space().await.ok();
         space
@@ -138,7 +139,7 @@ impl Installer {
                 growth_bytes
                     <= space
                         .free_bytes
-                        .saturating_sub(compute_reserve_bytes(space.total_bytes))
+                        .saturating_sub(compute_reserve_bytes(space.total_bytes) / 4)
             })
     }
 

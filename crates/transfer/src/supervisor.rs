@@ -234,11 +234,15 @@ impl Supervisor {
                 "deleting the outdated files, because the checkpoint does not fit beside them"
             );
             let directory = self.staging.get_replica_directory();
-            return Ok(context
+            context
                 .runtime
                 .get_reclaimer()
                 .move_to_trash(directory)
-                .await?);
+                .await?;
+            context
+                .replication
+                .purge_applied_entries(replica.get_group());
+            return Ok(());
         };
         let (progress, is_corrupt) = (
             replica.get_group().get_progress(),

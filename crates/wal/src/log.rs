@@ -175,6 +175,7 @@ impl Wal {
     /// Records the measured level of the log's disk, by which callers limit their appends.
     pub fn set_space_level(&self, level: SpaceLevel) {
         self.shared.state.lock().space_level = level;
+        self.shared.maintenance_wakeup.notify_one();
     }
 
     pub fn get_space_level(&self) -> SpaceLevel {

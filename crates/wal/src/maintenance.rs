@@ -45,6 +45,7 @@ impl Maintenance {
                     .stop_node(format!("releasing a WAL file failed: {error}"));
             }
             let result = self.ensure_spare_file().await;
+            self.trim_free_files();
             self.shared.state.lock().is_spare_out_of_space = result.is_err();
             match result {
                 Ok(()) => self.shared.maintenance_wakeup.notified().await,
@@ -174,6 +175,15 @@ impl Maintenance {
             self.free_paths.push(path);
         } else {
             self.shared.runtime.get_reclaimer().enqueue_removal(path);
+        }
+    }
+
+    /// At low disk space, one free file remains for logging deletions.
+    fn trim_free_files(&mut self) {
+        if self.free_paths.len() > 1 && self.shared.state.lock().is_space_low() {
+            for path in self.free_paths.drain(1..) {
+                self.shared.runtime.get_reclaimer().enqueue_removal(path);
+            }
         }
     }
 

@@ -63,6 +63,8 @@ pub(crate) struct CheckpointQueue {
     /// The request that has not started yet. A later one supersedes it.
     pub request: Option<CheckpointRequest>,
     pub is_running: bool,
+    /// If the last checkpoint deferred its indexes, the free disk space in which they did not fit.
+    pub insufficient_free_bytes: Option<u64>,
     unsaved_bytes: u64,
     is_interval_reached: bool,
     /// Up to a quarter below the configured interval, so that replicas take turns.
@@ -79,6 +81,7 @@ impl CheckpointQueue {
             has_collectible_rows: false,
             request: None,
             is_running: false,
+            insufficient_free_bytes: None,
             unsaved_bytes: 0,
             is_interval_reached: false,
             interval_bytes: interval_bytes

@@ -20,8 +20,13 @@ use crate::{
 /// Saves the pending request, or else the indexes that were built since the last checkpoint.
 pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
     let previous = replica.checkpoint.load_full();
+    let space = replica.get_runtime().get_disk().get_space().await;
+    let free_bytes = space.map_or(0, |space| space.free_bytes);
     let request = replica.submit_update(move |state| {
-        if state.checkpoints.has_only_index_changes() {
+        // Each failed attempt fills the disk briefly, so deferred indexes wait for 1/8 more space.
+        let may_fit = (state.checkpoints.insufficient_free_bytes)
+            .is_none_or(|bytes| free_bytes.saturating_sub(bytes) > bytes / 8);
+        if may_fit && state.checkpoints.has_only_index_changes() {
             let manifest = &previous.manifest;
             drop(state.request_checkpoint(manifest.log_index, manifest.replication_state.clone()));
         }
@@ -74,6 +79,8 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
         .any(|file| file.is_collectible(true));
     replica
         .submit_update(move |state| {
+            state.checkpoints.insufficient_free_bytes =
+                deferred_changes.is_some().then_some(free_bytes);
             if let Some(deferred) = deferred_changes {
                 // A pending request is the next checkpoint, and has already taken its changes.
                 let changes = match &mut state.checkpoints.request {
