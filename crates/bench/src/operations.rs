@@ -99,7 +99,15 @@ impl Meter<'_> {
             let request = workload
                 .requests
                 .build_retrieve(self.draw_ids(seed, point_count));
-            check_len(call_grpc!(self, get, request).result.len(), point_count)
+            let now = Instant::now();
+            let is_live = |&id: &u64| {
+                !workload.ledger.read().list_allowed_states(id, &(now..now))[0].is_deleted
+            };
+            let live_count = self.draw_ids(seed, point_count).filter(is_live).count();
+            check_len(
+                call_grpc!(self, get, request).result.len(),
+                live_count as u64,
+            )
         };
         let scroll_points = async |seed| {
             let request = ScrollPoints {
