@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use liveshard_rows::prefetch_slice;
 use serde::{Deserialize, Serialize};
 
 use crate::codes::{CodeLayout, EntryTrailer, Residual, read_trailer};
-use crate::kernels::{compute_dot, prefetch_slice, sum_selected};
+use crate::kernels::{compute_dot, sum_selected};
 use crate::space::{QuantizedVectors, Query};
 
 pub type ListId = u16;

@@ -9,13 +9,12 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 use bytes::Bytes;
-use liveshard_rows::Row;
+use liveshard_rows::{Row, prefetch_address, prefetch_slice};
 use memmap2::{Advice, MmapMut};
 
 use crate::centroids::ListId;
 use crate::codes::CodeLayout;
 use crate::encoding::RowCodes;
-use crate::kernels::{prefetch_address, prefetch_slice};
 use crate::{EncodedVector, FormatError};
 
 const MAGIC: [u8; 4] = *b"LSPS";
@@ -181,6 +180,14 @@ impl<'a> Sections<'a> {
     #[inline]
     pub fn get_refinement(&self, ordinal: usize) -> &'a [u8] {
         &self.refinements[ordinal * self.refinement_bytes..][..self.refinement_bytes]
+    }
+
+    /// Prefetches what `find_ordinal` reads if the segment's rows are dense from row 0.
+    #[inline]
+    pub fn prefetch_row_words(&self, row: Row) {
+        for index in [0, row as usize / 64, self.row_words.len() - 1] {
+            prefetch_address(self.row_words.as_ptr().wrapping_add(index));
+        }
     }
 
     /// Requires that the segment has `row`.

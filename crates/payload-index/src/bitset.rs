@@ -55,13 +55,22 @@ impl Bitset {
             .for_each(|(word, other)| *word &= !other);
     }
 
-    pub fn retain_rows(&mut self, is_retained: impl Fn(Row) -> bool) {
-        for (word_index, word) in (0..).zip(&mut self.0) {
-            let mut untested_bits = *word;
-            while untested_bits != 0 {
-                let bit = untested_bits.trailing_zeros();
-                untested_bits &= untested_bits - 1;
-                *word ^= u64::from(!is_retained(word_index * 64 + bit)) << bit;
+    /// Calls `prefetch_row` on a batch of rows before it calls `is_retained` on them.
+    pub fn retain_rows(&mut self, prefetch_row: impl Fn(Row), is_retained: impl Fn(Row) -> bool) {
+        const MIN_BATCH_LEN: usize = 64;
+        let mut rows = Vec::with_capacity(MIN_BATCH_LEN + 64);
+        for word_index in 0..self.0.len() {
+            let mut bits = self.0[word_index];
+            while bits != 0 {
+                let row = word_index as Row * 64 + bits.trailing_zeros();
+                bits &= bits - 1;
+                prefetch_row(row);
+                rows.push(row);
+            }
+            if rows.len() >= MIN_BATCH_LEN || word_index + 1 == self.0.len() {
+                for row in rows.drain(..) {
+                    self.0[row as usize / 64] ^= u64::from(!is_retained(row)) << (row % 64);
+                }
             }
         }
     }

@@ -11,6 +11,8 @@ use crate::{
 /// Bitset operations cost time in proportion to the shard's size. They are not used if the indexes
 /// narrow the filter to fewer than one row in this many.
 const SPARSE_ROW_RATIO: usize = 512;
+/// The same for a single condition, whose rows need no further tests.
+const SPARSE_LEAF_ROW_RATIO: usize = 64;
 
 /// The approximate cost of the bitset operations of one condition, per 64 rows.
 const WORD_COST_NS: usize = 2;
@@ -53,6 +55,11 @@ impl<'a> BoundFilter<'a> {
     /// Whether the indexes do not rule out `row`, which must be live.
     pub fn is_possible_match(&self, row: Row) -> bool {
         self.expression.matches_row(Threshold::Possible, row)
+    }
+
+    /// Prefetches what `is_possible_match` reads.
+    pub fn prefetch_row(&self, row: Row) {
+        self.expression.prefetch_row(row);
     }
 
     /// Whether only the payload decides `row`, which must be a possible match.
@@ -104,7 +111,11 @@ impl<'a> BoundFilter<'a> {
     }
 
     fn is_sparse(&self, superset_len: usize) -> bool {
-        superset_len <= self.live_rows.len() / SPARSE_ROW_RATIO
+        let ratio = match self.expression {
+            Expression::Leaf(_) => SPARSE_LEAF_ROW_RATIO,
+            _ => SPARSE_ROW_RATIO,
+        };
+        superset_len <= self.live_rows.len() / ratio
     }
 
     fn find_sparse_matches(&self, superset_len: usize) -> (RowSet, RowSet) {
@@ -139,6 +150,19 @@ impl<'a> BoundFilter<'a> {
 impl Expression<RowTest<'_>> {
     fn matches_row(&self, threshold: Threshold, row: Row) -> bool {
         self.meets_threshold(threshold, &|test| test.matches_row(row))
+    }
+
+    fn prefetch_row(&self, row: Row) {
+        match self {
+            Self::Constant(_) => {}
+            Self::Leaf(test) => test.prefetch_row(row),
+            Self::Not(operand) => operand.prefetch_row(row),
+            Self::AtLeast { operands, .. } => {
+                for operand in operands {
+                    operand.prefetch_row(row);
+                }
+            }
+        }
     }
 
     fn estimate_selectivity(&self, threshold: Threshold, row_count: usize) -> f64 {
@@ -249,7 +273,10 @@ impl Expression<RowTest<'_>> {
                     .for_each(|operand| operand.remove_matches(threshold, &mut unmatched_rows));
                 rows.remove_rows(&unmatched_rows);
             }
-            Self::AtLeast { .. } => rows.retain_rows(|row| self.matches_row(threshold, row)),
+            Self::AtLeast { .. } => rows.retain_rows(
+                |row| self.prefetch_row(row),
+                |row| self.matches_row(threshold, row),
+            ),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use liveshard_model::FieldType;
-use liveshard_rows::{Row, RowSet, SharedArray};
+use liveshard_rows::{Row, RowSet, SharedArray, prefetch_address};
 
 use crate::{
     field_values::{FieldValues, Key, RowFlags, Term},
@@ -106,6 +106,13 @@ impl FieldIndex {
         pairs.sort_unstable();
         for (key, row) in pairs {
             self.postings.insert_pair(key, row);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_keys(&self, row: Row) {
+        if let Some(key) = self.column.get(row) {
+            prefetch_address(key);
         }
     }
 

@@ -8,11 +8,11 @@ use liveshard_rows::{Row, RowSet};
 use crate::{FieldIndex, bitset::Bitset, pair_tree::KeyRange};
 
 /// Approximate costs: of enumerating one posting, and of one tree lookup.
-const POSTING_COST_NS: usize = 1;
+const POSTING_COST_NS: usize = 2;
 const LOOKUP_COST_NS: usize = 100;
 
 /// The approximate cost of one condition for one of a sequence of ascending rows.
-pub const ROW_TEST_COST_NS: usize = 12;
+pub const ROW_TEST_COST_NS: usize = 24;
 
 /// One immutable state of a shard.
 pub trait RowSource {
@@ -52,6 +52,14 @@ impl RowTest<'_> {
             }),
             Self::Rows(rows) => rows.contains(row),
             Self::Ids { ids, source } => ids.contains(&source.get_id(row)),
+        }
+    }
+
+    /// Prefetches the column entry that `matches_row` reads.
+    #[inline]
+    pub fn prefetch_row(&self, row: Row) {
+        if let Self::Keys { index, .. } = self {
+            index.prefetch_keys(row);
         }
     }
 
@@ -110,7 +118,7 @@ impl RowTest<'_> {
             self.visit_rows(&mut |slice| matches.insert_rows(slice));
             rows.intersect_with(&matches);
         } else {
-            rows.retain_rows(|row| self.matches_row(row));
+            rows.retain_rows(|row| self.prefetch_row(row), |row| self.matches_row(row));
         }
     }
 }

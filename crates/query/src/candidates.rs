@@ -24,7 +24,7 @@ const CODE_COST_NS: f64 = 60.0;
 const PROBING_COST_NS: f64 = 20_000.0;
 
 /// A lazy filter costs about this much per requested result, divided by its selectivity.
-const LAZY_FILTER_COST_NS: f64 = 6_000.0;
+const LAZY_FILTER_COST_NS: f64 = 8_000.0;
 
 /// The index returns a few candidates per result, so it cannot narrow fewer matches than this.
 const CANDIDATES_PER_RESULT: usize = 4;
@@ -58,7 +58,8 @@ pub(crate) async fn collect_candidates(
 ) -> CandidateSet {
     let mut cost_ns = estimate_probing_cost_ns(selection, request, limit);
     if !selection.filter.is_empty() {
-        cost_ns += selection.estimate.materialization_cost_ns;
+        let materialization_cost_ns = selection.estimate.materialization_cost_ns;
+        cost_ns += materialization_cost_ns.min(estimate_lazy_cost_ns(selection, request, limit));
     }
     if let Some(rows) = &matching_rows {
         cost_ns += rows.iter().map(RowSet::len).sum::<usize>() as f64 * CODE_COST_NS;
@@ -75,7 +76,9 @@ pub(crate) async fn collect_candidates(
         match &matching_rows {
             Some(rows) => planner.search_rows(rows),
             None => match planner.search_lazily() {
-                Err(AbandonReason::FilterTooSelective) => {
+                Err(AbandonReason::FilterTooSelective)
+                    if selection.estimate.materialization_cost_ns <= max_cost_ns as f64 =>
+                {
                     let matches = selection.find_possible_matches().into_iter();
                     planner.search_rows(&matches.map(|matches| matches.possible_rows).collect_vec())
                 }
@@ -119,6 +122,11 @@ fn estimate_probing_cost_ns(selection: &Selection, request: &SearchRequest, limi
         .min(selection.estimate.possible_count * CODE_COST_NS)
 }
 
+fn estimate_lazy_cost_ns(selection: &Selection, request: &SearchRequest, limit: usize) -> f64 {
+    LAZY_FILTER_COST_NS * scale_limit(request.effort, limit) / selection.get_selectivity()
+        + selection.binding_cost_ns
+}
+
 fn scale_limit(effort: SearchEffort, limit: usize) -> f64 {
     match effort {
         SearchEffort::Default => limit as f64,
@@ -157,8 +165,7 @@ impl Planner<'_> {
     fn search_lazily(&self) -> Result<CandidateSet, AbandonReason> {
         let is_filtered = !self.selection.filter.is_empty();
         let materialization_cost_ns = self.selection.estimate.materialization_cost_ns;
-        let lazy_cost_ns = LAZY_FILTER_COST_NS * scale_limit(self.request.effort, self.limit)
-            / self.selection.get_selectivity();
+        let lazy_cost_ns = estimate_lazy_cost_ns(self.selection, self.request, self.limit);
         let unindexed_count: usize = self
             .columns
             .iter()
@@ -185,7 +192,13 @@ impl Planner<'_> {
                 rows: Cow::Borrowed(group.get_rows()),
             })
         });
+        let prefetch_row = |shard_index, row| {
+            if let Some(filters) = &filters {
+                filters.get_filter(shard_index).prefetch_row(row);
+            }
+        };
         let lazy_filter = LazyFilter {
+            prefetch_row: &prefetch_row,
             is_match: &is_match,
             materialization_cost_ns: materialization_cost_ns as u64,
         };
@@ -285,7 +298,13 @@ impl Planner<'_> {
                 lazy_filter
                     .is_none_or(|filter| (filter.is_match)(entries[entry_index].shard_index, row))
             };
+            let prefetch_row = |entry_index: usize, row| {
+                if let Some(filter) = lazy_filter {
+                    (filter.prefetch_row)(entries[entry_index].shard_index, row);
+                }
+            };
             let filter = lazy_filter.map(|filter| LazyFilter {
+                prefetch_row: &prefetch_row,
                 is_match: &is_match,
                 ..filter
             });

@@ -3,9 +3,11 @@
 //! A replica publishes an immutable view after every write. These containers make that cheap:
 //! `clone` copies one pointer, and the next change copies one path of a shallow tree.
 
+mod prefetch;
 mod row_set;
 mod shared_array;
 
+pub use prefetch::{CACHE_LINE_BYTES, prefetch_address, prefetch_slice};
 pub use row_set::RowSet;
 pub use shared_array::SharedArray;
 

@@ -14,6 +14,7 @@ use std::array;
 use std::sync::LazyLock;
 
 use liveshard_model::Distance;
+use liveshard_rows::{CACHE_LINE_BYTES, prefetch_address, prefetch_slice};
 
 /// Rotated vectors are padded to a multiple of this many dimensions.
 pub const BLOCK_DIMENSION: usize = 64;
@@ -22,7 +23,6 @@ pub const BLOCK_DIMENSION: usize = 64;
 const PREFETCH_BYTES: usize = 4096;
 /// How many codes `sum_selected` sums together.
 const GROUP_LEN: usize = 4;
-const CACHE_LINE_BYTES: usize = 64;
 
 /// Invariant: only `detect_instruction_sets` creates values, so the CPU supports each of them.
 #[derive(Clone, Copy, Debug)]
@@ -180,32 +180,6 @@ fn sum_code_groups<Accumulator: Copy>(
             None => remaining_sums.copy_from_slice(&group_sums[..tail.len()]),
         }
     }
-}
-
-/// Starts loading the cache line at `address`, which need not be valid.
-#[inline(always)]
-pub fn prefetch_address<T>(address: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch never faults and has no visible effect.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
-    }
-    #[cfg(target_arch = "aarch64")]
-    // SAFETY: a prefetch never faults and has no visible effect.
-    unsafe {
-        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
-    }
-}
-
-#[inline(always)]
-pub fn prefetch_slice<T>(values: &[T]) {
-    let start = values.as_ptr().cast::<u8>();
-    let mut offset = 0;
-    while offset < size_of_val(values) {
-        prefetch_address(start.wrapping_add(offset));
-        offset += CACHE_LINE_BYTES;
-    }
-    prefetch_address(start.wrapping_add(size_of_val(values)).wrapping_sub(1));
 }
 
 /// The exact score that clients see: dot product, Euclidean distance or Manhattan distance.

@@ -63,6 +63,8 @@ pub struct Candidate {
 pub struct LazyFilter<'a> {
     /// Takes a shard index and one of that shard's `allowed_rows`.
     pub is_match: &'a dyn Fn(usize, Row) -> bool,
+    /// Called for a batch of rows before `is_match`, with the same arguments.
+    pub prefetch_row: &'a dyn Fn(usize, Row),
     /// The estimated cost of computing all matches instead.
     pub materialization_cost_ns: u64,
 }

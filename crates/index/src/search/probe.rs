@@ -1,11 +1,12 @@
 //! Probes lists in growing rounds, until further lists stop contributing good rows.
 
+use liveshard_rows::{prefetch_address, prefetch_slice};
+
 use super::AbandonReason;
 use super::scanner::{EntryOrigin, NO_PROBE, Scanner};
 use super::sources::FlatRowSet;
 use crate::ProbePlan;
 use crate::centroids::{ListId, ScoredList};
-use crate::kernels::{prefetch_address, prefetch_slice};
 use crate::ranking::ListRanker;
 
 const MIN_PROBE_COUNT: usize = 8;

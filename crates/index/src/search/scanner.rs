@@ -269,6 +269,12 @@ impl<'a> Scanner<'a> {
             let start = entries.len().saturating_sub(count);
             entries.select_nth_unstable_by_key(start, |entry| entry.sort_key);
             self.score_estimated_probes(&entries[start..]);
+            if let Some(filter) = self.filter {
+                for entry in &entries[start..] {
+                    let source = &self.sources.segments[entry.origin.source_index as usize];
+                    (filter.prefetch_row)(source.shard_index, entry.row);
+                }
+            }
             for entry in entries.drain(start..) {
                 self.admit_entry(entry);
             }
@@ -377,6 +383,9 @@ impl<'a> Scanner<'a> {
         let plane_count = 1 + layout.get_refinement_plane_count();
         let get_sections =
             |estimate: &Estimate| &self.sources.segments[estimate.source_index as usize].sections;
+        for estimate in &*estimates {
+            get_sections(estimate).prefetch_row_words(estimate.row);
+        }
         // A separate short loop lets the cache misses of several rows overlap.
         let locations: Vec<_> = estimates
             .iter()

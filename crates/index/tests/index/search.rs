@@ -233,6 +233,7 @@ fn lazy_filter_finds_common_matches_and_gives_up_on_rare_ones() {
     let shards = fixture.index.list_postings(&row_sets);
     let search_lazily = |query: &[f32], modulus: u32, materialization_cost_ns: u64| {
         let filter = LazyFilter {
+            prefetch_row: &|_, _| {},
             is_match: &|_, row| row % modulus == 0,
             materialization_cost_ns,
         };

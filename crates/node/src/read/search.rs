@@ -21,7 +21,7 @@ use crate::{
 const MAX_BATCH_TASKS: usize = 8;
 const COALESCED_SEARCHES_PER_TASK: usize = 4;
 /// A node with a larger share of the shards would save too little by a lower limit.
-const MAX_REDUCED_SHARE: f64 = 0.3;
+const MAX_REDUCED_SHARE: f64 = 0.5;
 const MAX_REPETITION_PROBABILITY: f64 = 0.004;
 
 #[derive(Serialize, Deserialize)]
@@ -176,7 +176,7 @@ mod tests {
     #[test]
     fn reduced_limit_is_a_quantile_of_the_binomial_distribution() {
         assert_eq!(reduce_limit(10, 2.0 / 64.0), 4);
-        assert_eq!(reduce_limit(10, 0.5), 10);
+        assert_eq!(reduce_limit(10, 0.6), 10);
         assert_eq!([0, 1].map(|limit| reduce_limit(limit, 0.01)), [0, 1]);
         // The mean is 25,000 and the standard deviation 137.
         assert!((25_400..25_450).contains(&reduce_limit(100_000, 0.25)));

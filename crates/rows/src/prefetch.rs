@@ -1,0 +1,29 @@
+//! Cache prefetching, which lets the misses of independent reads overlap.
+
+pub const CACHE_LINE_BYTES: usize = 64;
+
+/// Starts loading the cache line at `address`, which need not be valid.
+#[inline(always)]
+pub fn prefetch_address<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch never faults and has no visible effect.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: a prefetch never faults and has no visible effect.
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+}
+
+#[inline(always)]
+pub fn prefetch_slice<T>(values: &[T]) {
+    let start = values.as_ptr().cast::<u8>();
+    let mut offset = 0;
+    while offset < size_of_val(values) {
+        prefetch_address(start.wrapping_add(offset));
+        offset += CACHE_LINE_BYTES;
+    }
+    prefetch_address(start.wrapping_add(size_of_val(values)).wrapping_sub(1));
+}
