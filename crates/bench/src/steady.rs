@@ -205,11 +205,17 @@ async fn adjust_rate(
             .await?
             .server_cost
             .context("the servers' CPU time is unknown")?;
-        let expected_cpu_seconds = f64::from(cpu_count) * PILOT_DURATION.as_secs_f64();
+        let offered_rate = f64::from(traffic.searches_per_second);
+        let answered_rate =
+            cost.searches_per_cpu_second * cost.cpu_seconds / PILOT_DURATION.as_secs_f64();
+        if answered_rate < 0.5 * offered_rate {
+            // The servers are saturated below `cpu_count`.
+            traffic.searches_per_second = ((0.7 * answered_rate) as u32).max(1);
+            break;
+        }
         // CPU time has a resolution of 10 ms, so a low reading allows only a bounded step.
-        let factor = (expected_cpu_seconds / cost.cpu_seconds).min(20.0);
-        traffic.searches_per_second =
-            (f64::from(traffic.searches_per_second) * factor).ceil() as u32;
+        let factor = (cost.searches_per_cpu_second * f64::from(cpu_count) / offered_rate).min(20.0);
+        traffic.searches_per_second = (offered_rate * factor).ceil() as u32;
         if (factor - 1.0).abs() < PILOT_TOLERANCE {
             break;
         }
