@@ -33,7 +33,7 @@ took 64 segments from 701 to 452 µs and 640 segments from 1,265 to 988 µs in s
 is within the machine's noise, and the 10% filter showed no gain. Huge pages through glibc gave 4% to
 24%, also within the noise.
 
-Not tried: postings merged across the shards of a node, 1-bit centroid scores in filtered scans
+`search-cost.md` continues this work. Not tried here: postings merged across the shards of a node, 1-bit centroid scores in filtered scans
 (a 1% filter scores every centroid exactly), and computing estimates inside the kernel (the scalar
 pass after it is 17% to 20% of a search).
 
