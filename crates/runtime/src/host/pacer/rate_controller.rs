@@ -15,10 +15,8 @@ const CONGESTION_RATIO: f64 = 2.0;
 const DECREASE_FACTOR: f64 = 0.85;
 
 /// A smaller excess latency is often CPU scheduling delay, which a lower rate does not reduce. It
-/// counts as congestion only if a bulk request stalls too, or if bulk requests occupy the disk
-/// above [`SATURATED_UTILIZATION`].
+/// counts as congestion only if a bulk request stalls too.
 const SEVERE_EXCESS_SECONDS: f64 = 0.015;
-const SATURATED_UTILIZATION: f64 = 0.9;
 
 /// A constant, because the first latencies may be measured during a stall that bulk I/O caused.
 const INITIAL_BASELINE_SECONDS: f64 = 0.0005;
@@ -164,9 +162,7 @@ impl RateController {
             update_geometric_mean(&mut self.capacity_bytes_per_second, throughput, 0.1);
         }
         let is_severe = excess_seconds > SEVERE_EXCESS_SECONDS;
-        let is_disk_saturated = bulk.busy_time > demand_time.mul_f64(SATURATED_UTILIZATION);
-        let is_congested =
-            is_severe || (excess_seconds > 0.0 && (is_disk_saturated || bulk.has_stall));
+        let is_congested = is_severe || (excess_seconds > 0.0 && bulk.has_stall);
         self.budget
             .record_window(bulk.byte_count, demand_time, is_congested && bulk.has_stall);
         let mut rate = self.bytes_per_second;
