@@ -33,6 +33,10 @@ regression test.
 | A join committed, and all voters restarted before the response. They waited for the new member's stamp verdict, and it waited for their quorum. | Convergence | A member answers a committed join from its own map. |
 | After one read error, a metadata voter only tried to fetch its checkpoint from a leader, which could not be elected without it. | Convergence | It also keeps reading the file. |
 
+One failure was the checker's. The operator removed a member just after its disk had been rolled back to an
+earlier incarnation. The process correctly exited as removed, but under the earlier id. The checker now
+also looks up the host's latest id among the operator's removals.
+
 ## An old disk that is detected late
 
 An old disk went undetected for 7 s, until a peer with a higher stamp heard from it. By then, its node held

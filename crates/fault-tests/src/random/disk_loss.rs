@@ -22,6 +22,10 @@ impl Run {
         };
         tracing::info!(host = host.index, %node_id, is_empty = image.is_none(), "replacing the disk");
         self.monitor.record_disk_loss(node_id);
+        let latest_id = self.get_latest_node_id(host);
+        self.displaced_node_ids
+            .borrow_mut()
+            .insert(host.index, latest_id);
         host.machine.cut_power();
         match image {
             Some(image) => host.machine.get_disk().restore_image(image),
@@ -29,6 +33,12 @@ impl Run {
         }
         self.cluster.sleep_random_duration(1000).await;
         self.start_stopped_process(host);
+    }
+
+    /// Exceeds the id of the process if `host` has the disk of an earlier incarnation.
+    pub(super) fn get_latest_node_id(&self, host: &Host) -> NodeId {
+        let node_id = host.get_node_id();
+        (self.displaced_node_ids.borrow().get(&host.index)).map_or(node_id, |&id| id.max(node_id))
     }
 
     pub(super) async fn roll_back_disk(&self, host: &Host) {

@@ -116,6 +116,8 @@ struct Run {
     has_injected_disk_errors: Cell<bool>,
     /// The nodes whose removal the operator has requested.
     removed_node_ids: RefCell<BTreeSet<NodeId>>,
+    /// By host index, the latest node whose disk was replaced.
+    displaced_node_ids: RefCell<BTreeMap<usize, NodeId>>,
 }
 
 /// Panics if a guarantee is violated, or if the cluster does not converge once the faults end.
@@ -190,6 +192,7 @@ impl Run {
             held_failpoints: RefCell::default(),
             has_injected_disk_errors: Cell::default(),
             removed_node_ids: RefCell::default(),
+            displaced_node_ids: RefCell::default(),
             simulation,
             scenario,
             cluster,

@@ -29,7 +29,9 @@ impl Run {
             (None, None) => {}
             (Some(Ok(Exit::Removed(message))), _) => {
                 assert!(
-                    self.removed_node_ids.borrow().contains(&host.get_node_id()),
+                    [host.get_node_id(), self.get_latest_node_id(host)]
+                        .iter()
+                        .any(|id| self.removed_node_ids.borrow().contains(id)),
                     "G8: host{} needs an operator to rejoin: {message}",
                     host.index
                 );
