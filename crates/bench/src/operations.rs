@@ -99,15 +99,8 @@ impl Meter<'_> {
             let request = workload
                 .requests
                 .build_retrieve(self.draw_ids(seed, point_count));
-            let now = Instant::now();
-            let is_live = |&id: &u64| {
-                !workload.ledger.read().list_allowed_states(id, &(now..now))[0].is_deleted
-            };
-            let live_count = self.draw_ids(seed, point_count).filter(is_live).count();
-            check_len(
-                call_grpc!(self, get, request).result.len(),
-                live_count as u64,
-            )
+            let live_count = self.count_live_points(self.draw_ids(seed, point_count));
+            check_len(call_grpc!(self, get, request).result.len(), live_count)
         };
         let scroll_points = async |seed| {
             let request = ScrollPoints {
@@ -185,7 +178,8 @@ impl Meter<'_> {
             let ids = self.draw_ids(seed, PAGE_LEN).collect_vec();
             let body = json!({ "ids": ids, "with_vector": true });
             let result = self.call_rest(seed, Method::POST, "/points", body);
-            check_len(get_len(&result.await?), PAGE_LEN)
+            let live_count = self.count_live_points(self.draw_ids(seed, PAGE_LEN));
+            check_len(get_len(&result.await?), live_count)
         };
         let scroll_points = async |seed| {
             let body = json!({ "offset": self.draw_ids(seed, 1).start / 2, "limit": PAGE_LEN });
@@ -353,6 +347,12 @@ impl Meter<'_> {
         admin
             .send_collection_request(method, path, Some(body))
             .await
+    }
+
+    fn count_live_points(&self, ids: Range<u64>) -> u64 {
+        let (ledger, now) = (self.benchmark.workload.ledger.read(), Instant::now());
+        let is_live = |&id: &u64| !ledger.list_allowed_states(id, &(now..now))[0].is_deleted;
+        ids.filter(is_live).count() as u64
     }
 
     /// Returns `id_count` consecutive ids, or all ids of a smaller catalog.
