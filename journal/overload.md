@@ -1,0 +1,31 @@
+# Refusing requests under overload
+
+## Problem
+
+The only limit was 16,384 requests per node, which is many seconds of work. A lower fixed limit, or one on latency,
+would refuse requests that a failover holds.
+
+## Signal
+
+Executor delay was considered, and not built: it misses a saturated disk, network or remote node. The signal is
+instead a backlog that grows while most requests succeed slowly. A local search runs to completion on an executor
+thread, so its backlog would form before admission. Reads therefore first yield to all other tasks (`ReadQueue`).
+
+## Attempts
+
+Single runs of 7 s on the machines of `docs/capacity.md`. The first two rows used different machines, with capacities
+of about 11,000 and 16,000 searches/s. 120 nodes sustained 16,000.
+
+| Version | Nodes | Offered | Successful | Observation |
+| --- | --- | --- | --- | --- |
+| Raise the limit while throughput is below 90% of that before limiting | 12 | 16,000 | 11,300 | p99 of 1 s: coordinators raised their limits against each other. At 36,000 from two clients, 3,800 succeeded; the cause was not isolated. |
+| Hold latency at 1.5 times its lowest value | 12 | 36,000 | 16,200 | Memory rose from 533 to 569 MiB. The next load, at 9,000, had no error. |
+| The same, one point per shard | 120 | 80,000 | 0 | Heartbeats timed out, about 2,500 times per second. Too few requests completed to reveal the overload. |
+| At most 2,048 parts in flight per coordinator | 120 | 32,000 | 1,600 | Detection needed 8 intervals with completions, and batches complete rarely. Clients timed out first, and each cancelled batch released its searches to run alone. |
+| 3 intervals and 700 ms; the searches of a cancelled batch queue again | 120 | 32,000 | 17,800 | Refusals began after 1 s, with a p99 of 29 ms. |
+
+After the last run, the limit's decrease was halved to 1/16 per interval, because a unit test with inherently slow
+requests fell below 85% of the capacity. That change, and 80,000 searches/s on the last version, were not measured on
+machines. Searches that are not coalesced are outside the bound on parts.
+
+The versions of the last two rows are not merged.
