@@ -121,6 +121,32 @@ fn metadata_voter_starts_without_a_leader_after_a_transient_read_error() {
 }
 
 #[test]
+fn metadata_checkpoint_that_a_restart_has_used_survives_a_power_loss() {
+    // The seed decides whether a power loss discards an unsynced rename.
+    for seed in 0..8 {
+        run_simulation(seed, async |simulation| {
+            let cluster = TestCluster::start(&simulation, 1).await;
+            let (host, path) = (cluster.get_host(0), Path::new("metadata/checkpoint"));
+            let (runtime, saved_path) =
+                (host.machine.restart_process(), Path::new("metadata/saved"));
+            let disk = runtime.get_disk();
+            disk.rename_path(path, saved_path).await.unwrap();
+            disk.write_atomically(path, "obsolete".into())
+                .await
+                .unwrap();
+            // The process is killed between the rename and the directory sync.
+            disk.rename_path(saved_path, path).await.unwrap();
+            host.restart_process();
+            Workload::create_collection(&cluster, NAME, 1, 1).await;
+
+            host.machine.cut_power();
+            let content = host.machine.get_disk().get_file_content(path).unwrap();
+            assert_ne!(content, b"obsolete");
+        });
+    }
+}
+
+#[test]
 fn disk_from_before_a_collection_does_not_found_its_shard_again() {
     run_simulation(1, async |simulation| {
         let (cluster, network) = (

@@ -68,6 +68,9 @@ impl ReplicaHost {
             .filter(|checkpoint| checkpoint.map.cluster_id == store.load_map().cluster_id);
         let replica = match &checkpoint {
             Some(checkpoint) => {
+                // After a process crash, the file can be visible without being durable. It must be
+                // durable before the log is purged through its index.
+                Checkpoint::sync_directory(runtime).await?;
                 store.receive_snapshot(checkpoint.map.clone());
                 checkpoint.replica
             }

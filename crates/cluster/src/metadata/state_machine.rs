@@ -50,6 +50,13 @@ impl Checkpoint {
         self.write_to_path(runtime, PATH).await
     }
 
+    pub async fn sync_directory(runtime: &Runtime) -> io::Result<()> {
+        runtime
+            .get_disk()
+            .sync_directory(Path::new(DIRECTORY))
+            .await
+    }
+
     pub async fn read_recovered_file(runtime: &Runtime) -> io::Result<Option<Self>> {
         FORMAT.read_file(runtime, Path::new(RECOVERED_PATH)).await
     }
