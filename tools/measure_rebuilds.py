@@ -22,7 +22,10 @@ COMMON_ARGUMENTS = (
     "--nodes=6 --shards=12 --points=600000 --cpus-per-node=1 --disk-mib-per-second=20 "
     "--search-rate=600 --steady-duration=20s --rebuild-timeout=10m --work-directory=/dev/shm"
 )
-RACK_REPLACEMENT = "--fault=drain --whole-rack --nodes=15 --racks=3 --spare-nodes=5 --shards=20"
+# With a shorter rebuild delay, the cluster would fill the spare nodes during the steady window.
+RACK_REPLACEMENT = (
+    "--fault=drain --whole-rack --nodes=15 --racks=3 --spare-nodes=5 --shards=20 --rebuild-delay=1m"
+)
 EVICTION = "--eviction-interval=10s --disk-mib-per-second=60"
 CONTROL = "--control --rebuild-delay=20s"
 LARGE_SHARDS = "--shards=2 --points=660000 --dimension=1536 --cpus-per-node=2 --search-rate=500"
@@ -85,7 +88,8 @@ COLUMNS: dict[str, Column] = {
 }
 
 
-def run_scenario(name: str, output_directory: Path, extra_arguments: list[str]) -> None:
+def run_scenario(name: str, output_directory: Path, extra_arguments: list[str]) -> bool:
+    """Return whether the run finished without a wrong answer."""
     run_index = len(list(output_directory.glob(f"{name}.*.log")))
     prefix = output_directory / f"{name}.{run_index}"
     command = [
@@ -97,7 +101,10 @@ def run_scenario(name: str, output_directory: Path, extra_arguments: list[str]) 
         *extra_arguments,
     ]
     with Path(f"{prefix}.log").open("x") as log:
-        subprocess.run(command, stdout=log, stderr=log, check=True)
+        exit_status = subprocess.run(command, stdout=log, stderr=log, check=False).returncode
+    if exit_status != 0:
+        print(f"{name} failed with status {exit_status}: see {log.name}", file=sys.stderr)
+    return exit_status == 0
 
 
 def format_cell(column: Column, reports: list[Report]) -> str:
@@ -131,9 +138,12 @@ def main() -> None:
     if unknown_names := set(arguments.scenarios) - set(SCENARIOS):
         parser.error(f"unknown scenarios: {', '.join(sorted(unknown_names))}")
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
-    for name in arguments.scenarios:
+    outcomes = [
         run_scenario(name, arguments.output_directory, sys.argv[separator_index + 1 :])
+        for name in arguments.scenarios
+    ]
     print_table(arguments.output_directory)
+    sys.exit(not all(outcomes))
 
 
 if __name__ == "__main__":
