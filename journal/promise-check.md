@@ -85,3 +85,39 @@ The first version read `/proc/net/tcp` each time, and passed its first runs. Wit
 the table reached 11,335 entries and the proxies over 1,600 threads, because each connection that timed
 out started another read. Those runs failed during setup or were stopped, and are not in the table above.
 One `sock_diag` lookup replaced the read.
+
+## Second check
+
+Another engineer who had written none of the code checked most of what the first check left out, with
+the official Python client, plain HTTP and the operator commands. The nodes were loopback processes on a
+shared machine, with rebuild delays of 6 to 8 s and at most 12,000 points. The scripts are not in the
+repository. The binary preceded the last fixes, such as 3527374.
+
+| Promise | Workload | Result |
+| --- | --- | --- |
+| G1, G2 and G9 over REST and gRPC | 10,315 acknowledged batches of plain, conditional and filtered writes; 10,247 retrievals, scrolls, counts, facets and searches, each compared with a model | Held |
+| An alias swap is visible through every node | 465 swaps in the same run | Held |
+| A backup has all earlier writes | 12 backups of that run, restored into another cluster | Held |
+| Conditional upserts are atomic; operations fail no request | 4 clients on 2 points, 3,967 writes and reads during a fill, drains, a rack replacement and a reboot | Held, with no error |
+| G4 | 30 collection updates on 6 nodes during 9 running or queued throttled transfers | At most 0.16 s |
+| Snapshots | Download, upload into another cluster, damaged archives; SIGKILL of all nodes during a restore | Held |
+| Corruption repair | Files of running and stopped nodes, a WAL, an only copy | No wrong answer; findings 4 and 5 |
+| The recovery commands | 2 of 3 and 3 of 5 nodes dead or emptied, with and without a restart of a survivor | All surviving points were kept |
+| The README's Python example and the commands of `operations.md` | As written, with other addresses, ports and ids | Worked |
+| G3, full disks, S3, `demo`, packaging, migration from a real Qdrant | Not checked | |
+
+The first three rows are one run of 5 nodes with 33 accepted moves and 9 faults: SIGKILL of one node and
+of all, SIGSTOP of one and of two, SIGTERM, an empty disk, an old disk, and a downtime beyond the rebuild
+delay. It had no partition. Each point had one writer, which stopped using it after an unknown outcome.
+A client that skipped 1% of its writes made the check fail, as expected.
+
+The docs now state these findings. None is fixed.
+
+4. **A shard whose replica cannot be opened is reported as healthy** by `liveshard status` and the
+   metrics, although its reads fail. `Planner::get_shard_health` counts reachable nodes. The nodes'
+   reports already list their running replicas, so it could count those.
+5. **A corrupt vector index is not recomputed** from the intact vectors. With the same chunk damaged on
+   all three replicas, two restarts left the shard without a quorum. The script had done that
+   unintentionally; with one intact copy at each step, the replicas were repaired.
+6. **gRPC's `UNAVAILABLE` does not imply that a write had no effect**, unlike 503: the client reports a
+   lost connection with the same code.
