@@ -109,7 +109,8 @@ repository. The binary preceded the last fixes, such as 3527374.
 The first three rows are one run of 5 nodes with 33 accepted moves and 9 faults: SIGKILL of one node and
 of all, SIGSTOP of one and of two, SIGTERM, an empty disk, an old disk, and a downtime beyond the rebuild
 delay. It had no partition. Each point had one writer, which stopped using it after an unknown outcome.
-A client that skipped 1% of its writes made the check fail, as expected.
+A client that skipped 1% of its writes made the check fail, as expected. A second run, with
+`--rebuild-from-backup`, 12 faults, 13,499 batches and 14 backups, also had no violation.
 
 The docs now state these findings. None is fixed.
 
