@@ -67,6 +67,9 @@ The machine's load changed between these runs, so only large differences are mea
    ramp from a low rate. A rising ceiling, skipped when the mean is far below the peak, reaches 82%
    to 97% of the limit at 20 MB/s to 1 GB/s with a p99 of at most 3.4 ms.
 
+The utilization test of step 5 was later removed, and the thread was given a short time slice
+(`rebuild-latency.md`).
+
 ## Limits
 
 - The constants were chosen on the model that the tests use and on the disks above. No physical NVMe
