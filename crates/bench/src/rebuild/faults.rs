@@ -18,7 +18,7 @@ use crate::ingest::wait_until_green;
 
 const RESTORED_SHARD_ID: u32 = 0;
 const GROWTH_BATCH_POINT_COUNT: u64 = 1_000;
-/// The server retrains when a collection has grown fourfold.
+/// The server retrains when a collection has doubled.
 const MAX_GROWTH_FACTOR: u64 = 5;
 
 pub enum FaultPlan {
