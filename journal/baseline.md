@@ -28,3 +28,10 @@ The disk needs 107 s for the replica's 2,132 MiB. `8150d2b` staged it at 15.6 Mi
 
 An earlier attempt at 1,000 searches per second, on a machine with a load average near 100, timed out
 before the kill. Its cause was not isolated.
+
+## Search cost
+
+With 1,000,000 real 384-d embeddings in 64 shards and 3 replicas on 6 nodes, `86b11f9` served 79 to 89
+unfiltered searches per CPU-second at the default effort, with recall 0.983 to 0.990. That was at 100
+searches per second and a load average near 70; at 1,000 per second it timed out. `ec26d1d` served 411
+with recall 0.971, at 1,460 per second and a load average near 50. `search-cost.md` lists the changes.
