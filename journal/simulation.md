@@ -33,6 +33,7 @@ regression test.
 | A join committed, and all voters restarted before the response. They waited for the new member's stamp verdict, and it waited for their quorum. | Convergence | A member answers a committed join from its own map. |
 | After one read error, a metadata voter only tried to fetch its checkpoint from a leader, which could not be elected without it. | Convergence | It also keeps reading the file. |
 | After a kill, a metadata checkpoint was visible but not durable. The next process purged its log through it, and could not start after a power loss. | Unexpected exit | The directory is synced before the checkpoint is used. |
+| A founder that could never cache its map was removed. It restarted with version 1, which names no peer, and never learned of its removal. | Convergence | A node without peers probes its `--join` addresses. |
 
 One failure was the checker's. The operator removed a member just after its disk had been rolled back to an
 earlier incarnation. The process correctly exited as removed, but under the earlier id. The checker now

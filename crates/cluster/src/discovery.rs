@@ -222,7 +222,7 @@ impl Discovery {
         std::mem::take(&mut state.learned_addresses)
     }
 
-    /// Returns no address while all members are reachable and have `previous_version`.
+    /// Returns no address while there are peers, and all are reachable and have `previous_version`.
     fn list_probe_addresses(&self, previous_version: MapVersion) -> BTreeSet<String> {
         let map = self.store.load_map();
         let is_reachable = |node_id| self.transport.get_peer_status(node_id).is_reachable;
@@ -240,7 +240,8 @@ impl Discovery {
             });
             addresses.extend(nodes.map(|node| node.location.peer_address.clone()));
         }
-        if (has_moved || is_isolated) && !addresses.is_empty() {
+        // A founder that could never cache a later map knows no peer, and none contacts a removed node.
+        if (has_moved || is_isolated) && (!addresses.is_empty() || map.nodes.len() == 1) {
             addresses.extend(self.options.join_addresses.iter().cloned());
         }
         addresses

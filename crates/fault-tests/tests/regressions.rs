@@ -147,6 +147,37 @@ fn metadata_checkpoint_that_a_restart_has_used_survives_a_power_loss() {
 }
 
 #[test]
+fn founder_with_only_its_first_map_learns_of_its_removal() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 1).await;
+        let founder = cluster.get_host(0);
+        let (image, node_id) = (
+            founder.machine.get_disk().save_image(),
+            founder.get_node_id(),
+        );
+        let peer = cluster.add_host();
+        peer.restart_process();
+        cluster.wait_for_convergence().await;
+        peer.run_request(|node| async move { node.remove_node(node_id, false).await })
+            .await
+            .unwrap();
+        wait_until(RECOVERY_TIMEOUT, || founder.get_exit().is_some()).await;
+        sleep(Duration::from_secs(5)).await;
+
+        founder
+            .update_options(|options| options.cluster.join_addresses = vec!["host1:7000".into()]);
+        restart_with_image(&founder, &image);
+        wait_until(RECOVERY_TIMEOUT, || {
+            matches!(
+                founder.get_exit(),
+                Some(Ok(liveshard_node::Exit::Removed(_)))
+            )
+        })
+        .await;
+    });
+}
+
+#[test]
 fn disk_from_before_a_collection_does_not_found_its_shard_again() {
     run_simulation(1, async |simulation| {
         let (cluster, network) = (
