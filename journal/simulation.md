@@ -39,6 +39,10 @@ One failure was the checker's. The operator removed a member just after its disk
 earlier incarnation. The process correctly exited as removed, but under the earlier id. The checker now
 also looks up the host's latest id among the operator's removals.
 
+With all these fixes, seeds 0 to 19,999 passed, in about 5 minutes on 24 threads. Each of the three full
+sweeps before that had one failure, with a different cause each time. Most changes alter the schedules of
+all seeds, so further sweeps are likely to find more defects of that rarity.
+
 ## An old disk that is detected late
 
 An old disk went undetected for 7 s, until a peer with a higher stamp heard from it. By then, its node held
