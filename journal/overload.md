@@ -27,5 +27,3 @@ of about 11,000 and 16,000 searches/s. 120 nodes sustained 16,000.
 After the last run, the limit's decrease was halved to 1/16 per interval, because a unit test with inherently slow
 requests fell below 85% of the capacity. That change, and 80,000 searches/s on the last version, were not measured on
 machines. Searches that are not coalesced are outside the bound on parts.
-
-The versions of the last two rows are commit `18f556b`. `c7ee55d` reverts it, because it has not passed a seed sweep.

@@ -14,8 +14,10 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// A request that takes longer is slow.
 const TARGET_LATENCY: Duration = Duration::from_millis(50);
 /// A shorter burst is queued.
-const MIN_GROWTH_INTERVAL_COUNT: u32 = 8;
-const MIN_BACKLOG_GROWTH: usize = 128;
+const MIN_CONGESTION_DURATION: Duration = Duration::from_millis(700);
+/// Batched requests complete together, so not every interval can show growth.
+const MIN_GROWTH_INTERVAL_COUNT: u32 = 3;
+const MIN_BACKLOG_GROWTH: usize = 64;
 const MIN_CONCURRENCY_LIMIT: usize = 16;
 const RECOVERY_INTERVAL_COUNT: u32 = 3;
 
@@ -117,11 +119,7 @@ impl State {
                 }
             }
             Mode::Unlimited => {}
-            Mode::Congested {
-                max_pending_count, ..
-            } if interval.success_count == 0 && self.pending_count > 0 => {
-                *max_pending_count = self.pending_count.max(*max_pending_count)
-            }
+            Mode::Congested { .. } if interval.success_count == 0 && self.pending_count > 0 => {}
             Mode::Congested { .. } if !is_slow => self.mode = Mode::Unlimited,
             Mode::Congested {
                 start_time,
@@ -138,6 +136,7 @@ impl State {
                     *max_pending_count = self.pending_count;
                     *growth_interval_count += 1;
                     if *growth_interval_count >= MIN_GROWTH_INTERVAL_COUNT
+                        && now - *start_time >= MIN_CONGESTION_DURATION
                         && self.pending_count >= *initial_pending_count * 5 / 4 + MIN_BACKLOG_GROWTH
                     {
                         let capacity = *success_count as f64 / (now - *start_time).as_secs_f64();
@@ -185,7 +184,8 @@ impl State {
                 if mean_latency < TARGET_LATENCY.max(*base_latency * 3 / 2) {
                     *concurrency_limit += step;
                 } else if self.pending_count <= *concurrency_limit {
-                    *concurrency_limit = MIN_CONCURRENCY_LIMIT.max(*concurrency_limit - step);
+                    // Latency follows the limit with a delay, so a full step would undershoot.
+                    *concurrency_limit = MIN_CONCURRENCY_LIMIT.max(*concurrency_limit - step / 2);
                 }
             }
         }
@@ -231,6 +231,21 @@ mod tests {
         assert!(latencies[4].len() >= 950);
         assert!(latencies[4].iter().all(|&time| time < 4 * TARGET_LATENCY));
         assert!(latencies[5].len() >= 790);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn overload_is_detected_when_requests_complete_in_batches() {
+        let (controller, start_time) = (AdmissionController::default(), Instant::now());
+        // In every 300 ms, 60 requests arrive and 30 complete.
+        let requests = (0..400).map(async |index| {
+            sleep_until(start_time + Duration::from_millis(5 * index)).await;
+            let request = async {
+                sleep_until(start_time + Duration::from_millis(300 * (1 + index / 30))).await;
+                Ok(())
+            };
+            controller.run_request(request).await
+        });
+        assert!(join_all(requests).await[399].is_err());
     }
 
     #[tokio::test(start_paused = true)]

@@ -29,6 +29,9 @@ use crate::{
 
 const MAX_DELAY: Duration = Duration::from_millis(10);
 const MAX_FOLLOWER_COUNT: usize = 31;
+/// Bounds the searches in flight times their nodes. Without it, overload fills the network's queues
+/// until heartbeats fail, and no request completes from which admission could detect the overload.
+const MAX_PENDING_PART_COUNT: usize = 2048;
 /// A batch ends with its slowest search, so expensive searches run alone.
 const MAX_LIMIT: usize = 100;
 const MAX_EFFORT_PERCENT: u32 = 200;
@@ -42,6 +45,7 @@ pub(crate) struct SearchCoalescer(Mutex<BTreeMap<(CollectionId, MapVersion), Wea
 /// Exists while a target has searches in flight.
 struct Queue {
     fan_out_permits: Semaphore,
+    part_permits: Semaphore,
     /// Closed once the newest batch has started.
     open_batch: Mutex<Option<mpsc::Sender<Follower>>>,
 }
@@ -52,6 +56,7 @@ impl SearchCoalescer {
         queues.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             let queue = Arc::new(Queue {
                 fan_out_permits: Semaphore::new(1),
+                part_permits: Semaphore::new(MAX_PENDING_PART_COUNT),
                 open_batch: Mutex::default(),
             });
             queues.retain(|_, queue| queue.strong_count() > 0);
@@ -67,12 +72,13 @@ pub(super) async fn run_searches(
     target: &Target,
     requests: Vec<SearchRequest>,
 ) -> TargetResult<Vec<Vec<ScoredRecord>>> {
-    if let [request] = &requests[..]
+    while let [request] = &requests[..]
         && is_coalescible(context, target, request)
     {
         match run_in_batch(context, target, request.clone()).await {
+            None => {}
             // The size limit may have been exceeded by another client's result.
-            None | Some(Err(TargetError::Failed(Error::OutOfRange(_)))) => {}
+            Some(Err(TargetError::Failed(Error::OutOfRange(_)))) => break,
             Some(outcome) => return Ok(vec![outcome?]),
         }
     }
@@ -103,9 +109,19 @@ async fn run_in_batch(
     };
     if let Some((first, mut followers)) = new_batch {
         let _permit = timeout(MAX_DELAY, queue.fan_out_permits.acquire()).await;
+        // Permits for a full batch, so that the batch can grow while it waits.
+        let node_count = estimate_cover_node_count(context, target);
+        let count_parts =
+            |search_count: usize| (search_count * node_count).min(MAX_PENDING_PART_COUNT / 2);
+        let permits = queue
+            .part_permits
+            .acquire_many(count_parts(1 + MAX_FOLLOWER_COUNT) as u32);
+        let mut permits = permits.await.expect("the semaphore is never closed");
         let mut members = vec![first];
         followers.close();
         while followers.recv_many(&mut members, MAX_FOLLOWER_COUNT).await > 0 {}
+        let _used_permits = permits.split(count_parts(members.len()));
+        drop(permits);
         let (requests, senders): (Vec<_>, Vec<_>) = members.into_iter().unzip();
         let outcomes: Vec<_> = match search_all_shards(context, target, requests.into(), true).await
         {
@@ -119,11 +135,15 @@ async fn run_in_batch(
     outcome.await.ok()
 }
 
-fn is_coalescible(context: &Context, target: &Target, request: &SearchRequest) -> bool {
+fn estimate_cover_node_count(context: &Context, target: &Target) -> usize {
     let config = &target.collection.config;
     let node_count = context.cluster.load_map().nodes.len();
-    let cover_node_count = node_count / config.replication_factor as usize;
-    cover_node_count.min(config.shard_count as usize) >= WIDE_READ_NODE_COUNT
+    (node_count / config.replication_factor as usize).min(config.shard_count as usize)
+}
+
+fn is_coalescible(context: &Context, target: &Target, request: &SearchRequest) -> bool {
+    let config = &target.collection.config;
+    estimate_cover_node_count(context, target) >= WIDE_READ_NODE_COUNT
         && request.limit <= MAX_LIMIT
         && matches!(
             request.effort,
