@@ -14,9 +14,14 @@ use crate::requests::{SearchEffort, parse_hits};
 
 pub const TUNING_QUERY_COUNT: usize = 600;
 const CONCURRENT_SEARCH_COUNT: usize = 16;
+const BISECTION_COUNT: usize = 3;
+const NEGLIGIBLE_RECALL_LOSS: f64 = 0.002;
 
-/// `hnsw_ef` as a multiple of the limit, and the oversampling factor, by ascending cost.
-const EFFORT_LEVELS: [(f64, f64); 16] = [
+/// `hnsw_ef` as a multiple of the limit, and the oversampling factor.
+type EffortLevel = (f64, f64);
+
+/// By ascending cost.
+const EFFORT_LEVELS: [EffortLevel; 16] = [
     (1.0, 1.0),
     (1.3, 1.0),
     (1.6, 1.0),
@@ -36,12 +41,17 @@ const EFFORT_LEVELS: [(f64, f64); 16] = [
 ];
 
 pub fn iterate_effort_levels(limit: usize) -> impl Iterator<Item = SearchEffort> {
-    let to_effort = move |(ef_factor, oversampling): (f64, f64)| SearchEffort {
+    EFFORT_LEVELS
+        .into_iter()
+        .map(move |level| build_effort(limit, level))
+}
+
+fn build_effort(limit: usize, (ef_factor, oversampling): EffortLevel) -> SearchEffort {
+    SearchEffort {
         limit,
-        hnsw_ef: Some((ef_factor * limit as f64).round() as u64),
+        hnsw_ef: Some((ef_factor * limit as f64).ceil() as u64),
         oversampling: Some(oversampling),
-    };
-    EFFORT_LEVELS.into_iter().map(to_effort)
+    }
 }
 
 pub async fn tune_effort(
@@ -52,21 +62,17 @@ pub async fn tune_effort(
     target_recall: f64,
     violations: &mut Violations,
 ) -> Result<SearchEffort> {
-    for effort in iterate_effort_levels(limit) {
-        let keys = (0..queries.get_row_count()).zip(filter_kinds.iter().cycle());
+    let measure_recall = async |level| {
+        let effort = build_effort(limit, level);
+        let keys = (0..queries.get_row_count())
+            .zip(filter_kinds.iter().cycle())
+            .map(|(row, &filter_kind)| QueryKey {
+                row,
+                filter_kind,
+                limit,
+            });
         let answers: Vec<_> = futures::stream::iter(keys)
-            .map(|(row, &filter_kind)| {
-                fetch_answer(
-                    workload,
-                    queries,
-                    QueryKey {
-                        row,
-                        filter_kind,
-                        limit,
-                    },
-                    effort,
-                )
-            })
+            .map(|key| fetch_answer(workload, queries, key, effort))
             .buffer_unordered(CONCURRENT_SEARCH_COUNT)
             .try_collect()
             .await?;
@@ -78,9 +84,41 @@ pub async fn tune_effort(
         );
         violations.merge_violations(new_violations);
         eprintln!("Tuning: {effort:?}: recall {:.4}", recall.mean);
-        if recall.mean >= target_recall {
-            return Ok(effort);
+        Ok(recall.mean)
+    };
+    let level = find_lowest_level(target_recall, measure_recall).await?;
+    Ok(build_effort(limit, level))
+}
+
+async fn find_lowest_level(
+    target_recall: f64,
+    mut measure_recall: impl AsyncFnMut(EffortLevel) -> Result<f64>,
+) -> Result<EffortLevel> {
+    let mut low = (0.0, 1.0);
+    for mut high in EFFORT_LEVELS {
+        let recall = measure_recall(high).await?;
+        if recall < target_recall {
+            low = high;
+            continue;
         }
+        // The levels suit 1-bit codes. Finer codes need less oversampling.
+        let min_recall = target_recall.max(recall - NEGLIGIBLE_RECALL_LOSS);
+        while let reduced = (high.0, f64::max(1.0, high.1 / 1.5))
+            && reduced.1 < high.1
+            && measure_recall(reduced).await? >= min_recall
+        {
+            high = reduced;
+        }
+        low.1 = f64::min(low.1, high.1);
+        for _ in 0..BISECTION_COUNT {
+            let middle = (f64::midpoint(low.0, high.0), f64::midpoint(low.1, high.1));
+            if measure_recall(middle).await? >= target_recall {
+                high = middle;
+            } else {
+                low = middle;
+            }
+        }
+        return Ok(high);
     }
     bail!("no search effort reaches --target-recall {target_recall}")
 }
@@ -103,4 +141,27 @@ async fn fetch_answer(
         interval: sent_at..Instant::now(),
         hits,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn tuning_minimizes_both_parameters() {
+        let measure_recall = async |(ef_factor, oversampling): EffortLevel| {
+            Ok(f64::min(ef_factor / 15.0, 1.0) * f64::min(oversampling / 2.0, 1.0))
+        };
+        let (ef_factor, oversampling) = find_lowest_level(0.95, measure_recall).await.unwrap();
+        assert!((14.25..15.0).contains(&ef_factor), "{ef_factor}");
+        assert!((2.0..3.0).contains(&oversampling), "{oversampling}");
+    }
+
+    #[tokio::test]
+    async fn unreachable_recall_is_an_error() {
+        let error = find_lowest_level(0.95, async |_| Ok(0.9))
+            .await
+            .unwrap_err();
+        assert!(error.to_string().contains("--target-recall 0.95"));
+    }
 }
