@@ -18,42 +18,48 @@ from typing import Any
 Report = dict[str, Any]
 
 RELEASE_DIRECTORY = Path(__file__).resolve().parent.parent / "target" / "release"
+# The load is 60% of the capacity of the nodes that survive: by default, five of six.
 COMMON_ARGUMENTS = (
-    "--nodes=6 --shards=12 --points=600000 --cpus-per-node=1 --disk-mib-per-second=20 "
-    "--search-rate=600 --steady-duration=20s --rebuild-timeout=10m --work-directory=/dev/shm"
+    "--nodes=6 --shards=6 --points=300000 --dimension=1536 --queries=1000 --cpus-per-node=1 "
+    "--disk-mib-per-second=20 --search-rate=1000 --load-percent=50 --request-timeout=1s "
+    "--steady-duration=20s --rebuild-delay=20s --recovered-duration=10s --rebuild-timeout=10m "
+    "--work-directory=/dev/shm"
 )
+ALL_SURVIVE = "--load-percent=60"
+TWO_THIRDS_SURVIVE = "--load-percent=40"
+RACK_FAILURE = f"--whole-rack --racks=3 {TWO_THIRDS_SURVIVE}"
 # With a shorter rebuild delay, the cluster would fill the spare nodes during the steady window.
 RACK_REPLACEMENT = (
-    "--fault=drain --whole-rack --nodes=15 --racks=3 --spare-nodes=5 --shards=20 --rebuild-delay=1m"
+    "--fault=drain --whole-rack --nodes=15 --racks=3 --spare-nodes=5 --shards=20 "
+    f"--rebuild-delay=1m {ALL_SURVIVE}"
 )
-EVICTION = "--eviction-interval=10s --disk-mib-per-second=60"
-CONTROL = "--control --rebuild-delay=20s"
-LARGE_SHARDS = "--shards=2 --points=660000 --dimension=1536 --cpus-per-node=2 --search-rate=500"
+SECOND_FAILURE = f"--fault=drain {TWO_THIRDS_SURVIVE} --transfer-fault"
+MEMORY_CAP = "--page-cache-mib=300 --disk-mib-per-second=60 --search-rate=300"
+LARGE_SHARDS = f"--shards=2 --points=660000 {TWO_THIRDS_SURVIVE}"
 SCENARIOS = {
     "kill": "",
-    "kill-control": CONTROL,
     "kill-2gb": LARGE_SHARDS,
-    "kill-evicted": EVICTION,
-    "kill-evicted-control": f"{EVICTION} {CONTROL}",
-    "kill-fast-disk": f"{LARGE_SHARDS} --disk-mib-per-second=2000",
+    "kill-capped": MEMORY_CAP,
+    "kill-fast-disk": "--disk-mib-per-second=200",
+    "kill-full-load": "--load-percent=75",
     "pause": "--fault=pause",
-    "pause-2gb": f"--fault=pause {LARGE_SHARDS}",
-    "kill-rack": "--whole-rack --racks=3",
-    "kill-rack-control": f"--whole-rack --racks=3 {CONTROL}",
+    "pause-capped": f"--fault=pause {MEMORY_CAP}",
+    "drop-packets": "--fault=drop-packets",
+    "drop-packets-capped": f"--fault=drop-packets {MEMORY_CAP}",
+    "kill-rack": RACK_FAILURE,
+    "kill-rack-capped": f"{RACK_FAILURE} {MEMORY_CAP}",
     "replace-rack": RACK_REPLACEMENT,
-    "replace-rack-evicted": f"{RACK_REPLACEMENT} {EVICTION}",
-    "snapshot-2gb": (
-        f"--fault=restore-snapshot {LARGE_SHARDS} --nodes=4 --shards=1 --points=330000 "
-        "--disk-mib-per-second=16"
-    ),
-    "backup": "--fault=restore-backup",
-    "kill-source": "--fault=drain --transfer-fault=kill-source",
-    "kill-target": "--fault=drain --transfer-fault=kill-target",
-    "kill-leader": "--fault=drain --transfer-fault=kill-metadata-leader --failed-node=1",
-    "slow-source": "--transfer-fault=slow-source",
-    "slow-target": "--transfer-fault=slow-target",
+    "replace-rack-capped": f"{RACK_REPLACEMENT} {MEMORY_CAP} --page-cache-mib=200",
+    "snapshot": f"--fault=restore-snapshot {ALL_SURVIVE}",
+    "backup": f"--fault=restore-backup {ALL_SURVIVE}",
+    "kill-source": f"{SECOND_FAILURE}=kill-source",
+    "kill-target": f"{SECOND_FAILURE}=kill-target",
+    "kill-leader": f"{SECOND_FAILURE}=kill-metadata-leader --failed-node=1",
+    "slow-source": "--transfer-fault=slow-source --disk-mib-per-second=60 --transfer-fault-delay=1s",
+    "slow-target": "--transfer-fault=slow-target --disk-mib-per-second=60 --transfer-fault-delay=1s",
     "restart": "--fault=rolling-restart --rebuild-delay=1m",
-    "retrain": "--fault=retrain --points=200000",
+    "retrain": f"--fault=retrain --points=100000 {ALL_SURVIVE}",
+    "cutover": "--fault=drain --probe-writes --load-percent=5",
 }
 
 
@@ -69,17 +75,30 @@ def compute_worst_second_ratio(report: Report) -> float:
     return (report["worst_second_after_failover_ms"] or math.inf) / get_steady_p99_ms(report)
 
 
+def list_phase_ratios(report: Report, name: str) -> list[float]:
+    """Return the phase's search p99 as a ratio to the steady p99, if the run had that phase."""
+    phase = report["phases"][name]
+    return [(phase["searches"]["p99_ms"] or math.inf) / get_steady_p99_ms(report)] if phase else []
+
+
+def list_first_attempt_maxima(report: Report) -> list[float | None]:
+    return [report["rebuild"][kind]["first_attempt_max_ms"] for kind in ("searches", "writes")]
+
+
 Column = tuple[Callable[[Iterable[float]], float], str, Callable[[Report], Iterable[float | None]]]
 # The function that selects the worst value, its format, and the values of one run.
 COLUMNS: dict[str, Column] = {
-    "Busiest node, CPUs": (max, ".2f", lambda run: filter(None, [run["busiest_node_cpus"]])),
+    "Searches/s": (min, ",.0f", lambda run: [run["searches_per_second"]]),
     "Steady p99, ms": (max, ".1f", lambda run: [get_steady_p99_ms(run)]),
-    "Search p99 ratio": (max, ".2f", lambda run: [run["search_p99_ratio"]]),
-    "Worst second ratio": (max, ".1f", lambda run: [compute_worst_second_ratio(run)]),
-    "Write p99 ratio": (max, ".2f", lambda run: [run["write_p99_ratio"]]),
+    "Search p99": (max, ".2f", lambda run: [run["search_p99_ratio"]]),
+    "Control": (max, ".2f", lambda run: list_phase_ratios(run, "control")),
+    "Transfers": (max, ".2f", lambda run: list_phase_ratios(run, "transfers")),
+    "Recovered": (max, ".2f", lambda run: list_phase_ratios(run, "recovered")),
+    "Worst second": (max, ".1f", lambda run: [compute_worst_second_ratio(run)]),
+    "Write p99": (max, ".2f", lambda run: [run["write_p99_ratio"]]),
     "Failed": (sum, ".0f", lambda run: [run["failed_request_count"]]),
     "Stall, ms": (max, ".0f", lambda run: [run["rebuild"]["longest_search_stall_ms"]]),
-    "Cutover write, ms": (max, ".0f", lambda run: filter(None, [run["slowest_cutover_write_ms"]])),
+    "Slowest, ms": (max, ".0f", list_first_attempt_maxima),
     "Change, ms": (max, ".0f", lambda run: run["collection_change_ms"]),
     "Seconds": (max, ".0f", lambda run: [run["seconds_until_redundancy"]]),
     "Bandwidth": (min, ".0%", lambda run: list_target_values(run, "spare_bandwidth_share")),

@@ -238,24 +238,39 @@ impl Benchmark {
         load: Load,
         windows: [Range<Instant>; N],
     ) -> Result<[WindowReport; N]> {
+        let records = self.stop_load(load).await?;
+        Ok(self.evaluate_records(&records, windows))
+    }
+
+    /// Counts the failed requests of `load` against the run.
+    pub async fn stop_load(&mut self, load: Load) -> Result<Vec<Record>> {
         let records = load.stop_traffic().await;
         self.deployment.check_processes()?;
         self.report.failed_request_count += records
             .iter()
             .filter(|record| record.sample.error.is_some())
             .count();
+        Ok(records)
+    }
+
+    /// Checks all answers, and reports each of the consecutive `windows`.
+    pub fn evaluate_records<const N: usize>(
+        &mut self,
+        records: &[Record],
+        windows: [Range<Instant>; N],
+    ) -> [WindowReport; N] {
         let mut records_by_window = records
             .iter()
             .into_group_map_by(|record| record.sample.find_window(&windows));
         self.check_records(&records_by_window.remove(&None).unwrap_or_default());
-        Ok(std::array::from_fn(|index| {
+        std::array::from_fn(|index| {
             let records = records_by_window.remove(&Some(index)).unwrap_or_default();
             let samples = records.iter().map(|record| &record.sample).collect_vec();
             WindowReport {
                 recall: self.check_records(&records),
                 traffic: WindowSummary::from_samples(&samples, &windows[index]),
             }
-        }))
+        })
     }
 
     /// Checks the final state of every point, and stops the cluster.
@@ -265,7 +280,7 @@ impl Benchmark {
     }
 
     pub async fn verify_points(&mut self) -> Result<()> {
-        self.deployment.unthrottle_disks();
+        self.deployment.unthrottle_disks()?;
         self.report
             .violations
             .merge_violations(verify_catalog(&self.workload).await?);

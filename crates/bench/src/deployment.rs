@@ -6,10 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use liveshard_testkit::{
-    CacheEvictor, ClusterOptions, DiskOptions, DiskSpeed, DiskTraffic, Launcher, LiveshardLauncher,
-    LocalCluster, LocalNode, ResourceUsage, ThrottledDisk, list_allowed_cpus, wait_until,
+    ClusterOptions, DiskOptions, DiskSpeed, DiskTraffic, Launcher, LiveshardLauncher, LocalCluster,
+    LocalNode, MemoryCgroup, ResourceUsage, ThrottledDisk, list_allowed_cpus, wait_until,
 };
-use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use crate::admin::{AdminClient, Placement};
@@ -53,8 +52,6 @@ pub struct Deployment {
     pub grpc_urls: Vec<String>,
     /// One client per node, by node index.
     pub admins: Vec<AdminClient>,
-    /// One per disk while the disks are throttled. Dropped before `cluster`, whose files they open.
-    evictors: Mutex<Vec<CacheEvictor>>,
     /// `None` for a cluster that was already running. Dropped before `_directory`.
     pub cluster: Option<LocalCluster>,
     _directory: Option<TempDir>,
@@ -71,7 +68,6 @@ impl Deployment {
                     .iter()
                     .map(|url| AdminClient::new(url, options.api_key.as_deref()))
                     .collect::<Result<_>>()?,
-                evictors: Mutex::default(),
                 cluster: None,
                 _directory: None,
                 options,
@@ -99,6 +95,8 @@ impl Deployment {
             rack_count: options.rack_count,
             cpus_by_node: assign_cpus(&options)?.0,
             disk: options.disk_mib_per_second.map(|_| DISK_OPTIONS),
+            has_memory_cgroups: options.page_cache_mib.is_some(),
+            can_drop_packets: options.can_drop_packets,
             ..ClusterOptions::new(directory.path(), node_count)
         };
         let cluster = LocalCluster::start_nodes(launcher, cluster_options).await?;
@@ -121,7 +119,6 @@ impl Deployment {
                 .map(LocalNode::get_grpc_url)
                 .collect(),
             admins,
-            evictors: Mutex::default(),
             cluster: Some(cluster),
             _directory: Some(directory),
             options,
@@ -153,24 +150,25 @@ impl Deployment {
         try_join_all(self.admins.iter().map(AdminClient::get_placement)).await
     }
 
-    /// Writes dirty pages first, so that a window does not measure the writeback of the ingestion.
+    /// Limits the disks and their page caches. Writes dirty pages first, so that a window does not
+    /// measure the writeback of the ingestion.
     pub fn throttle_disks(&self) -> Result<()> {
-        let mut evictors = Vec::new();
         for disk in self.iter_disks() {
             disk.sync_filesystem()?;
             disk.set_speed(self.compute_disk_speed(1));
-            let interval = self.options.eviction_interval;
-            evictors.extend(
-                interval.map(|interval| CacheEvictor::new(disk.get_mount_point().into(), interval)),
-            );
         }
-        *self.evictors.lock() = evictors;
+        if let Some(cache_mib) = self.options.page_cache_mib {
+            for cgroup in self.iter_memory_cgroups() {
+                cgroup.limit_page_cache(u64::from(cache_mib.get()) << 20)?;
+            }
+        }
         Ok(())
     }
 
-    pub fn unthrottle_disks(&self) {
-        self.evictors.lock().clear();
+    pub fn unthrottle_disks(&self) -> Result<()> {
         self.iter_disks().for_each(|disk| disk.set_speed(None));
+        self.iter_memory_cgroups()
+            .try_for_each(MemoryCgroup::remove_limit)
     }
 
     pub fn slow_disk(&self, node_index: usize, slowdown_factor: u32) {
@@ -223,6 +221,10 @@ impl Deployment {
 
     fn iter_disks(&self) -> impl Iterator<Item = &ThrottledDisk> {
         self.iter_nodes().filter_map(LocalNode::get_disk)
+    }
+
+    fn iter_memory_cgroups(&self) -> impl Iterator<Item = &MemoryCgroup> {
+        self.iter_nodes().filter_map(LocalNode::get_memory_cgroup)
     }
 
     fn copy_logs(&self) -> Result<()> {

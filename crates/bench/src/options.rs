@@ -66,9 +66,12 @@ pub(crate) struct DeploymentOptions {
     /// Operations per second of each throttled disk
     #[arg(long, default_value = "20000", requires = "disk_mib_per_second")]
     pub disk_iops: NonZeroU32,
-    /// Evict each data file from the page cache once per interval, as too little memory would
-    #[arg(long, requires = "disk_mib_per_second", value_parser = humantime::parse_duration)]
-    pub eviction_interval: Option<Duration>,
+    /// After ingestion, limit each node's memory to what it has allocated plus this size (a cgroup)
+    #[arg(long, requires = "disk_mib_per_second")]
+    pub page_cache_mib: Option<NonZeroU32>,
+    /// Set by the scenario that drops packets.
+    #[arg(skip)]
+    pub can_drop_packets: bool,
     /// Parent of the temporary directory that holds the nodes' data
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     pub work_directory: PathBuf,

@@ -89,6 +89,12 @@ impl Sample {
             .rposition(|window| window.start <= self.finished_at)
     }
 
+    /// Whether the request was in flight during one of `intervals`.
+    pub fn overlaps_any(&self, intervals: &[Range<Instant>]) -> bool {
+        (intervals.iter())
+            .any(|interval| self.scheduled_at < interval.end && interval.start <= self.finished_at)
+    }
+
     fn get_latency_ms(&self) -> f64 {
         match self.error {
             Some(_) => f64::INFINITY,
@@ -128,6 +134,9 @@ pub struct LatencySummary {
     /// The time until the response, separately for successful and for failed requests.
     pub success_p99_ms: f64,
     pub failure_p99_ms: f64,
+    /// Of the requests that were not retried, which are those sent to a node that responded.
+    pub first_attempt_p99_ms: f64,
+    pub first_attempt_max_ms: f64,
 }
 
 impl LatencySummary {
@@ -144,7 +153,14 @@ impl LatencySummary {
                 selected.map(|sample| to_milliseconds(sample.finished_at - sample.scheduled_at));
             compute_percentiles(times_ms, [990])[0]
         });
+        let first_attempts = samples.iter().filter(|sample| !sample.is_retried);
+        let [first_attempt_p99_ms, first_attempt_max_ms] = compute_percentiles(
+            first_attempts.map(|sample| sample.get_latency_ms()),
+            [990, 1000],
+        );
         Self {
+            first_attempt_p99_ms,
+            first_attempt_max_ms,
             success_p99_ms,
             failure_p99_ms,
             request_count: samples.len(),

@@ -8,7 +8,9 @@ use futures::future::try_join_all;
 
 use crate::node::wait_until_nodes_ready;
 use crate::ports::PortReservation;
-use crate::{DiskOptions, Launcher, LocalNode, NodeConfig, ResourceUsage, ThrottledDisk};
+use crate::{
+    DiskOptions, Launcher, LocalNode, MemoryCgroup, NodeConfig, ResourceUsage, ThrottledDisk,
+};
 
 const PORT_STRIDE: usize = 10;
 
@@ -26,6 +28,10 @@ pub struct ClusterOptions {
     pub cpus_by_node: Vec<Vec<usize>>,
     /// Gives each node its own throttled disk, which requires root.
     pub disk: Option<DiskOptions>,
+    /// Gives each node its own [`MemoryCgroup`], which requires root.
+    pub has_memory_cgroups: bool,
+    /// Enables [`LocalNode::drop_packets`], which requires root.
+    pub can_drop_packets: bool,
 }
 
 impl ClusterOptions {
@@ -37,6 +43,8 @@ impl ClusterOptions {
             base_port: None,
             cpus_by_node: Vec::new(),
             disk: None,
+            has_memory_cgroups: false,
+            can_drop_packets: false,
         }
     }
 
@@ -132,9 +140,16 @@ impl LocalCluster {
 
         let cluster_nodes: Arc<[NodeConfig]> = configs.into();
         for (index, ports, disk) in resources {
+            let cgroup_name = format!("liveshard-{}", ports[2].address.port());
             let mut node = LocalNode {
                 process: None,
                 disk,
+                memory_cgroup: options
+                    .has_memory_cgroups
+                    .then(|| MemoryCgroup::new(&cgroup_name))
+                    .transpose()?,
+                can_drop_packets: options.can_drop_packets,
+                packet_filter: None,
                 config: cluster_nodes[index].clone(),
                 cluster_nodes: cluster_nodes.clone(),
                 launcher: self.launcher.clone(),

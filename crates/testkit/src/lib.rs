@@ -4,19 +4,21 @@
 
 #![allow(clippy::disallowed_methods, reason = "never simulated")]
 
-mod cache_evictor;
+mod cleanup;
 mod cluster;
 mod disk;
 mod launcher;
+mod memory_cgroup;
 mod node;
+mod packet_filter;
 mod ports;
 mod process;
 mod wait;
 
-pub use cache_evictor::CacheEvictor;
 pub use cluster::{ClusterOptions, LocalCluster};
 pub use disk::{DiskOptions, DiskSpeed, DiskTraffic, ThrottledDisk};
 pub use launcher::{Launcher, LiveshardLauncher, NodeConfig};
+pub use memory_cgroup::MemoryCgroup;
 pub use node::LocalNode;
 pub use ports::PortReservation;
 pub use process::{ChildProcess, ResourceUsage, list_allowed_cpus, pin_current_thread};

@@ -1,6 +1,7 @@
 //! One node of a local cluster: its process, its ports and its disk.
 
 use std::fs::File;
+use std::os::unix::process::CommandExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 
+use crate::packet_filter::{PacketFilter, compute_group_id};
 use crate::ports::PortReservation;
-use crate::{ChildProcess, Launcher, NodeConfig, ThrottledDisk, wait_until};
+use crate::{ChildProcess, Launcher, MemoryCgroup, NodeConfig, ThrottledDisk, wait_until};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -20,6 +22,9 @@ const LOG_TAIL_LINE_COUNT: usize = 20;
 pub struct LocalNode {
     pub(crate) process: Option<ChildProcess>,
     pub(crate) disk: Option<ThrottledDisk>,
+    pub(crate) memory_cgroup: Option<MemoryCgroup>,
+    pub(crate) can_drop_packets: bool,
+    pub(crate) packet_filter: Option<PacketFilter>,
     pub(crate) config: NodeConfig,
     /// The nodes that existed when this one was created.
     pub(crate) cluster_nodes: Arc<[NodeConfig]>,
@@ -44,6 +49,10 @@ impl LocalNode {
         self.disk.as_ref()
     }
 
+    pub fn get_memory_cgroup(&self) -> Option<&MemoryCgroup> {
+        self.memory_cgroup.as_ref()
+    }
+
     /// Returns `None` once the process has been killed or its exit has been observed.
     pub fn get_process(&self) -> Option<&ChildProcess> {
         self.process.as_ref()
@@ -66,6 +75,12 @@ impl LocalNode {
             .launcher
             .build_command(&self.config, &self.cluster_nodes);
         command.stdout(log_file.try_clone()?).stderr(log_file);
+        if let Some(cgroup) = &self.memory_cgroup {
+            cgroup.configure_command(&mut command)?;
+        }
+        if self.can_drop_packets {
+            command.gid(compute_group_id(&self.config));
+        }
         self.process = Some(ChildProcess::spawn_command(command, &self.config.cpus)?);
         Ok(())
     }
@@ -82,6 +97,13 @@ impl LocalNode {
 
     pub fn resume_process(&mut self) -> Result<()> {
         self.require_process()?.send_signal(Signal::CONT)
+    }
+
+    /// Drops all packets from and to the node, which keeps running.
+    pub fn drop_packets(&mut self) -> Result<()> {
+        assert!(self.can_drop_packets, "can_drop_packets is not set");
+        self.packet_filter = Some(PacketFilter::new(&self.config)?);
+        Ok(())
     }
 
     /// Sends SIGTERM, resumes the process if it is paused, and waits for the exit.

@@ -24,6 +24,7 @@ const MAX_GROWTH_FACTOR: u64 = 5;
 pub enum FaultPlan {
     Kill(Vec<usize>),
     Pause(Vec<usize>),
+    DropPackets(Vec<usize>),
     Drain(Vec<usize>),
     /// A request that returns when its restore has ended.
     Restore {
@@ -74,6 +75,7 @@ impl FaultPlan {
         Ok(match options.fault {
             Fault::Kill => Self::Kill(failed_indexes),
             Fault::Pause => Self::Pause(failed_indexes),
+            Fault::DropPackets => Self::DropPackets(failed_indexes),
             Fault::Drain => Self::Drain(failed_indexes),
             Fault::RestoreSnapshot => {
                 let path_suffix = format!("/shards/{RESTORED_SHARD_ID}/snapshots");
@@ -122,6 +124,13 @@ impl FaultPlan {
                     monitor.exclude_failed_node(index).await;
                     eprintln!("Pausing node {index} with SIGSTOP");
                     deployment.get_node_mut(index).pause_process()?;
+                }
+            }
+            Self::DropPackets(node_indexes) => {
+                for index in node_indexes {
+                    monitor.exclude_failed_node(index).await;
+                    eprintln!("Dropping the packets of node {index}");
+                    deployment.get_node_mut(index).drop_packets()?;
                 }
             }
             Self::Drain(node_indexes) => {
@@ -201,7 +210,7 @@ pub async fn grow_collection(benchmark: &Benchmark) -> Result<()> {
             ..PointStruct::default()
         }
     };
-    deployment.unthrottle_disks();
+    deployment.unthrottle_disks()?;
     for first_id in
         (point_count..MAX_GROWTH_FACTOR * point_count).step_by(GROWTH_BATCH_POINT_COUNT as usize)
     {

@@ -1,35 +1,42 @@
 //! The `rebuild` scenario: a fault or an operation under load, measured until the cluster has
 //! full redundancy again.
 
+mod capacity;
 pub(crate) mod changes;
 mod faults;
 mod monitor;
 mod options;
 mod report;
+mod write_probe;
 
 use std::cell::RefCell;
-use std::time::Instant;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tempfile::TempDir;
 
+use self::capacity::measure_capacity;
 use self::changes::CollectionChanger;
 use self::faults::{FaultPlan, grow_collection};
 use self::monitor::RebuildMonitor;
 use self::options::Fault;
 pub use self::options::RebuildOptions;
 pub use self::report::RebuildReport;
-use self::report::{DiskReport, TargetReport, find_slowest_cutover_write_ms};
+use self::report::{DiskReport, PhaseReports, TargetReport};
+use self::write_probe::WriteProbe;
 use crate::benchmark::Benchmark;
 use crate::catalog::FilterKind;
-use crate::load::TrafficMix;
+use crate::load::{Record, TrafficMix};
 use crate::options::System;
+use crate::statistics::TrafficSummary;
 
 pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> {
     options.validate_options()?;
     let mut common = options.common.clone();
     let backup_directory =
         TempDir::with_prefix_in("liveshard-backups-", &common.deployment.work_directory)?;
+    common.deployment.can_drop_packets = options.fault == Fault::DropPackets;
     let server_arguments = &mut common.deployment.server_arguments;
     if common.deployment.system == System::Liveshard {
         server_arguments.push(format!(
@@ -50,20 +57,33 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
     }
     let mut benchmark = Benchmark::from_options(common).await?;
     let effort = benchmark.select_effort(&filter_kinds).await?;
+    let mut mix = TrafficMix {
+        searches_per_second: options.search_rate.get(),
+        filter_kinds,
+        has_writes: true,
+        effort,
+    };
+    let mut capacity_searches_per_second = None;
+    if let Some(load_percent) = options.load_percent {
+        let capacity = measure_capacity(&mut benchmark, &mix).await?;
+        mix.searches_per_second = (capacity * f64::from(load_percent) / 100.0).ceil() as u32;
+        capacity_searches_per_second = Some(capacity);
+    }
     let plan = FaultPlan::prepare_fault(options, &mut benchmark.deployment).await?;
     let changer = CollectionChanger::new(&benchmark.deployment.admins);
     let status = RefCell::default();
     let mut monitor =
         RebuildMonitor::new(options, &benchmark.deployment, &changer, &status).await?;
 
-    let mut load = benchmark
-        .start_load(TrafficMix {
-            searches_per_second: options.search_rate.get(),
-            filter_kinds,
-            has_writes: true,
-            effort,
-        })
-        .await?;
+    let mut load = benchmark.start_load(mix.clone()).await?;
+    let write_probe = options.has_write_probe.then(|| {
+        let common = &options.common;
+        WriteProbe::start_probes(
+            benchmark.workload.clone(),
+            common.collection.shard_count.get(),
+            common.traffic.request_timeout,
+        )
+    });
     let (started_at, traffic) = (Instant::now(), benchmark.deployment.list_disk_traffic());
     load.report_progress_for("steady", options.steady_duration)
         .await;
@@ -99,9 +119,29 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
         .fold(0.0, f64::max);
     let disks = DiskReport::list_traffic_since(&traffic, deployment);
 
-    let [steady, rebuild] = benchmark
-        .evaluate_load(load, [steady_window, failed_at..ended_at])
-        .await?;
+    load.report_progress_for("recovered", options.recovered_duration)
+        .await;
+    let write_probe = match write_probe {
+        Some(probe) => Some(probe.stop_probes(&monitor.cutover_intervals).await?),
+        None => None,
+    };
+
+    let records = benchmark.stop_load(load).await?;
+    let failover_end = failed_at + Duration::from_secs(options.get_failover_seconds() as u64);
+    let first_transfer_at = monitor.first_transfer_at.unwrap_or(failed_at);
+    let summarize_phase = |interval: Range<Instant>| {
+        (!interval.is_empty()).then(|| summarize_intervals(&records, &[interval]))
+    };
+    let phases = PhaseReports {
+        control: summarize_phase(failover_end..first_transfer_at)
+            .filter(|_| failover_end > failed_at),
+        transfers: summarize_phase(first_transfer_at..ended_at),
+        cutovers: (!monitor.cutover_intervals.is_empty())
+            .then(|| summarize_intervals(&records, &monitor.cutover_intervals)),
+        recovered: summarize_phase(ended_at..ended_at + options.recovered_duration),
+    };
+    let [steady, rebuild] =
+        benchmark.evaluate_records(&records, [steady_window, failed_at..ended_at]);
     let (before, after) = (&steady.traffic, &rebuild.traffic);
     let targets = monitor.targets.iter().map(|(&node_index, history)| {
         let disk = steady_disks.get(node_index).zip(disks.get(node_index));
@@ -112,6 +152,8 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
         options: options.clone(),
         run: benchmark.finish_run().await?,
         effort,
+        capacity_searches_per_second,
+        searches_per_second: mix.searches_per_second,
         seconds_until_redundancy: if is_restored {
             after.duration_seconds
         } else {
@@ -122,11 +164,8 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
         worst_second_after_failover_ms: seconds_after_failover
             .map(|second| second.searches.p99_ms)
             .fold(0.0, f64::max),
-        slowest_cutover_write_ms: find_slowest_cutover_write_ms(
-            after,
-            failed_at,
-            &monitor.cutover_intervals,
-        ),
+        phases,
+        write_probe,
         max_concurrent_transfer_count: monitor.max_transfer_count,
         busiest_node_cpus: (options.fault != Fault::RollingRestart)
             .then_some(max_cpu_seconds / after.duration_seconds),
@@ -137,4 +176,9 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
         steady,
         rebuild,
     })
+}
+
+fn summarize_intervals(records: &[Record], intervals: &[Range<Instant>]) -> TrafficSummary {
+    let samples = records.iter().map(|record| &record.sample);
+    TrafficSummary::from_samples(samples.filter(|sample| sample.overlaps_any(intervals)))
 }

@@ -41,7 +41,7 @@ pub struct RebuildMonitor<'a> {
     failed_node_indexes: Vec<usize>,
     /// When the previous poll began, and the shards that had a transfer.
     previous_poll: Option<(Instant, BTreeSet<u32>)>,
-    first_transfer_at: Option<Instant>,
+    pub first_transfer_at: Option<Instant>,
     pub pending_fault: Option<TransferFault>,
     /// By node index.
     pub targets: BTreeMap<usize, TargetHistory>,
@@ -96,10 +96,6 @@ impl<'a> RebuildMonitor<'a> {
     }
 
     pub async fn wait_for_redundancy(&mut self, deployment: &mut Deployment) -> Result<()> {
-        if self.options.is_control {
-            tokio::time::sleep(self.options.rebuild_delay).await;
-            return Ok(());
-        }
         self.poll_until(deployment, |is_redundant| is_redundant)
             .await
     }

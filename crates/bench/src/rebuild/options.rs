@@ -15,6 +15,8 @@ pub(super) enum Fault {
     Kill,
     /// SIGSTOP: the node's connections stay open and silent
     Pause,
+    /// Drop all packets from and to the node, which keeps running (requires root and nft)
+    DropPackets,
     /// Move all replicas off the node
     Drain,
     /// Add a replica of shard 0 from a snapshot that was taken before the load
@@ -45,6 +47,15 @@ pub struct RebuildOptions {
     /// Searches per second, in equal shares without a filter and with each of --filters
     #[arg(long, default_value = "200")]
     pub(super) search_rate: NonZeroU32,
+    /// Measure the capacity, starting at --search-rate, and then send this percentage of it
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100))]
+    pub(super) load_percent: Option<u32>,
+    /// Duration of the window after redundancy is restored
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    pub(super) recovered_duration: Duration,
+    /// Keep one write to all shards in flight, to measure the pause of writes at a cutover
+    #[arg(long = "probe-writes")]
+    pub(super) has_write_probe: bool,
     /// Duration of the window before the fault
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     pub(super) steady_duration: Duration,
@@ -66,9 +77,6 @@ pub struct RebuildOptions {
     /// Time from a node's failure until the rebuild may start
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     pub(super) rebuild_delay: Duration,
-    /// End the run when the rebuild would start, to measure the effect of the lost capacity alone
-    #[arg(long = "control", conflicts_with = "transfer_fault")]
-    pub(super) is_control: bool,
     /// Time from the fault after which the run fails if redundancy is not restored
     #[arg(long, default_value = "30m", value_parser = humantime::parse_duration)]
     pub(super) rebuild_timeout: Duration,
@@ -101,20 +109,16 @@ impl RebuildOptions {
             "--racks is {}, expected at least 2 with --whole-rack",
             deployment.rack_count
         );
-        let is_node_failure = matches!(self.fault, Fault::Kill | Fault::Pause);
-        ensure!(
-            is_node_failure || !self.is_control,
-            "--control requires --fault kill or pause"
-        );
+        let is_node_failure = matches!(self.fault, Fault::Kill | Fault::Pause | Fault::DropPackets);
         ensure!(
             deployment.system == System::Liveshard
                 || (is_node_failure && self.transfer_fault.is_none()),
-            "--system qdrant supports only --fault kill or pause, without --transfer-fault"
+            "--system qdrant supports only --fault kill, pause or drop-packets, without --transfer-fault"
         );
         if let Some(fault) = self.transfer_fault {
             ensure!(
                 is_node_failure || self.fault == Fault::Drain,
-                "--transfer-fault requires --fault kill, pause or drain"
+                "--transfer-fault requires --fault kill, pause, drop-packets or drain"
             );
             ensure!(
                 deployment.disk_mib_per_second.is_some()
@@ -129,7 +133,9 @@ impl RebuildOptions {
     pub(super) fn get_failover_seconds(&self) -> usize {
         match self.fault {
             Fault::Kill => 1,
-            Fault::Pause => 1 + self.common.traffic.request_timeout.as_secs() as usize,
+            Fault::Pause | Fault::DropPackets => {
+                1 + self.common.traffic.request_timeout.as_secs() as usize
+            }
             _ => 0,
         }
     }

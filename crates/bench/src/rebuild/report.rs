@@ -1,8 +1,6 @@
 //! The figures of the `rebuild` scenario. `docs/benchmarks.md` defines them.
 
 use std::fmt;
-use std::ops::Range;
-use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use liveshard_testkit::DiskTraffic;
@@ -10,10 +8,11 @@ use serde::Serialize;
 
 use super::monitor::TargetHistory;
 use super::options::RebuildOptions;
+use super::write_probe::WriteProbeReport;
 use crate::benchmark::{Report, RunReport, WindowReport};
 use crate::deployment::Deployment;
 use crate::requests::SearchEffort;
-use crate::statistics::WindowSummary;
+use crate::statistics::{TrafficSummary, WindowSummary};
 
 const MIB: f64 = (1 << 20) as f64;
 
@@ -107,19 +106,17 @@ impl fmt::Display for TargetReport {
     }
 }
 
-/// Returns the latency of the slowest write in the seconds that overlap `cutover_intervals`.
-pub(super) fn find_slowest_cutover_write_ms(
-    window: &WindowSummary,
-    started_at: Instant,
-    cutover_intervals: &[Range<Instant>],
-) -> Option<f64> {
-    let to_second =
-        |time: Instant| ((time - started_at).as_secs() as usize).min(window.timeline.len() - 1);
-    cutover_intervals
-        .iter()
-        .flat_map(|interval| &window.timeline[to_second(interval.start)..=to_second(interval.end)])
-        .map(|second| second.writes.max_ms)
-        .reduce(f64::max)
+/// Parts of the run. A part that did not occur is `None`.
+#[derive(Serialize)]
+pub(super) struct PhaseReports {
+    /// From the end of the failover until the first transfer: the fault without a rebuild.
+    pub control: Option<TrafficSummary>,
+    /// From the first transfer until redundancy.
+    pub transfers: Option<TrafficSummary>,
+    /// Within about 200 ms of the end of a transfer.
+    pub cutovers: Option<TrafficSummary>,
+    /// After redundancy, when the new replicas serve and the old ones are deleted.
+    pub recovered: Option<TrafficSummary>,
 }
 
 #[derive(Serialize)]
@@ -128,13 +125,16 @@ pub struct RebuildReport {
     #[serde(flatten)]
     pub(super) run: RunReport,
     pub(super) effort: SearchEffort,
+    /// Measured only with `--load-percent`.
+    pub(super) capacity_searches_per_second: Option<f64>,
+    pub(super) searches_per_second: u32,
     /// From the fault, including the rebuild delay. Infinite after a timeout.
     pub(super) seconds_until_redundancy: f64,
     pub(super) search_p99_ratio: f64,
     pub(super) write_p99_ratio: f64,
     pub(super) worst_second_after_failover_ms: f64,
-    /// An upper bound on the pause of writes at a cutover.
-    pub(super) slowest_cutover_write_ms: Option<f64>,
+    pub(super) phases: PhaseReports,
+    pub(super) write_probe: Option<WriteProbeReport>,
     pub(super) max_concurrent_transfer_count: usize,
     /// The mean number of CPUs that the busiest node used after the fault.
     pub(super) busiest_node_cpus: Option<f64>,
@@ -174,6 +174,15 @@ impl fmt::Display for RebuildReport {
         let (steady, rebuild) = (&self.steady.traffic, &self.rebuild.traffic);
         writeln!(formatter, "Before the fault     {}", self.steady)?;
         writeln!(formatter, "Fault to redundancy  {}", self.rebuild)?;
+        for (label, phase) in [
+            ("  before transfers", &self.phases.control),
+            ("  during transfers", &self.phases.transfers),
+            ("After redundancy", &self.phases.recovered),
+        ] {
+            if let Some(phase) = phase {
+                writeln!(formatter, "{label:20} {phase}")?;
+            }
+        }
         writeln!(
             formatter,
             "Search p99 ratio     {:.2}x",
@@ -189,9 +198,6 @@ impl fmt::Display for RebuildReport {
             "Longest stall        {:.1} ms ({:.1} ms before the fault)",
             rebuild.longest_search_stall_ms, steady.longest_search_stall_ms
         )?;
-        if self.options.is_control {
-            return write!(formatter, "{}", self.run);
-        }
         writeln!(
             formatter,
             "Time to redundancy   {:.1} s, with up to {} concurrent transfers",

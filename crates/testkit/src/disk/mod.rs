@@ -7,9 +7,8 @@ mod device;
 mod fuse;
 
 use std::fs::File;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -18,6 +17,7 @@ use parking_lot::Mutex;
 use self::device::Device;
 pub use self::device::{DiskSpeed, DiskTraffic};
 use self::fuse::{DEVICE_FILE_NAME, DeviceFilesystem};
+use crate::cleanup::CleanupCommand;
 use crate::process::run_command;
 
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +32,7 @@ pub struct DiskOptions {
 /// The disk and its contents disappear when this value is dropped or its process dies.
 pub struct ThrottledDisk {
     /// Dropped before `_session`, which serves the writes of the unmount.
-    _unmounter: Unmounter,
+    _unmount: CleanupCommand,
     _session: fuser::BackgroundSession,
     device: Arc<Mutex<Device>>,
     device_path: PathBuf,
@@ -59,7 +59,10 @@ impl ThrottledDisk {
             capacity_bytes: options.capacity_bytes,
         };
         let disk = Self {
-            _unmounter: Unmounter::new([&mount_point, &fuse_mount_point])?,
+            _unmount: CleanupCommand::new(
+                r#"umount --lazy --no-canonicalize "$@""#,
+                &[&mount_point, &fuse_mount_point],
+            )?,
             _session: filesystem
                 .spawn_session(&fuse_mount_point)
                 .with_context(|| format!("cannot mount FUSE at {}", fuse_mount_point.display()))?,
@@ -134,35 +137,6 @@ fn create_image(path: &Path, capacity_bytes: u64) -> Result<File> {
     );
     std::fs::remove_file(path)?;
     result.map(|()| image)
-}
-
-/// A process that unmounts directories when its stdin closes, which also happens when this
-/// process is killed with SIGKILL.
-struct Unmounter(Child);
-
-impl Unmounter {
-    fn new(mount_points: [&Path; 2]) -> Result<Self> {
-        let child = Command::new("sh")
-            .args([
-                "-c",
-                r#"read -r line; umount --lazy --no-canonicalize "$@""#,
-                "sh",
-            ])
-            .args(mount_points)
-            .stdin(Stdio::piped())
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .process_group(0)
-            .spawn()?;
-        Ok(Self(child))
-    }
-}
-
-impl Drop for Unmounter {
-    fn drop(&mut self) {
-        // `wait` closes the child's stdin first.
-        let _ = self.0.wait();
-    }
 }
 
 impl Drop for ThrottledDisk {

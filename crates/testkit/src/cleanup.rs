@@ -1,0 +1,31 @@
+//! Removes kernel objects that would otherwise outlive this process.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+
+/// A process that runs a shell command when its stdin closes: when this value is dropped, and also
+/// when this process is killed with SIGKILL.
+pub(crate) struct CleanupCommand(Child);
+
+impl CleanupCommand {
+    pub fn new(script: &str, arguments: &[impl AsRef<OsStr>]) -> io::Result<Self> {
+        let child = Command::new("sh")
+            .args(["-c", &format!("read -r line; {script}"), "sh"])
+            .args(arguments)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .process_group(0)
+            .spawn()?;
+        Ok(Self(child))
+    }
+}
+
+impl Drop for CleanupCommand {
+    fn drop(&mut self) {
+        // `wait` closes the child's stdin first.
+        let _ = self.0.wait();
+    }
+}
