@@ -83,14 +83,9 @@ Two independent checks:
 2. Messages carry the sender's durable WAL sequence. A node that starts below a sequence that a peer
    has seen is told so, stops its replicas, and rejoins under a new id.
 
-The price is availability: **with one of three voters down, a restart of a second one makes the shard
-unavailable** until the first returns, leaves the cluster, or has been down for the rebuild delay. In
-the last two cases at least half of the other nodes must have accepted the stamp.
-
-Not detected: a rollback that no reachable peer has a stamp for, when the voters that could report it
-are also waived or rolled back. Peers outside a node's groups get its stamp once a second, and save it
-within two more. A sole voter has only the stamps: it waits for the peers that are up, and for half of
-the cluster.
+At first, a replica waited for a silent voter only until the rebuild delay, and the stamps then decided.
+That could lose acknowledged writes; `old-disks.md` describes what replaced it. A sole voter has only the
+stamps: it waits for the peers that are up, and for half of the cluster.
 
 ## Tests and planted bugs
 

@@ -62,13 +62,14 @@ Afterwards they reset it; otherwise the next ordinary restart would be found beh
 
 ## Failures that are limits of the design
 
-These were not fixed. The test's fault model now excludes them.
+The test's fault model was changed to exclude these. The first was fixed later, and runs with old disks
+use 5 s again; see `old-disks.md`.
 
 - **An old disk, and no witness for a whole rebuild delay.** A and B commit while C is cut off. B is
   rolled back, and A stays unreachable. After the delay, B and C elect a leader and lose the writes. They
   cannot tell this from a plain restart of B with A dead, where waiting forever would lose the shard.
   With the test's 5 s delay, 3 of about 630 seeds did this; in one the shard map appears to have
-  diverged. Runs with old disks now wait the default 60 s.
+  diverged. Runs with old disks then waited the default 60 s.
 - **Half of the nodes lose their disks, and another restarts.** The restarted voter never gets the stamps
   of half of its peers, and the empty nodes cannot join without it. Nothing wrong is served, but an
   operator is needed.

@@ -13,6 +13,7 @@ use tokio::{
 use crate::{
     Membership,
     join::JoinRequest,
+    lost_nodes::LostNodes,
     map_store::wait_for_map,
     metadata::{Client, METADATA_TIMEOUT, ReplicaHost},
     reports,
@@ -25,6 +26,7 @@ const LOCATION_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub struct Cluster {
     pub(crate) membership: Arc<Membership>,
     pub(crate) client: Arc<Client>,
+    pub(crate) lost_nodes: Arc<LostNodes>,
 }
 
 /// Why the node cannot continue under its id.
@@ -41,10 +43,14 @@ impl Cluster {
     /// Starts the tasks of the metadata group, which run until the node stops. Waits for no peer.
     pub fn start(membership: Membership, replication: Replication) -> Self {
         let membership = Arc::new(membership);
+        let lost_nodes = Arc::new(LostNodes::new(membership.store.clone()));
+        let predicate_nodes = lost_nodes.clone();
+        replication.set_lost_node_predicate(move |node_id| predicate_nodes.is_node_lost(node_id));
         let client = Arc::new(Client::new(membership.clone(), replication));
         let cluster = Self {
             membership: membership.clone(),
             client: client.clone(),
+            lost_nodes,
         };
         cluster.identify_earlier_replicas();
         let runtime = &membership.runtime;
@@ -210,6 +216,9 @@ impl Cluster {
             .find_node_by_token(request.join.join_token)
             .is_none()
         {
+            for node_id in self.load_map().list_predecessors(&request.join)? {
+                self.lost_nodes.record_removal_request(node_id);
+            }
             self.submit_command(Command::JoinNode(request.join)).await?;
         }
         Ok(self.load_map())

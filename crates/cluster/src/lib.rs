@@ -13,6 +13,7 @@ mod discovery;
 mod distribution;
 mod identity;
 mod join;
+mod lost_nodes;
 mod map_store;
 mod membership;
 mod metadata;

@@ -89,6 +89,7 @@ impl Cluster {
     /// Returns once the node has left the map. Removing an unknown node succeeds.
     pub async fn remove_node(&self, node_id: NodeId, force: bool) -> Result<()> {
         if force {
+            self.lost_nodes.record_removal_request(node_id);
             let map = self.prepare_planning().await?;
             self.run_planner(&map, Observations::default(), |planner| {
                 planner.check_forced_removal(node_id)

@@ -81,6 +81,10 @@ pub struct ServeOptions {
     /// If the write-ahead log is corrupt, join as a new peer and rebuild the replicas from other peers
     #[arg(long)]
     rejoin_if_wal_corrupt: bool,
+    /// After a reboot, do not wait for unreachable peers to confirm that --data-dir is current. A
+    /// restored copy of it can then lose acknowledged writes
+    #[arg(long)]
+    assume_current_disk: bool,
     /// Format of the log on standard error
     #[arg(long, value_name = "FORMAT", default_value = "text")]
     log_format: LogFormat,
@@ -123,17 +127,17 @@ impl ServeOptions {
                 max_transfers_per_node: self.max_transfers_per_node.get(),
             },
         };
+        let mut defaults = NodeOptions::new(self.peer_addr.clone(), cluster);
+        defaults.replication.assumes_current_disk = self.assume_current_disk;
         NodeOptions {
             backup: BackupOptions {
                 store: self.backup_store.clone(),
                 rebuilds_from_backup: self.rebuild_from_backup,
             },
-            ..NodeOptions {
-                scrub_interval: self.scrub_interval.into(),
-                max_transfer_rate: self.max_transfer_rate,
-                rejoins_if_wal_is_corrupt: self.rejoin_if_wal_corrupt,
-                ..NodeOptions::new(self.peer_addr.clone(), cluster)
-            }
+            scrub_interval: self.scrub_interval.into(),
+            max_transfer_rate: self.max_transfer_rate,
+            rejoins_if_wal_is_corrupt: self.rejoin_if_wal_corrupt,
+            ..defaults
         }
     }
 }

@@ -12,8 +12,13 @@ use crate::{barrier::ReadBarrier, outbox::Outbox, stamps::Stamps};
 
 #[derive(Clone, Debug)]
 pub struct ReplicationOptions {
-    /// How long a restarted replica waits for a silent voter before WAL stamps decide (G8).
+    /// How long a restarted replica waits for a voter that does not run, although its node is up
+    /// and has accepted the WAL stamp (G8).
     pub rebuild_delay: Duration,
+    /// Lets the replicas of a rebooted machine continue without a voter that is down. It is off
+    /// because an old disk can then lose acknowledged writes. Turn it on where no disk is ever
+    /// restored from an image. See `journal/old-disks.md`.
+    pub assumes_current_disk: bool,
     /// The log bytes that a group retains behind its checkpoint for an absent voter.
     pub voter_retention_bytes: u64,
     /// The same limit while a member copies a checkpoint or is in maintenance. It also bounds the
@@ -25,6 +30,7 @@ impl Default for ReplicationOptions {
     fn default() -> Self {
         Self {
             rebuild_delay: Duration::from_secs(60),
+            assumes_current_disk: false,
             voter_retention_bytes: 256 << 20,
             transfer_retention_bytes: 8 << 30,
         }

@@ -3,11 +3,12 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering},
+    time::Duration,
 };
 
 use liveshard_model::NodeId;
 use liveshard_raft::{AUDIT_INTERVAL, LogId, Member, Message, TICK_INTERVAL};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Group, Replication,
@@ -16,6 +17,7 @@ use crate::{
 };
 
 const TICKS_PER_AUDIT: u128 = AUDIT_INTERVAL.as_millis() / TICK_INTERVAL.as_millis();
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Replication {
     /// The loops run until the node stops.
@@ -86,10 +88,18 @@ impl Replication {
     }
 
     fn has_repaired_logs(&self) -> bool {
-        let is_repaired =
-            |group: &Group| group.0.driver.lock().raft.get_vote_floor() == Some(LogId::default());
         (self.list_stored_groups().into_iter()).all(|id| self.find_group(id).is_some())
-            && self.list_groups().iter().all(is_repaired)
+            && self.list_groups().iter().all(has_repaired_log)
+    }
+
+    fn record_intact_replicas(&self, groups: &[Group]) {
+        if let Some(record) = &self.0.context.stamps.boot_record {
+            let caught_up_ids = (groups.iter())
+                .filter(|group| !record.is_replica_intact(group.0.member.replica_id))
+                .filter(|group| has_repaired_log(group))
+                .map(|group| group.0.member.replica_id);
+            record.record_intact_replicas(caught_up_ids.collect());
+        }
     }
 
     async fn confirm_synced_writes(self) {
@@ -99,6 +109,9 @@ impl Replication {
         durable_sequences.mark_changed();
         while durable_sequences.changed().await.is_ok() {
             let durable_sequence = *durable_sequences.borrow_and_update();
+            if let Some(record) = &context.stamps.boot_record {
+                record.record_sequence(durable_sequence);
+            }
             std::mem::swap(&mut replica_ids, &mut context.unsynced_replicas.lock());
             for group in replica_ids
                 .drain(..)
@@ -151,6 +164,7 @@ impl Replication {
 
     async fn run_ticker(self) {
         let context = &self.0.context;
+        let mut warning_time = Instant::now();
         for tick_number in (1..=TICKS_PER_AUDIT).cycle() {
             sleep(TICK_INTERVAL).await;
             let tick = Tick {
@@ -163,9 +177,13 @@ impl Replication {
             groups.iter().for_each(|group| group.handle_tick(tick));
             context.stamps.advance_rollback(|| self.has_repaired_logs());
             let is_audit = tick_number == TICKS_PER_AUDIT;
-            context
-                .stamps
-                .announce_stamp(self.waive_awaited_nodes(&groups), is_audit);
+            self.record_intact_replicas(&groups);
+            let down_nodes = self.waive_awaited_nodes(&groups);
+            if warning_time.elapsed() >= WARNING_INTERVAL {
+                warning_time = Instant::now();
+                warn_about_awaited_nodes(&groups, &down_nodes);
+            }
+            context.stamps.announce_stamp(down_nodes, is_audit);
             if is_audit {
                 self.audit_groups(&groups);
             }
@@ -179,10 +197,11 @@ impl Replication {
         for group in groups {
             let awaited_nodes = group.0.driver.lock().raft.list_awaited_nodes();
             for node_id in awaited_nodes {
-                if context
-                    .stamps
-                    .request_waiver(node_id, group.0.start_time.elapsed())
-                {
+                if context.stamps.request_waiver(
+                    group.0.member.replica_id,
+                    node_id,
+                    group.0.start_time.elapsed(),
+                ) {
                     group.step_driver(|driver| driver.raft.waive_node(node_id));
                 } else if context.transport.get_peer_status(node_id).is_down {
                     down_nodes.insert(node_id);
@@ -207,5 +226,21 @@ impl Replication {
     async fn stop_groups_when_behind(self) {
         self.wait_until_found_behind().await;
         self.list_groups().iter().for_each(Group::stop_driver);
+    }
+}
+
+fn has_repaired_log(group: &Group) -> bool {
+    group.0.driver.lock().raft.get_vote_floor() == Some(LogId::default())
+}
+
+fn warn_about_awaited_nodes(groups: &[Group], down_nodes: &BTreeSet<NodeId>) {
+    if !down_nodes.is_empty() && groups.iter().any(|group| group.get_status().is_recovering) {
+        let peer_ids: Vec<_> = down_nodes.iter().map(|node_id| node_id.0).collect();
+        tracing::warn!(
+            ?peer_ids,
+            "replicas wait for unreachable peers to confirm that this disk is current. Start those \
+             peers, or remove them if they are lost. If this disk was not restored from a copy, \
+             restart with --assume-current-disk instead"
+        );
     }
 }

@@ -7,6 +7,7 @@
 
 mod applier;
 mod barrier;
+mod boot_record;
 mod checkpoint;
 mod context;
 mod deduplication;

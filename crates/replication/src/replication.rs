@@ -72,7 +72,7 @@ impl Replication {
         wal: Wal,
         options: ReplicationOptions,
     ) -> io::Result<Self> {
-        let stamps = Stamps::start(&runtime, &transport, &wal, options.rebuild_delay).await?;
+        let stamps = Stamps::start(&runtime, &transport, &wal, &options).await?;
         let replication = Self(Arc::new(Registry {
             vote_floors: Mutex::new(wal.list_groups().into_iter().map(|id| (id, None)).collect()),
             context: Arc::new(Context {
@@ -285,6 +285,19 @@ impl Replication {
     /// Resolves `wait_until_found_behind`, for a caller that has its own proof.
     pub fn mark_as_behind(&self) {
         self.0.context.stamps.mark_as_behind();
+    }
+
+    /// A restarted replica does not wait for a voter whose node is down and `is_node_lost`, here or
+    /// on a peer. Call it once. `is_node_lost` must not block.
+    pub fn set_lost_node_predicate(
+        &self,
+        is_node_lost: impl Fn(NodeId) -> bool + Send + Sync + 'static,
+    ) {
+        let predicate = &self.0.context.stamps.is_node_lost;
+        assert!(
+            predicate.set(Box::new(is_node_lost)).is_ok(),
+            "the predicate is set once"
+        );
     }
 
     /// Makes the replicas up to `last_id` run the old-disk check even if the WAL has no state of them.

@@ -11,18 +11,23 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     path::Path,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
-use liveshard_model::NodeId;
+use liveshard_model::{NodeId, ReplicaId};
 use liveshard_runtime::{FileFormat, Runtime};
 use liveshard_transport::{Message, TrafficClass, Transport};
 use liveshard_wal::{Wal, WalSequence};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
+
+use crate::{
+    ReplicationOptions,
+    boot_record::{BootRecord, StartIds},
+};
 
 const FILE_NAME: &str = "wal-stamps";
 const FILE_FORMAT: FileFormat = FileFormat {
@@ -67,8 +72,8 @@ impl Message for Announcement {
 pub(crate) struct Verdict {
     process_id: u64,
     is_behind: bool,
-    /// The awaited nodes that have left the cluster or have been down for the rebuild delay.
-    dead_nodes: BTreeSet<NodeId>,
+    /// The awaited nodes that the sender knows to be lost.
+    lost_nodes: BTreeSet<NodeId>,
 }
 
 impl Message for Verdict {
@@ -78,6 +83,8 @@ impl Message for Verdict {
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct StampFile {
+    /// Names the boot record.
+    first_process_id: Option<u64>,
     process_id: u64,
     is_behind: bool,
     peers: BTreeMap<NodeId, PeerRecord>,
@@ -91,10 +98,9 @@ struct PeerRecord {
 
 #[derive(Default)]
 struct Verification {
-    /// The peers that have accepted this process's stamp.
-    witnesses: BTreeSet<NodeId>,
+    /// The peers that have accepted this process's stamp, each with its latest `Verdict::lost_nodes`.
+    witnesses: BTreeMap<NodeId, BTreeSet<NodeId>>,
     awaited_nodes: BTreeSet<NodeId>,
-    dead_nodes: BTreeSet<NodeId>,
     announced_sequence: WalSequence,
     /// Whether a replica may have relied on the stamps instead of a voter's report.
     has_waived_node: bool,
@@ -103,8 +109,11 @@ struct Verification {
 pub(crate) struct Stamps {
     transport: Transport,
     wal: Wal,
-    rebuild_delay: Duration,
-    start_time: Instant,
+    options: ReplicationOptions,
+    /// `None` if the machine has no usable shared memory.
+    pub boot_record: Option<BootRecord>,
+    /// Whether the logs and votes of a node will never return.
+    pub is_node_lost: OnceLock<Box<dyn Fn(NodeId) -> bool + Send + Sync>>,
     process_id: u64,
     start_sequence: WalSequence,
     file: Mutex<StampFile>,
@@ -119,17 +128,27 @@ impl Stamps {
         runtime: &Runtime,
         transport: &Transport,
         wal: &Wal,
-        rebuild_delay: Duration,
+        options: &ReplicationOptions,
     ) -> io::Result<Arc<Self>> {
         let file = FILE_FORMAT.read_file(runtime, Path::new(FILE_NAME)).await?;
         let mut file: StampFile = file.unwrap_or_default();
-        file.process_id = generate_process_id(runtime, file.process_id);
+        let process_id = generate_process_id(runtime, file.process_id);
+        let ids = StartIds {
+            first_process_id: *file.first_process_id.get_or_insert(process_id),
+            previous_process_id: file.process_id,
+            process_id,
+        };
+        file.process_id = process_id;
         save_file(runtime, &file).await;
+        let boot_record = BootRecord::open(runtime, wal, ids).inspect_err(|error| {
+            tracing::warn!(%error, "cannot write the boot record in /dev/shm, so the next restart counts as a reboot")
+        });
         let stamps = Arc::new(Self {
             transport: transport.clone(),
             wal: wal.clone(),
-            rebuild_delay,
-            start_time: Instant::now(),
+            options: options.clone(),
+            boot_record: boot_record.ok(),
+            is_node_lost: OnceLock::new(),
             process_id: file.process_id,
             start_sequence: wal.get_durable_sequence(),
             file: Mutex::new(file.clone()),
@@ -192,7 +211,7 @@ impl Stamps {
         let verdict = Verdict {
             process_id: stamp.process_id,
             is_behind: true,
-            dead_nodes: BTreeSet::new(),
+            lost_nodes: BTreeSet::new(),
         };
         self.transport.send_message(from, &verdict);
         false
@@ -211,7 +230,7 @@ impl Stamps {
             verification.announced_sequence = stamp.durable_sequence;
             verification.awaited_nodes = awaited_nodes.clone();
         } else {
-            recipients.retain(|node_id| !verification.witnesses.contains(node_id));
+            recipients.retain(|node_id| !verification.witnesses.contains_key(node_id));
         }
         drop(verification);
         let announcement = Announcement {
@@ -223,26 +242,54 @@ impl Stamps {
         }
     }
 
-    /// Returns whether a replica that has waited for `wait_time` may recover without `node_id`.
-    pub fn request_waiver(&self, node_id: NodeId, wait_time: Duration) -> bool {
+    /// Returns whether `replica_id`, which has waited for `wait_time`, may recover without `node_id`.
+    /// No wait suffices for a node that is down: it may have the only copy of acknowledged writes.
+    pub fn request_waiver(
+        &self,
+        replica_id: ReplicaId,
+        node_id: NodeId,
+        wait_time: Duration,
+    ) -> bool {
         let peers = self.transport.list_peers();
         let is_down = |node_id| self.transport.get_peer_status(node_id).is_down;
         let mut verification = self.verification.lock();
         let mut silent_peers = peers
             .iter()
             .copied()
-            .filter(|peer| !verification.witnesses.contains(peer));
+            .filter(|peer| !verification.witnesses.contains_key(peer));
         let is_waived = if self.found_behind.is_cancelled() || self.is_catching_up() {
             false
         } else if node_id == self.transport.get_node_id() {
             // To an isolated node all peers are down, so their silence alone proves nothing.
             2 * silent_peers.clone().count() <= peers.len() + 1 && silent_peers.all(is_down)
         } else {
-            let is_dead = verification.dead_nodes.contains(&node_id) && is_down(node_id);
-            (is_dead || wait_time >= self.rebuild_delay) && 2 * silent_peers.count() <= peers.len()
+            let is_intact = self.is_replica_intact(replica_id);
+            let is_dispensable = if is_down(node_id) {
+                is_intact
+                    || verification
+                        .witnesses
+                        .values()
+                        .any(|lost_nodes| lost_nodes.contains(&node_id))
+                    || self.is_lost(node_id)
+            } else if verification.witnesses.contains_key(&node_id) {
+                is_intact || wait_time >= self.options.rebuild_delay
+            } else {
+                is_intact && wait_time >= self.options.rebuild_delay
+            };
+            is_dispensable && 2 * silent_peers.count() <= peers.len()
         };
         verification.has_waived_node |= is_waived;
         is_waived
+    }
+
+    fn is_replica_intact(&self, replica_id: ReplicaId) -> bool {
+        self.options.assumes_current_disk
+            || (self.boot_record.as_ref())
+                .is_some_and(|record| record.is_replica_intact(replica_id))
+    }
+
+    fn is_lost(&self, node_id: NodeId) -> bool {
+        (self.is_node_lost.get()).is_some_and(|is_node_lost| is_node_lost(node_id))
     }
 
     /// Equals the id in the own stamp, unless `exceed_process_id` has raised it.
@@ -266,17 +313,12 @@ impl Stamps {
         if !self.accept_stamp(from, announcement.stamp) {
             return;
         }
-        let mut dead_nodes = announcement.awaited_nodes;
-        dead_nodes.retain(|node_id| {
-            let status = self.transport.get_peer_status(*node_id);
-            let silence = status.last_heard.unwrap_or(self.start_time).elapsed();
-            status.is_down
-                && (silence >= self.rebuild_delay || !self.transport.list_peers().contains(node_id))
-        });
+        let mut lost_nodes = announcement.awaited_nodes;
+        lost_nodes.retain(|node_id| self.is_lost(*node_id));
         let verdict = Verdict {
             process_id: announcement.stamp.process_id,
             is_behind: false,
-            dead_nodes,
+            lost_nodes,
         };
         self.transport.send_message(from, &verdict);
     }
@@ -292,9 +334,8 @@ impl Stamps {
             return;
         }
         if !verdict.is_behind {
-            let mut verification = self.verification.lock();
-            verification.witnesses.insert(from);
-            verification.dead_nodes.extend(verdict.dead_nodes);
+            let witnesses = &mut self.verification.lock().witnesses;
+            witnesses.insert(from, verdict.lost_nodes);
         } else if self.rollback.lock().is_none() {
             tracing::error!(peer = %from, self.start_sequence, "the WAL is older than one that this node used before");
             if has_required_voter() && self.disable_waivers() {

@@ -14,6 +14,7 @@ mod network;
 mod reclaimer;
 mod runtime;
 mod task;
+mod volatile_file;
 
 pub use aligned_buffer::{AlignedBuffer, BLOCK_BYTES};
 pub use bulk_io::{BulkIo, BulkReader, BulkWriter, CachePolicy};
@@ -26,3 +27,4 @@ pub use network::{Connection, Listener, Network, ReadHalf, WriteHalf};
 pub use reclaimer::Reclaimer;
 pub use runtime::{Executor, Platform, Pool, Runtime};
 pub use task::Task;
+pub use volatile_file::VolatileFile;

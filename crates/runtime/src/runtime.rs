@@ -1,11 +1,11 @@
 //! The per-node handle to every source of nondeterminism.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{fmt, io, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use tokio::task::AbortHandle;
 
-use crate::{BulkIo, Disk, Failpoints, Network, Reclaimer, Task, task::run_job};
+use crate::{BulkIo, Disk, Failpoints, Network, Reclaimer, Task, VolatileFile, task::run_job};
 
 /// The threads that poll a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +34,7 @@ pub trait Platform: Send + Sync {
     fn get_thread_count(&self, pool: Pool) -> usize;
     fn generate_random_u64(&self) -> u64;
     fn get_unix_time(&self) -> Duration;
+    fn open_volatile_file(&self, name: &str) -> io::Result<Arc<dyn VolatileFile>>;
     fn stop_node(&self, reason: &str) -> !;
 }
 
@@ -116,6 +117,11 @@ impl Runtime {
     /// Returns the wall-clock time since the Unix epoch. It is not monotonic.
     pub fn get_unix_time(&self) -> Duration {
         self.0.platform.get_unix_time()
+    }
+
+    /// Opens or creates the file `name`, which all processes of the machine share.
+    pub fn open_volatile_file(&self, name: &str) -> io::Result<Arc<dyn VolatileFile>> {
+        self.0.platform.open_volatile_file(name)
     }
 
     /// Waits while a test holds the failpoint `name`. Costs one atomic load if none is armed.

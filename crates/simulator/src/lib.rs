@@ -23,6 +23,7 @@ mod network;
 mod node;
 mod process;
 mod simulation;
+mod volatile_file;
 
 pub use disk::{DiskImage, DiskOperation, SimulatedDisk};
 pub use network::SimulatedNetwork;

@@ -1,9 +1,9 @@
 //! A simulated machine: a disk, a host name, and at most one running process.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
-use liveshard_runtime::{Executor, Failpoints, Platform, Pool, Runtime};
+use liveshard_runtime::{Executor, Failpoints, Platform, Pool, Runtime, VolatileFile};
 use parking_lot::Mutex;
 use tokio::task::AbortHandle;
 
@@ -12,6 +12,7 @@ use crate::{
     environment::Environment,
     network::HostIndex,
     process::{Process, ProcessExit},
+    volatile_file::MemoryFile,
 };
 
 /// The wall-clock time at which every simulation starts.
@@ -37,6 +38,7 @@ struct Machine {
     process: Mutex<Arc<Process>>,
     stop_reason: Mutex<Option<String>>,
     clock_offset_ms: Mutex<i64>,
+    volatile_files: Mutex<BTreeMap<String, Arc<MemoryFile>>>,
 }
 
 impl SimulatedNode {
@@ -55,6 +57,7 @@ impl SimulatedNode {
             process: Mutex::new(Process::new(name)),
             stop_reason: Mutex::default(),
             clock_offset_ms: Mutex::default(),
+            volatile_files: Mutex::default(),
         });
         Self {
             runtime: Arc::new(Mutex::new(machine.create_runtime())),
@@ -123,6 +126,7 @@ impl SimulatedNode {
             .set_host_power(self.machine.host_index, false);
         self.machine.kill_process();
         self.machine.disk.lose_unsynced_changes();
+        self.machine.volatile_files.lock().clear();
     }
 
     /// Kills the process if it is running, and starts a new one with no tasks.
@@ -209,6 +213,11 @@ impl Platform for SimulatedPlatform {
         Duration::from_millis(
             (time_ms as u64).saturating_add_signed(*self.machine.clock_offset_ms.lock()),
         )
+    }
+
+    fn open_volatile_file(&self, name: &str) -> io::Result<Arc<dyn VolatileFile>> {
+        let mut files = self.machine.volatile_files.lock();
+        Ok(files.entry(name.to_owned()).or_default().clone())
     }
 
     fn stop_node(&self, reason: &str) -> ! {

@@ -17,7 +17,6 @@ use std::{
 
 use futures::future::join_all;
 use liveshard_model::NodeId;
-use liveshard_shard_map::ControllerPolicy;
 use liveshard_simulator::{DiskImage, Simulation, run_simulation};
 use strum::VariantArray;
 use tokio::time::Instant;
@@ -144,18 +143,7 @@ pub fn run_random_faults(seed: u64) -> RunSummary {
 impl Run {
     async fn start(simulation: Simulation) -> Self {
         let scenario = Scenario::from_simulation(&simulation);
-        let has_old_disks = (scenario.faults.iter())
-            .any(|fault| matches!(fault, Fault::OldDisk | Fault::OldDiskWithLaggingVoter));
-        let cluster =
-            TestCluster::start_with_options(&simulation, scenario.host_count, |options| {
-                // G8 does not cover an old disk whose only witnesses stay unreachable for longer than a
-                // restarted replica waits for them. These runs use the default wait, which outlasts
-                // their faults. The controller keeps its short delay.
-                if has_old_disks {
-                    options.replication.rebuild_delay = ControllerPolicy::default().rebuild_delay;
-                }
-            })
-            .await;
+        let cluster = TestCluster::start(&simulation, scenario.host_count).await;
         tracing::info!(?scenario);
         let monitor = LogMonitor::start(&cluster);
         let workload = Workload::create_collection(

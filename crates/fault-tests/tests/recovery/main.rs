@@ -3,6 +3,7 @@
 mod corruption;
 mod full_disk;
 mod majority_loss;
+mod old_disk;
 mod operations;
 
 use std::ops::Range;

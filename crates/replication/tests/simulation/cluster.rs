@@ -147,6 +147,7 @@ impl Cluster {
             let wal = Wal::open(&runtime, wal_options).await.unwrap();
             let options = ReplicationOptions {
                 rebuild_delay: REBUILD_DELAY,
+                assumes_current_disk: false,
                 voter_retention_bytes: VOTER_RETENTION_COUNT * COMMAND_BYTES as u64,
                 transfer_retention_bytes: TRANSFER_RETENTION_COUNT * COMMAND_BYTES as u64,
             };

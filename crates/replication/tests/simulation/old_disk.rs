@@ -43,13 +43,13 @@ fn an_old_disk_forms_no_majority_with_a_lagging_voter() {
         roll_back_acknowledged_write(cluster).await;
         cluster.restart_node(1).await;
         cluster.restart_node(2).await;
-        sleep(REBUILD_DELAY / 2).await;
-        for node_index in [1, 2] {
-            assert_eq!(
-                cluster.read_values(node_index).await,
-                Err(BarrierError::NotServing)
-            );
-        }
+        sleep(3 * REBUILD_DELAY).await;
+        assert_eq!(cluster.read_values(1).await, Err(BarrierError::NotServing));
+        // If the boot record of node 2 lists its replica, that one is active but finds no quorum.
+        assert!(matches!(
+            cluster.read_values(2).await,
+            Err(BarrierError::NotServing | BarrierError::Timeout)
+        ));
 
         cluster.restart_node(0).await;
         timeout(
@@ -93,18 +93,28 @@ fn a_node_outside_the_group_detects_an_old_disk_and_the_verdict_persists() {
 }
 
 #[test]
-fn a_restarted_voter_waits_for_a_silent_voter_only_until_the_rebuild_delay() {
+fn a_second_restart_does_not_make_an_old_disk_look_current() {
     run_cluster_test(3, 3, async |cluster| {
+        roll_back_acknowledged_write(cluster).await;
+        cluster.restart_node(2).await;
+        for _ in 0..2 {
+            cluster.restart_node(1).await;
+            sleep(2 * REBUILD_DELAY).await;
+            assert_eq!(cluster.read_values(1).await, Err(BarrierError::NotServing));
+        }
+    });
+}
+
+#[test]
+fn a_restarted_process_does_not_wait_for_a_silent_voter() {
+    run_cluster_test(3, 3, async |cluster| {
+        sleep(TIMEOUT).await;
         cluster.nodes[2].cut_power();
         cluster.append_value(0, 7).await.unwrap();
-        cluster.restart_node(1).await;
-        sleep(REBUILD_DELAY - TIMEOUT).await;
-        assert!(cluster.get_status(1).is_recovering);
-        wait_until(2 * TIMEOUT, || cluster.get_status(1).has_caught_up).await;
-
-        // Node 0 knows how long node 2 has been dead, so the next restart does not wait again.
-        cluster.restart_node(1).await;
-        wait_until(TIMEOUT, || cluster.get_status(1).has_caught_up).await;
-        assert_eq!(cluster.read_values(1).await, Ok(vec![7]));
+        for _ in 0..2 {
+            cluster.restart_node(1).await;
+            wait_until(TIMEOUT, || cluster.get_status(1).has_caught_up).await;
+            assert_eq!(cluster.read_values(1).await, Ok(vec![7]));
+        }
     });
 }

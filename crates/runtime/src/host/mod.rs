@@ -7,6 +7,7 @@ mod file;
 mod network;
 mod pacer;
 mod platform;
+mod shared_memory;
 mod thread_pool;
 
 use std::{io, path::Path, sync::Arc};

@@ -3,6 +3,7 @@
 use std::{
     io,
     panic::AssertUnwindSafe,
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
@@ -10,8 +11,11 @@ use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{runtime::Handle, task::AbortHandle};
 
-use super::thread_pool::{ThreadPool, ThreadPriority};
-use crate::{Executor, Platform, Pool, task::Job};
+use super::{
+    shared_memory::SharedMemory,
+    thread_pool::{ThreadPool, ThreadPriority},
+};
+use crate::{Executor, Platform, Pool, VolatileFile, task::Job};
 
 pub(super) struct HostPlatform {
     foreground_executor: Handle,
@@ -95,6 +99,10 @@ impl Platform for HostPlatform {
 
     fn get_unix_time(&self) -> Duration {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn open_volatile_file(&self, name: &str) -> io::Result<Arc<dyn VolatileFile>> {
+        Ok(Arc::new(SharedMemory::open(name)?))
     }
 
     fn stop_node(&self, reason: &str) -> ! {

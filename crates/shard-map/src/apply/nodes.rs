@@ -8,29 +8,34 @@ use crate::{
     map::allocate_id,
 };
 
-pub fn join_node(map: &mut ShardMap, join: &JoinNode) -> Result<()> {
-    if map.find_node_by_token(join.join_token).is_some() {
-        return Ok(());
-    }
-    let address = &join.location.peer_address;
-    let address_owner = (map.nodes.values())
-        .filter(|node| node.location.peer_address == *address)
-        .max_by_key(|node| node.location_version)
-        .cloned();
-    let mut predecessors = Vec::new();
-    if let Some(owner) = address_owner {
-        if owner.location_version > join.observed_version {
+impl ShardMap {
+    /// Returns the nodes that `join` replaces. Fails if its address has a newer owner.
+    pub fn list_predecessors(&self, join: &JoinNode) -> Result<Vec<NodeId>> {
+        let address = &join.location.peer_address;
+        let address_owner = (self.nodes.values())
+            .filter(|node| node.location.peer_address == *address)
+            .max_by_key(|node| node.location_version);
+        if let Some(owner) = address_owner
+            && owner.location_version > join.observed_version
+        {
             return Err(Error::Unavailable(format!(
                 "Peer {} registered the address {address} in map version {}, after the version {} \
                  that the joining node observed",
                 owner.id, owner.location_version, join.observed_version
             )));
         }
-        predecessors.extend(map.nodes.remove(&owner.id));
+        let owner_id = address_owner.map(|owner| owner.id);
+        Ok(owner_id.into_iter().chain(join.predecessor_id).collect())
     }
-    if let Some(predecessor_id) = join.predecessor_id {
-        predecessors.extend(map.nodes.remove(&predecessor_id));
+}
+
+pub fn join_node(map: &mut ShardMap, join: &JoinNode) -> Result<()> {
+    if map.find_node_by_token(join.join_token).is_some() {
+        return Ok(());
     }
+    let predecessors: Vec<_> = (map.list_predecessors(join)?.into_iter())
+        .filter_map(|node_id| map.nodes.remove(&node_id))
+        .collect();
     let node_id = map.insert_node(join.join_token, join.location.clone());
     // Rebuilds give a successor the share that its predecessor still holds.
     let has_share =

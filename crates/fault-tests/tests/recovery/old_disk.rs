@@ -1,0 +1,116 @@
+//! A node restarts while another voter is unreachable (G8).
+
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT, checkers::LogMonitor};
+use liveshard_history::Write;
+use liveshard_model::{Error, Service};
+use liveshard_simulator::SimulatedNode;
+use tokio::time::sleep;
+
+use super::*;
+
+async fn start_cluster(simulation: &Simulation) -> (TestCluster, Workload, [Host; 3]) {
+    let cluster = TestCluster::start(simulation, 3).await;
+    let workload = load_collection(&cluster, 3).await;
+    sleep(GUARANTEE_TIMEOUT).await;
+    let hosts = [0, 1, 2].map(|index| cluster.get_host(index));
+    (cluster, workload, hosts)
+}
+
+async fn assert_remains_unavailable(workload: &Workload, hosts: [&Host; 2]) {
+    sleep(RECOVERY_TIMEOUT).await;
+    for host in hosts {
+        let result = workload.count_keys(host, None).await;
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    }
+}
+
+async fn write_key(workload: &Workload, host: &Host) {
+    let write = Write::Upsert(workload.allocate_write_id());
+    workload.write_keys(host, &[0], write).await.unwrap();
+}
+
+/// Returns a dead host, a rebooted host that waits for it, and a host without faults.
+async fn reboot_beside_dead_host(simulation: &Simulation) -> (Workload, [Host; 3]) {
+    let (_, workload, [dead, rebooted, intact]) = start_cluster(simulation).await;
+    dead.machine.cut_power();
+    rebooted.machine.cut_power();
+    rebooted.restart_process();
+    assert_remains_unavailable(&workload, [&rebooted, &intact]).await;
+    (workload, [dead, rebooted, intact])
+}
+
+#[test]
+fn old_disk_loses_no_write_while_its_only_witness_is_unreachable() {
+    for stop_host in [SimulatedNode::kill_process, SimulatedNode::cut_power] {
+        run_seeds(async |simulation| {
+            let (cluster, workload, [witness, old, lagging]) = start_cluster(&simulation).await;
+            let (monitor, network) = (LogMonitor::start(&cluster), simulation.get_network());
+            network.isolate_nodes([&lagging.machine]);
+            sleep(GUARANTEE_TIMEOUT).await;
+            let image = old.machine.get_disk().save_image();
+            write_key(&workload, &witness).await;
+
+            witness.machine.cut_power();
+            monitor.record_disk_loss(old.get_node_id());
+            stop_host(&old.machine);
+            old.machine.get_disk().restore_image(&image);
+            network.reset_connections(&old.machine, &lagging.machine);
+            network.heal_partitions();
+            old.restart_process();
+            assert_remains_unavailable(&workload, [&old, &lagging]).await;
+            witness.restart_process();
+            workload.finish_and_check().await;
+        });
+    }
+}
+
+#[test]
+fn restarted_process_serves_at_once_beside_a_dead_host() {
+    run_seeds(async |simulation| {
+        let (_, workload, [dead, restarted, _]) = start_cluster(&simulation).await;
+        dead.machine.cut_power();
+        restarted.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        let write = tokio::time::timeout(GUARANTEE_TIMEOUT, write_key(&workload, &restarted));
+        write.await.unwrap();
+        dead.restart_process();
+        finish_without_errors(&workload).await;
+    });
+}
+
+#[test]
+fn rebooted_host_continues_once_an_empty_node_replaces_the_dead_one() {
+    run_seeds(async |simulation| {
+        let (workload, [dead, ..]) = reboot_beside_dead_host(&simulation).await;
+        dead.restart_with_empty_disk();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn rebooted_host_continues_once_the_operator_removes_the_dead_one() {
+    for coordinator_index in [1, 2] {
+        run_seeds(async |simulation| {
+            let (workload, hosts) = reboot_beside_dead_host(&simulation).await;
+            let node_id = hosts[0].get_node_id();
+            hosts[coordinator_index]
+                .run_request(|node| async move { node.remove_node(node_id, true).await })
+                .await
+                .unwrap();
+            workload.finish_and_check().await;
+        });
+    }
+}
+
+#[test]
+fn rebooted_host_continues_if_its_disk_is_assumed_to_be_current() {
+    run_seeds(async |simulation| {
+        let (workload, [dead, rebooted, _]) = reboot_beside_dead_host(&simulation).await;
+        rebooted.update_options(|options| options.replication.assumes_current_disk = true);
+        rebooted.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        write_key(&workload, &rebooted).await;
+        dead.restart_process();
+        workload.finish_and_check().await;
+    });
+}

@@ -1,0 +1,129 @@
+//! Proves that the WAL was not rolled back since the previous process on this boot of the machine
+//! (G8). See `journal/old-disks.md`.
+//!
+//! Layout of the volatile file: the durable WAL sequence (u64), the length of the encoded `Content`
+//! (u32), and that content. Integers are little-endian.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
+
+use liveshard_model::ReplicaId;
+use liveshard_runtime::{FileFormat, Runtime, VolatileFile};
+use liveshard_wal::{Wal, WalSequence};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+const FORMAT: FileFormat = FileFormat {
+    magic: *b"LVSBOOTR",
+    version: 1,
+};
+const LENGTH_OFFSET: u64 = size_of::<WalSequence>() as u64;
+const CONTENT_OFFSET: u64 = LENGTH_OFFSET + size_of::<u32>() as u64;
+
+#[derive(Serialize, Deserialize)]
+struct Content {
+    process_id: u64,
+    /// The replicas that have forgotten no vote and no entry, given the WAL through the recorded
+    /// sequence. A replica of an old disk is absent until it has caught up, so that another restart
+    /// does not make that disk look current.
+    intact_replica_ids: BTreeSet<ReplicaId>,
+}
+
+/// Identifies one start of a data directory.
+pub(crate) struct StartIds {
+    pub first_process_id: u64,
+    pub previous_process_id: u64,
+    pub process_id: u64,
+}
+
+pub(crate) struct BootRecord {
+    runtime: Runtime,
+    wal: Wal,
+    file: Arc<dyn VolatileFile>,
+    content: Mutex<Content>,
+    /// The replicas that are intact once the WAL is durable through the given sequence.
+    pending_sequences: Mutex<BTreeMap<ReplicaId, WalSequence>>,
+}
+
+impl BootRecord {
+    /// Takes over the record of the previous process. No replica may run yet.
+    pub fn open(runtime: &Runtime, wal: &Wal, ids: StartIds) -> io::Result<Self> {
+        let file =
+            runtime.open_volatile_file(&format!("liveshard-{:016x}", ids.first_process_id))?;
+        let start_sequence = wal.get_durable_sequence();
+        let intact_replica_ids = match read_record(&*file) {
+            Ok((sequence, previous))
+                if previous.process_id == ids.previous_process_id && sequence <= start_sequence =>
+            {
+                previous.intact_replica_ids
+            }
+            _ => BTreeSet::new(),
+        };
+        let content = Content {
+            process_id: ids.process_id,
+            intact_replica_ids,
+        };
+        // The sequence may decrease only after the previous content is gone.
+        write_content(&*file, &content)?;
+        file.write_at(0, &start_sequence.to_le_bytes())?;
+        Ok(Self {
+            runtime: runtime.clone(),
+            wal: wal.clone(),
+            file,
+            content: Mutex::new(content),
+            pending_sequences: Mutex::default(),
+        })
+    }
+
+    /// Must precede every vote and acknowledgement that relies on `durable_sequence`.
+    pub fn record_sequence(&self, durable_sequence: WalSequence) {
+        if let Err(error) = self.file.write_at(0, &durable_sequence.to_le_bytes()) {
+            self.runtime
+                .stop_node(format!("cannot update the boot record: {error}"));
+        }
+    }
+
+    pub fn is_replica_intact(&self, replica_id: ReplicaId) -> bool {
+        self.content.lock().intact_replica_ids.contains(&replica_id)
+    }
+
+    /// `caught_up_ids` are the stored replicas that have completed the old-disk check and are not
+    /// intact yet. One becomes intact in the first call after its writes so far are durable.
+    pub fn record_intact_replicas(&self, caught_up_ids: Vec<ReplicaId>) {
+        let mut pending_sequences = self.pending_sequences.lock();
+        for replica_id in caught_up_ids {
+            (pending_sequences.entry(replica_id))
+                .or_insert_with(|| self.wal.get_submitted_sequence());
+        }
+        let is_durable =
+            |_: &_, sequence: &mut WalSequence| *sequence <= self.wal.get_durable_sequence();
+        let durable: BTreeMap<_, _> = pending_sequences.extract_if(.., is_durable).collect();
+        if durable.is_empty() {
+            return;
+        }
+        let (stored_ids, mut content) = (self.wal.list_groups(), self.content.lock());
+        (content.intact_replica_ids).retain(|id| stored_ids.binary_search(id).is_ok());
+        content.intact_replica_ids.extend(durable.into_keys());
+        if let Err(error) = write_content(&*self.file, &content) {
+            tracing::warn!(%error, "cannot add replicas to the boot record");
+        }
+    }
+}
+
+fn read_record(file: &dyn VolatileFile) -> io::Result<(WalSequence, Content)> {
+    let (mut sequence, mut length) = ([0; 8], [0; 4]);
+    file.read_at(0, &mut sequence)?;
+    file.read_at(LENGTH_OFFSET, &mut length)?;
+    let mut content = vec![0; u32::from_le_bytes(length) as usize];
+    file.read_at(CONTENT_OFFSET, &mut content)?;
+    Ok((u64::from_le_bytes(sequence), FORMAT.decode_value(&content)?))
+}
+
+fn write_content(file: &dyn VolatileFile, content: &Content) -> io::Result<()> {
+    let content = FORMAT.encode_value(content);
+    let length = (content.len() as u32).to_le_bytes();
+    file.write_at(LENGTH_OFFSET, &[&length[..], &content].concat())
+}
