@@ -80,20 +80,24 @@ impl Dataset {
 
     /// For each query, the similarity of its `limit`-th neighbor among `ids`.
     pub fn find_thresholds(&self, queries: &[Vec<f32>], ids: &[usize], limit: usize) -> Vec<f32> {
-        let mut similarities = vec![Vec::new(); queries.len()];
-        for &id in ids {
-            for (query, values) in queries.iter().zip(&mut similarities) {
-                values.push(self.compute_similarity(query, id));
+        // The best similarities of each query, in descending order.
+        let mut similarities = vec![vec![f32::NEG_INFINITY; limit]; queries.len()];
+        // A block stays in the L1 cache for all queries.
+        for block in ids.chunks(8192_usize.div_ceil(self.params.dimension)) {
+            for (query, best) in queries.iter().zip(&mut similarities) {
+                for &id in block {
+                    let similarity = self.compute_similarity(query, id);
+                    if similarity > best[limit - 1] {
+                        best.pop();
+                        best.insert(
+                            best.partition_point(|&other| other >= similarity),
+                            similarity,
+                        );
+                    }
+                }
             }
         }
-        similarities
-            .iter_mut()
-            .map(|values| {
-                *values
-                    .select_nth_unstable_by(ids.len() - limit, f32::total_cmp)
-                    .1
-            })
-            .collect()
+        similarities.iter().map(|best| best[limit - 1]).collect()
     }
 
     /// Counts ties with the threshold as correct.
