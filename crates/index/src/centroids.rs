@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use liveshard_rows::prefetch_slice;
+use liveshard_rows::{prefetch_slice, run_vectorized};
 use serde::{Deserialize, Serialize};
 
-use crate::codes::{CodeLayout, EntryTrailer, Residual, read_trailer};
-use crate::kernels::{compute_dot, sum_selected};
+use crate::codes::Residual;
+use crate::kernels::{RecordBatch, compute_dot, sum_selected};
 use crate::space::{QuantizedVectors, Query};
 
 pub type ListId = u16;
@@ -29,7 +29,8 @@ impl Centroids {
     fn from_vectors(vectors: &[f32], dimension: usize) -> Self {
         let vectors = QuantizedVectors::from_vectors(vectors, dimension);
         let squared_norms = (0..vectors.len())
-            .map(|index| vectors.compute_dot(index, &vectors.decode_vector(index)))
+            .map(|index| vectors.decode_vector(index))
+            .map(|vector| compute_dot(&vector, &vector))
             .collect();
         Self {
             vectors,
@@ -52,20 +53,14 @@ impl Centroids {
 
     /// Sets the exact score of each element of `lists`.
     pub fn compute_scores(&self, query: &Query, lists: &mut [ScoredList]) {
-        let prefetch_distance = 4096_usize.div_ceil(query.values.len());
-        for list in lists.iter().take(prefetch_distance) {
-            prefetch_slice(self.vectors.get_levels(list.list.into()));
-        }
-        for index in 0..lists.len() {
-            if let Some(later) = lists.get(index + prefetch_distance) {
-                prefetch_slice(self.vectors.get_levels(later.list.into()));
-            }
-            let list = usize::from(lists[index].list);
-            let mut score = self.vectors.compute_dot(list, &query.values);
+        let indexes = lists.iter().map(|scored| scored.list.into());
+        let dots = self.vectors.compute_dots(indexes, &query.fine_vector);
+        for (scored, dot) in lists.iter_mut().zip(dots) {
+            scored.score = dot;
             if !query.is_dot {
-                score -= 0.5 * (query.squared_norm + self.squared_norms[list]);
+                scored.score -=
+                    0.5 * (query.squared_norm + self.squared_norms[usize::from(scored.list)]);
             }
-            lists[index].score = score;
         }
     }
 }
@@ -76,10 +71,13 @@ pub struct CentroidTable {
     pub groups: Centroids,
     /// The lists of each group. None is empty.
     group_lists: Vec<Range<usize>>,
-    /// For each grouped list, the entry of its centroid relative to that of its group.
-    entries: Vec<u8>,
-    /// What a dot product query adds to the Euclidean bias of each entry.
-    dot_biases: Vec<f32>,
+    /// The group of each grouped list.
+    list_groups: Vec<ListId>,
+    /// For each grouped list, the sign code of its centroid relative to that of its group.
+    codes: Vec<u8>,
+    code_scales: Vec<f32>,
+    /// For Euclidean queries, then for dot product queries.
+    code_biases: [Vec<f32>; 2],
 }
 
 impl CentroidTable {
@@ -98,22 +96,27 @@ impl CentroidTable {
             lists: Centroids::from_vectors(&groups.concat(), dimension),
             groups: Centroids::from_vectors(&means, dimension),
             group_lists: Vec::new(),
-            entries: Vec::new(),
-            dot_biases: Vec::new(),
+            list_groups: Vec::new(),
+            codes: Vec::new(),
+            code_scales: Vec::new(),
+            code_biases: Default::default(),
         };
         assert!(table.get_list_count() <= usize::from(ListId::MAX));
         for (group, centroids) in groups.iter().enumerate() {
-            let start = table.dot_biases.len();
+            let start = table.list_groups.len();
             let lists = start..start + centroids.len() / dimension;
             for list in lists.clone() {
                 let residual = Residual::new(
                     &table.lists.vectors.decode_vector(list),
                     table.groups.vectors.decode_vector(group),
                 );
-                residual.append_entry(&mut table.entries);
-                table
-                    .dot_biases
-                    .push(compute_dot(&residual.values, &residual.anchor) - residual.anchor_score);
+                let factors = residual.append_sign_code(&mut table.codes);
+                let dot_offset =
+                    compute_dot(&residual.values, &residual.anchor) - residual.anchor_score;
+                table.list_groups.push(group as ListId);
+                table.code_scales.push(factors.scale);
+                table.code_biases[0].push(factors.bias);
+                table.code_biases[1].push(factors.bias + dot_offset);
             }
             table.group_lists.push(lists);
         }
@@ -132,10 +135,7 @@ impl CentroidTable {
     }
 
     pub fn has_valid_sizes(&self, dimension: usize, ungrouped_count: usize) -> bool {
-        let layout = CodeLayout {
-            padded_dimension: dimension as u32,
-        };
-        let grouped_count = self.dot_biases.len();
+        let grouped_count = self.list_groups.len();
         let covered_count = self.group_lists.iter().try_fold(0, |start, lists| {
             (lists.start == start && !lists.is_empty()).then_some(lists.end)
         });
@@ -146,7 +146,16 @@ impl CentroidTable {
             && grouped_count >= 2
             && self.get_list_count() == grouped_count + ungrouped_count
             && self.get_list_count() <= usize::from(ListId::MAX)
-            && self.entries.len() == grouped_count * layout.get_entry_bytes()
+            && self.codes.len() == grouped_count * dimension / 8
+            && self.code_scales.len() == grouped_count
+            && self
+                .code_biases
+                .iter()
+                .all(|biases| biases.len() == grouped_count)
+            && self
+                .list_groups
+                .iter()
+                .all(|&group| usize::from(group) < self.group_lists.len())
     }
 
     pub fn get_list_count(&self) -> usize {
@@ -162,42 +171,71 @@ impl CentroidTable {
         groups
     }
 
-    /// The `EntryTrailer::scale` of the 1-bit code of a grouped list.
     #[inline]
-    pub fn get_code_scale(&self, list: ListId) -> f32 {
-        let entry_bytes = self.lists.vectors.get_levels(0).len() / 8 + size_of::<EntryTrailer>();
-        read_trailer::<EntryTrailer>(&self.entries[..(usize::from(list) + 1) * entry_bytes]).scale
+    pub fn get_group_lists(&self, group: ListId) -> Range<usize> {
+        self.group_lists[usize::from(group)].clone()
     }
 
-    /// Appends the lists of `group`, with scores estimated from their 1-bit codes.
-    pub fn estimate_scores(&self, query: &Query, group: ScoredList, output: &mut Vec<ScoredList>) {
-        const BATCH_LEN: usize = 32;
-        let entry_bytes = self.entries.len() / self.dot_biases.len();
-        let lists = &self.group_lists[usize::from(group.list)];
-        for start in lists.clone().step_by(BATCH_LEN) {
-            let len = BATCH_LEN.min(lists.end - start);
-            let entries = &mut [&[][..]; BATCH_LEN][..len];
-            for (entry, bytes) in entries
-                .iter_mut()
-                .zip(self.entries[start * entry_bytes..].chunks(entry_bytes))
-            {
-                *entry = bytes;
-            }
-            let sums = &mut [0; BATCH_LEN][..len];
-            sum_selected(&query.levels, entries, sums);
-            output.extend((0..len).map(|index| {
-                let EntryTrailer {
-                    scale, mut bias, ..
-                } = read_trailer(entries[index]);
-                if query.is_dot {
-                    bias += self.dot_biases[start + index];
+    /// Returns `None` for an ungrouped list.
+    #[inline]
+    pub fn get_list_group(&self, list: ListId) -> Option<ListId> {
+        self.list_groups.get(usize::from(list)).copied()
+    }
+
+    /// The scale of the sign code of each grouped list.
+    pub fn get_code_scales(&self) -> &[f32] {
+        &self.code_scales
+    }
+
+    /// The scores of all lists of `groups`, estimated from their sign codes.
+    pub fn estimate_group_members(&self, query: &Query, groups: &[ScoredList]) -> Vec<f32> {
+        let ranges = groups.iter().map(|group| self.get_group_lists(group.list));
+        let list_count = ranges.clone().map(|lists| lists.len()).sum();
+        let mut batch = RecordBatch::new(query.levels.len() / 8, list_count + 8);
+        let (mut sums, mut scores) = (vec![0; list_count], vec![0.0; list_count]);
+        let biases = &self.code_biases[usize::from(query.is_dot)];
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for lists in ranges.clone() {
+                    prefetch_slice(&self.code_scales[lists.clone()]);
+                    prefetch_slice(&biases[lists.clone()]);
+                    batch.push_records(&self.codes, lists);
                 }
-                ScoredList {
-                    list: (start + index) as ListId,
-                    score: group.score + scale * query.to_sign_dot(sums[index]) + bias,
+                sum_selected(&query.levels, &batch, 0, &mut sums);
+                let mut start = 0;
+                for (group, lists) in groups.iter().zip(ranges) {
+                    let len = lists.len();
+                    let (scales, biases) = (
+                        &self.code_scales[lists.start..][..len],
+                        &biases[lists.start..][..len],
+                    );
+                    let (sums, scores) = (&sums[start..][..len], &mut scores[start..][..len]);
+                    for index in 0..len {
+                        scores[index] = group.score
+                            + scales[index] * query.to_sign_dot(sums[index])
+                            + biases[index];
+                    }
+                    start += len;
                 }
-            }));
+            },
+        );
+        scores
+    }
+
+    /// The scores of the grouped `lists` minus those of their groups, estimated likewise.
+    pub fn estimate_score_offsets(&self, query: &Query, lists: &[ListId]) -> Vec<f32> {
+        let mut batch = RecordBatch::new(query.levels.len() / 8, lists.len());
+        for &list in lists {
+            batch.push_record(&self.codes, list.into());
         }
+        let mut sums = vec![0; lists.len()];
+        sum_selected(&query.levels, &batch, 0, &mut sums);
+        let biases = &self.code_biases[usize::from(query.is_dot)];
+        let estimate_offset = |(&list, sum): (&ListId, i32)| {
+            self.code_scales[usize::from(list)] * query.to_sign_dot(sum) + biases[usize::from(list)]
+        };
+        lists.iter().zip(sums).map(estimate_offset).collect()
     }
 }
 

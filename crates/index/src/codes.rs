@@ -14,6 +14,7 @@
 use bytemuck::{Pod, Zeroable, bytes_of, pod_read_unaligned};
 use liveshard_rows::Row;
 
+use crate::centroids::ListId;
 use crate::kernels::compute_dot;
 
 /// The error variance of a sign code is this times `scale² * |q - a|²`.
@@ -31,8 +32,18 @@ const GAUSSIAN_STEPS: [f32; 3] = [0.9957, 0.5860, 0.3352];
 pub struct EntryTrailer {
     pub scale: f32,
     pub bias: f32,
+    pub list: ListId,
+    /// The upper half of the `f32` length of the tail that the projection removed.
+    tail_length_bits: u16,
     /// Set when the entry is copied into a segment.
     pub row: Row,
+}
+
+impl EntryTrailer {
+    #[inline(always)]
+    pub fn get_tail_length(&self) -> f32 {
+        f32::from_bits(u32::from(self.tail_length_bits) << 16)
+    }
 }
 
 /// A refinement extends a row's primary entry to several bits per dimension. It is the lower bit
@@ -46,7 +57,7 @@ pub struct RefinementTrailer {
     pub variance: f32,
 }
 
-#[inline]
+#[inline(always)]
 pub fn read_trailer<T: Pod>(record: &[u8]) -> T {
     pod_read_unaligned(&record[record.len() - size_of::<T>()..])
 }
@@ -105,17 +116,24 @@ impl Residual {
         }
     }
 
-    pub fn append_entry(&self, output: &mut Vec<u8>) {
+    /// Appends the sign bits, and returns their factors.
+    pub fn append_sign_code(&self, output: &mut Vec<u8>) -> RefinementTrailer {
         let levels: Vec<u8> = self
             .values
             .iter()
             .map(|&value| u8::from(value >= 0.0))
             .collect();
         append_plane(&levels, 0, output);
-        let RefinementTrailer { scale, bias, .. } = self.compute_factors(&levels, 1);
+        self.compute_factors(&levels, 1)
+    }
+
+    pub fn append_entry(&self, list: ListId, tail_length: f32, output: &mut Vec<u8>) {
+        let RefinementTrailer { scale, bias, .. } = self.append_sign_code(output);
         output.extend_from_slice(bytes_of(&EntryTrailer {
             scale,
             bias,
+            list,
+            tail_length_bits: (tail_length.to_bits() >> 16) as u16,
             row: 0,
         }));
     }
@@ -155,11 +173,13 @@ impl Residual {
     }
 }
 
-/// Appends bit `bit` of each level.
+/// Appends bit `bit` of each level, in the order that `sum_selected` expects.
 fn append_plane(levels: &[u8], bit: usize, output: &mut Vec<u8>) {
-    output.extend(levels.as_chunks().0.iter().map(|&bytes| {
-        let bits = u64::from_le_bytes(bytes) >> bit & 0x0101_0101_0101_0101;
-        // The multiplication moves bit 8 * i to bit 56 + i.
-        (bits.wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
-    }));
+    for block in levels.as_chunks::<64>().0 {
+        let words = bytemuck::cast::<_, [u64; 8]>(*block).into_iter().zip(0..8);
+        let bits = words.fold(0, |bits, (word, shift)| {
+            bits | (word >> bit & 0x0101_0101_0101_0101) << shift
+        });
+        output.extend_from_slice(&bits.to_le_bytes());
+    }
 }

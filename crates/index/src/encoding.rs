@@ -11,7 +11,7 @@ use crate::centroids::{CentroidTable, ListId, ScoredList};
 use crate::codes::{CodeLayout, Residual};
 use crate::kernels::compute_dot;
 use crate::ranking::ListRanker;
-use crate::space::Query;
+use crate::space::{FineVector, Query};
 
 /// The number of lists from which the two lists of a vector are chosen.
 const NEAREST_LIST_COUNT: usize = 12;
@@ -63,7 +63,7 @@ pub fn find_nearest_lists(table: &CentroidTable, point: &Query) -> Vec<ScoredLis
 
 impl Codebook {
     pub fn encode_vector(&self, vector: &[f32]) -> EncodedVector {
-        let point = Query::from_point(self.space.transform_point(vector));
+        let point = self.space.prepare_point(vector);
         let nearest_lists = find_nearest_lists(&self.table, &point);
         let squared_length = compute_dot(vector, vector);
         let primary_list = nearest_lists[0].list;
@@ -81,8 +81,8 @@ impl Codebook {
             layout,
             lists: [primary_list, secondary_list],
         }));
-        primary.append_entry(&mut bytes);
-        secondary.append_entry(&mut bytes);
+        primary.append_entry(primary_list, point.tail_length, &mut bytes);
+        secondary.append_entry(secondary_list, point.tail_length, &mut bytes);
         if let plane_count @ 1.. = layout.get_refinement_plane_count() {
             primary.append_refinement(plane_count, &mut bytes);
         }
@@ -99,15 +99,20 @@ impl Codebook {
     ) -> ListId {
         let point_dot = compute_dot(&point.values, &primary.values);
         let weight = SOAR_WEIGHT / primary.squared_norm.max(f32::MIN_POSITIVE);
-        let losses = lists.iter().map(|&ScoredList { list, score }| {
-            let parallel = point_dot
-                - self
-                    .table
-                    .lists
-                    .vectors
-                    .compute_dot(list.into(), &primary.values);
-            (list, weight * parallel * parallel - 2.0 * score)
-        });
+        let indexes = lists.iter().map(|scored| scored.list.into());
+        let centroid_dots = self
+            .table
+            .lists
+            .vectors
+            .compute_dots(indexes, &FineVector::new(&primary.values));
+        let losses =
+            lists
+                .iter()
+                .zip(centroid_dots)
+                .map(|(&ScoredList { list, score }, centroid_dot)| {
+                    let parallel = point_dot - centroid_dot;
+                    (list, weight * parallel * parallel - 2.0 * score)
+                });
         let best = losses.min_by(|left, right| left.1.total_cmp(&right.1));
         best.expect("a codebook has at least two lists").0
     }
@@ -116,6 +121,7 @@ impl Codebook {
         let list = usize::from(list);
         let mut residual =
             Residual::new(&point.values, self.table.lists.vectors.decode_vector(list));
+        residual.anchor_score -= 0.5 * point.tail_length * point.tail_length;
         match self.space.params.distance {
             Distance::Euclid | Distance::Manhattan => {}
             // Gives the zero vector the score of an orthogonal unit vector.

@@ -14,9 +14,11 @@ mod codes;
 mod encoding;
 mod kernels;
 mod length_lists;
+mod projection;
 mod ranking;
 mod search;
 mod segment;
+mod selection;
 mod space;
 mod training;
 
@@ -26,8 +28,8 @@ pub use encoding::EncodedVector;
 pub use kernels::{compute_score, normalize_vector};
 pub use ranking::ProbePlan;
 pub use search::{
-    AbandonReason, Candidate, CandidateRequest, LazyFilter, Postings, SearchScope, ShardPostings,
-    find_candidates, try_find_candidates,
+    AbandonReason, AllowedRows, Candidate, CandidateRequest, LazyFilter, Postings, SearchScope,
+    ShardPostings, find_candidates, try_find_candidates,
 };
 pub use segment::PostingSegment;
 pub use training::{

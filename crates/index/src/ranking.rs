@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::centroids::{CentroidTable, ScoredList};
+use crate::centroids::{CentroidTable, ListId, ScoredList};
+use crate::selection::{take_best_indexes, to_sort_key};
 use crate::space::Query;
 
 /// The best lists for one query under one codebook.
@@ -17,19 +18,30 @@ pub struct ListRanker<'a> {
     query: &'a Query,
     /// Groups whose lists have no estimates yet, best last.
     pending_groups: Vec<ScoredList>,
-    estimated_lists: Vec<ScoredList>,
+    estimated_lists: Vec<ListId>,
+    /// One per estimated list. The lists that have exact scores are taken.
+    estimate_keys: Vec<i32>,
     scored_lists: Vec<ScoredList>,
     taken_count: usize,
 }
 
 impl<'a> ListRanker<'a> {
     pub fn new(table: &'a CentroidTable, query: &'a Query) -> Self {
-        let mut pending_groups = table.score_groups(query);
-        pending_groups.sort_unstable_by_key(|group| to_sort_key(group.score));
+        let groups = table.score_groups(query);
+        // Sorting integers is several times faster than sorting by a key. The lowest 16 bits hold the group.
+        let mut keys: Vec<_> = groups
+            .iter()
+            .map(|group| i64::from(to_sort_key(group.score)) << 16 | i64::from(group.list))
+            .collect();
+        keys.sort_unstable();
         Self {
             table,
             query,
-            pending_groups,
+            pending_groups: keys
+                .iter()
+                .map(|&key| groups[usize::from(key as ListId)])
+                .collect(),
+            estimate_keys: Vec::new(),
             estimated_lists: Vec::new(),
             scored_lists: Vec::new(),
             taken_count: 0,
@@ -43,16 +55,18 @@ impl<'a> ListRanker<'a> {
         let scored_target = total_count + total_count / 2 + 12;
         let estimated_target = 3 * (total_count * self.table.get_list_count()).isqrt();
         let scored_count = self.taken_count + self.scored_lists.len();
-        while scored_count + self.estimated_lists.len() < estimated_target.max(scored_target)
-            && let Some(group) = self.pending_groups.pop()
-        {
-            self.table
-                .estimate_scores(self.query, group, &mut self.estimated_lists);
-        }
-        let mut lists = split_off_best(
-            &mut self.estimated_lists,
+        self.estimate_lists(estimated_target.max(scored_target));
+        let indexes = take_best_indexes(
+            &mut self.estimate_keys,
             scored_target.saturating_sub(scored_count),
+            i32::MIN,
         );
+        let mut lists: Vec<_> = (indexes.into_iter())
+            .map(|index| ScoredList {
+                list: self.estimated_lists[index],
+                score: 0.0,
+            })
+            .collect();
         self.table.lists.compute_scores(self.query, &mut lists);
         self.scored_lists.append(&mut lists);
 
@@ -61,13 +75,24 @@ impl<'a> ListRanker<'a> {
         self.taken_count += lists.len();
         lists
     }
-}
 
-/// An integer that is ordered like the score.
-#[inline]
-pub fn to_sort_key(score: f32) -> i32 {
-    let bits = score.to_bits() as i32;
-    bits ^ (bits >> 31 & i32::MAX)
+    /// Estimates the lists of the best groups, until at least `target_count` lists have estimates.
+    fn estimate_lists(&mut self, target_count: usize) {
+        let mut groups = Vec::with_capacity(self.pending_groups.len());
+        self.estimated_lists
+            .reserve(target_count.min(self.table.get_list_count()));
+        while self.estimated_lists.len() < target_count
+            && let Some(group) = self.pending_groups.pop()
+        {
+            let lists = self.table.get_group_lists(group.list);
+            self.estimated_lists
+                .extend(lists.start as ListId..lists.end as ListId);
+            groups.push(group);
+        }
+        let scores = self.table.estimate_group_members(self.query, &groups);
+        self.estimate_keys
+            .extend(scores.into_iter().map(to_sort_key));
+    }
 }
 
 fn split_off_best(lists: &mut Vec<ScoredList>, count: usize) -> Vec<ScoredList> {

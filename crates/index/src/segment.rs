@@ -9,12 +9,13 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 use bytes::Bytes;
-use liveshard_rows::{Row, prefetch_address, prefetch_slice};
+use liveshard_rows::{CACHE_LINE_BYTES, Row, prefetch_address, prefetch_slice};
 use memmap2::{Advice, MmapMut};
 
 use crate::centroids::ListId;
 use crate::codes::CodeLayout;
 use crate::encoding::RowCodes;
+use crate::kernels::BLOCK_DIMENSION;
 use crate::{EncodedVector, FormatError};
 
 const MAGIC: [u8; 4] = *b"LSPS";
@@ -32,23 +33,23 @@ struct Header {
     row_word_count: u32,
     list_word_count: u32,
     run_count: u32,
+    /// Aligns the entries to a cache line.
+    padding: [u32; 8],
 }
 
 impl Header {
-    /// The byte counts of the header and of the fields of `Sections`, in stored order, which is
-    /// that of descending alignment.
-    fn get_section_sizes(&self) -> [usize; 10] {
+    /// The byte counts of the header and of the fields of `Sections`, in stored order.
+    fn get_section_sizes(&self) -> [usize; 9] {
         let (row_count, run_count) = (self.row_count as usize, self.run_count as usize);
         [
             size_of::<Self>(),
+            self.layout.get_entry_bytes() * 2 * row_count,
             size_of::<RowWord>() * self.row_word_count as usize,
             size_of::<ListWord>() * self.list_word_count as usize,
             size_of::<u32>() * (run_count + 1),
             size_of::<Row>() * 2 * row_count,
             size_of::<u32>() * row_count,
-            size_of::<ListId>() * row_count,
             size_of::<ListId>() * run_count,
-            self.layout.get_entry_bytes() * 2 * row_count,
             self.refinement_bytes as usize * row_count,
         ]
     }
@@ -77,7 +78,7 @@ impl RowWord {
     }
 
     #[inline]
-    fn get_ordinal(self, row: Row) -> usize {
+    pub fn get_ordinal(self, row: Row) -> usize {
         (self.rank + (self.bits & !(u64::MAX << (row % 64))).count_ones()) as usize
     }
 }
@@ -103,11 +104,9 @@ pub struct Sections<'a> {
     /// A dense copy of each entry's row, so that a filter need not load the rejected entries.
     pub entry_rows: &'a [Row],
     /// By ordinal.
-    primary_entries: &'a [u32],
-    /// By ordinal.
-    pub primary_lists: &'a [ListId],
+    pub primary_entries: &'a [u32],
     pub run_lists: &'a [ListId],
-    entries: &'a [u8],
+    pub entries: &'a [u8],
     /// By ordinal.
     refinements: &'a [u8],
     entry_bytes: usize,
@@ -115,10 +114,12 @@ pub struct Sections<'a> {
 }
 
 impl<'a> Sections<'a> {
-    #[inline]
-    pub fn has_run(&self, list: ListId) -> bool {
+    /// Returns whether `list` has a run, and if so its index, without a branch.
+    #[inline(always)]
+    pub fn find_run(&self, list: ListId) -> (bool, usize) {
         let word = self.list_words[usize::from(list / 32).min(self.list_words.len() - 1)];
-        word.bits >> (list % 32) & 1 == 1
+        let run_index = word.rank + (word.bits & !(u32::MAX << (list % 32))).count_ones();
+        (word.bits >> (list % 32) & 1 == 1, run_index as usize)
     }
 
     /// Prefetches what a search reads to find the runs of `lists`.
@@ -139,13 +140,6 @@ impl<'a> Sections<'a> {
         }
     }
 
-    /// Requires `has_run(list)`.
-    #[inline]
-    pub fn get_run_index(&self, list: ListId) -> usize {
-        let word = self.list_words[usize::from(list / 32)];
-        (word.rank + (word.bits & !(u32::MAX << (list % 32))).count_ones()) as usize
-    }
-
     #[inline]
     pub fn get_run_entries(&self, run_index: usize) -> Range<usize> {
         self.run_starts[run_index] as usize..self.run_starts[run_index + 1] as usize
@@ -154,22 +148,6 @@ impl<'a> Sections<'a> {
     #[inline]
     pub fn get_entry(&self, entry_index: usize) -> &'a [u8] {
         &self.entries[entry_index * self.entry_bytes..][..self.entry_bytes]
-    }
-
-    #[inline]
-    pub fn iterate_entries_from(&self, entry_index: usize) -> impl Iterator<Item = &'a [u8]> {
-        // `chunks_exact` would divide, which costs more than a short run.
-        let (mut remaining, entry_bytes) = (
-            &self.entries[entry_index * self.entry_bytes..],
-            self.entry_bytes,
-        );
-        std::iter::from_fn(move || remaining.split_off(..entry_bytes))
-    }
-
-    #[inline]
-    pub fn prefetch_primary_location(&self, ordinal: usize) {
-        prefetch_address(self.primary_lists.as_ptr().wrapping_add(ordinal));
-        prefetch_address(self.primary_entries.as_ptr().wrapping_add(ordinal));
     }
 
     #[inline]
@@ -191,6 +169,7 @@ impl<'a> Sections<'a> {
     }
 
     /// Requires that the segment has `row`.
+    #[inline]
     pub fn find_ordinal(&self, row: Row) -> usize {
         // Word indexes are distinct, which leaves one word to search if the rows are dense.
         let last = self.row_words.len() - 1;
@@ -204,7 +183,7 @@ impl<'a> Sections<'a> {
 /// Immutable postings of distinct, arbitrarily sparse rows under one codebook.
 pub struct PostingSegment {
     header: Header,
-    /// Aligned to 8 bytes.
+    /// Aligned to a cache line.
     bytes: Bytes,
 }
 
@@ -248,7 +227,7 @@ impl PostingSegment {
         &self.bytes
     }
 
-    /// Keeps `bytes` without copying if they are aligned to 8 bytes and smaller than a huge page.
+    /// Keeps `bytes` without copying if they are aligned to a cache line and smaller than a huge page.
     pub fn from_bytes(mut bytes: Bytes) -> Result<Self, FormatError> {
         let header = bytes.get(..size_of::<Header>()).ok_or_else(|| {
             FormatError(format!("postings of {} bytes have no header", bytes.len()))
@@ -260,6 +239,10 @@ impl PostingSegment {
             header.format_version,
             FORMAT_VERSION,
         )?;
+        FormatError::check_consistency(
+            "postings dimension",
+            (header.layout.padded_dimension as usize).is_multiple_of(BLOCK_DIMENSION),
+        )?;
         FormatError::check_equal(
             "refinement size",
             header.refinement_bytes as usize,
@@ -270,7 +253,8 @@ impl PostingSegment {
             bytes.len(),
             header.get_section_sizes().iter().sum(),
         )?;
-        if bytes.len() >= HUGE_PAGE_BYTES || !bytes.as_ptr().cast::<u64>().is_aligned() {
+        if bytes.len() >= HUGE_PAGE_BYTES || !bytes.as_ptr().addr().is_multiple_of(CACHE_LINE_BYTES)
+        {
             bytes = create_aligned_bytes(bytes.len(), |output| output.copy_from_slice(&bytes));
         }
         let segment = Self { header, bytes };
@@ -286,15 +270,14 @@ impl PostingSegment {
                 .expect("the total size was validated")
         });
         Sections {
-            row_words: cast_slice(sections[1]),
-            list_words: cast_slice(sections[2]),
-            run_starts: cast_slice(sections[3]),
-            entry_rows: cast_slice(sections[4]),
-            primary_entries: cast_slice(sections[5]),
-            primary_lists: cast_slice(sections[6]),
+            entries: sections[1],
+            row_words: cast_slice(sections[2]),
+            list_words: cast_slice(sections[3]),
+            run_starts: cast_slice(sections[4]),
+            entry_rows: cast_slice(sections[5]),
+            primary_entries: cast_slice(sections[6]),
             run_lists: cast_slice(sections[7]),
-            entries: sections[8],
-            refinements: sections[9],
+            refinements: sections[8],
             entry_bytes: self.header.layout.get_entry_bytes(),
             refinement_bytes: self.header.refinement_bytes as usize,
         }
@@ -309,16 +292,16 @@ impl PostingSegment {
                 .map(|(ordinal, row)| RowCodes {
                     row,
                     layout: self.header.layout,
-                    lists: [sections.primary_lists[ordinal]; 2],
+                    lists: [0; 2],
                     entries: [&[]; 2],
                     refinement: sections.get_refinement(ordinal),
                 }),
         );
         for (run_index, &list) in sections.run_lists.iter().enumerate() {
             for entry_index in sections.get_run_entries(run_index) {
-                let codes =
-                    &mut output[start + sections.find_ordinal(sections.entry_rows[entry_index])];
-                let slot = usize::from(list != codes.lists[0]);
+                let ordinal = sections.find_ordinal(sections.entry_rows[entry_index]);
+                let codes = &mut output[start + ordinal];
+                let slot = usize::from(sections.primary_entries[ordinal] as usize != entry_index);
                 codes.lists[slot] = list;
                 codes.entries[slot] = sections.get_entry(entry_index);
             }
@@ -331,7 +314,6 @@ impl PostingSegment {
             .first()
             .map_or(CodeLayout::zeroed(), |codes| codes.layout);
         let row_words = build_row_words(&rows);
-        let primary_lists: Vec<ListId> = rows.iter().map(|codes| codes.lists[0]).collect();
 
         // From the top, a key holds an entry's list, its row's ordinal and its slot in `RowCodes`.
         let lists = rows.iter().flat_map(|codes| codes.lists);
@@ -378,6 +360,7 @@ impl PostingSegment {
             row_word_count: row_words.len() as u32,
             list_word_count: list_words.len() as u32,
             run_count: run_lists.len() as u32,
+            padding: [0; 8],
         };
         let bytes = create_aligned_bytes(header.get_section_sizes().iter().sum(), |mut output| {
             let mut append_bytes = |bytes: &[u8]| {
@@ -387,19 +370,18 @@ impl PostingSegment {
                     .copy_from_slice(bytes);
             };
             append_bytes(bytemuck::bytes_of(&header));
-            append_bytes(cast_slice(&row_words));
-            append_bytes(cast_slice(&list_words));
-            append_bytes(cast_slice(&run_starts));
-            append_bytes(cast_slice(&entry_rows));
-            append_bytes(cast_slice(&primary_entries));
-            append_bytes(cast_slice(&primary_lists));
-            append_bytes(cast_slice(&run_lists));
             for &key in &keys {
                 let (_, ordinal, slot) = unpack_key(key);
                 let entry = rows[ordinal].entries[slot];
                 append_bytes(&entry[..entry.len() - size_of::<Row>()]);
                 append_bytes(&rows[ordinal].row.to_le_bytes());
             }
+            append_bytes(cast_slice(&row_words));
+            append_bytes(cast_slice(&list_words));
+            append_bytes(cast_slice(&run_starts));
+            append_bytes(cast_slice(&entry_rows));
+            append_bytes(cast_slice(&primary_entries));
+            append_bytes(cast_slice(&run_lists));
             for codes in &rows {
                 assert_eq!(
                     codes.layout, layout,
@@ -477,8 +459,8 @@ fn create_aligned_bytes(byte_count: usize, fill_bytes: impl FnOnce(&mut [u8])) -
         fill_bytes(&mut mapping[..byte_count]);
         return Bytes::from_owner(mapping).slice(..byte_count);
     }
-    let mut buffer = vec![0; byte_count + align_of::<u64>()];
-    let start = buffer.as_ptr().align_offset(align_of::<u64>());
+    let mut buffer = vec![0; byte_count + CACHE_LINE_BYTES];
+    let start = buffer.as_ptr().align_offset(CACHE_LINE_BYTES);
     fill_bytes(&mut buffer[start..start + byte_count]);
     Bytes::from(buffer).slice(start..start + byte_count)
 }

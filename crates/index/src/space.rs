@@ -8,7 +8,8 @@ use liveshard_model::{Distance, VectorParams};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::kernels::{self, BLOCK_DIMENSION, compute_dot};
+use crate::kernels::{self, BLOCK_DIMENSION, RecordBatch, compute_dot};
+use crate::projection::{Projection, TailWeights};
 
 const ROTATION_ROUND_COUNT: usize = 4;
 
@@ -20,11 +21,18 @@ pub struct Space {
     /// The image of the zero vector.
     pub origin: Vec<f32>,
     signs: Vec<f32>,
+    /// Applied before the rotation.
+    projection: Option<Projection>,
 }
 
 impl Space {
-    pub fn new(params: VectorParams, center: Vec<f32>, random: &mut impl Rng) -> Self {
-        let padded_dimension = params.dimension.next_multiple_of(BLOCK_DIMENSION);
+    pub fn new(
+        params: VectorParams,
+        center: Vec<f32>,
+        projection: Option<Projection>,
+        random: &mut impl Rng,
+    ) -> Self {
+        let padded_dimension = compute_padded_dimension(params.dimension, projection.as_ref());
         let signs = (0..ROTATION_ROUND_COUNT * padded_dimension)
             .map(|_| if random.random() { 1.0 } else { -1.0 })
             .collect();
@@ -33,14 +41,18 @@ impl Space {
             center,
             origin: Vec::new(),
             signs,
+            projection,
         };
         space.origin = space.transform_point(&vec![0.0; params.dimension]);
         space
     }
 
     pub fn has_valid_sizes(&self) -> bool {
-        let padded_dimension = self.center.len().next_multiple_of(BLOCK_DIMENSION);
+        let padded_dimension =
+            compute_padded_dimension(self.center.len(), self.projection.as_ref());
         padded_dimension > 0
+            && (self.projection.iter())
+                .all(|projection| projection.has_valid_sizes(self.center.len()))
             && self.center.len() == self.params.dimension
             && self.origin.len() == padded_dimension
             && self.signs.len() == ROTATION_ROUND_COUNT * padded_dimension
@@ -51,32 +63,60 @@ impl Space {
     }
 
     pub fn transform_point(&self, vector: &[f32]) -> Vec<f32> {
-        self.rotate_vector(subtract_vectors(vector, &self.center))
+        self.rotate_vector(subtract_vectors(vector, &self.center)).0
+    }
+
+    /// A Euclidean query, whatever the distance of the collection.
+    pub fn prepare_point(&self, vector: &[f32]) -> Query {
+        self.create_query(subtract_vectors(vector, &self.center), false)
     }
 
     pub fn prepare_query(&self, vector: &[f32]) -> Query {
-        if self.params.distance == Distance::Dot {
-            let mut direction = vector.to_vec();
-            kernels::normalize_vector(&mut direction);
-            Query {
-                is_dot: true,
-                ..Query::from_point(self.rotate_vector(direction))
-            }
-        } else {
-            Query::from_point(self.transform_point(vector))
+        if self.params.distance != Distance::Dot {
+            return self.prepare_point(vector);
+        }
+        let mut direction = vector.to_vec();
+        kernels::normalize_vector(&mut direction);
+        self.create_query(direction, true)
+    }
+
+    fn create_query(&self, vector: Vec<f32>, is_dot: bool) -> Query {
+        let (values, tail_length) = self.rotate_vector(vector);
+        let compute_weights =
+            |projection: &Projection| projection.compute_tail_weights(tail_length);
+        Query {
+            is_dot,
+            tail_length,
+            tail_weights: self
+                .projection
+                .as_ref()
+                .map(compute_weights)
+                .unwrap_or_default(),
+            ..Query::from_point(values)
         }
     }
 
-    fn rotate_vector(&self, mut vector: Vec<f32>) -> Vec<f32> {
+    /// Also returns the length of the tail that the projection removed.
+    fn rotate_vector(&self, vector: Vec<f32>) -> (Vec<f32>, f32) {
         assert_eq!(
             vector.len(),
             self.params.dimension,
             "wrong vector dimension"
         );
+        let (mut vector, tail_length) = match &self.projection {
+            Some(projection) => projection.project_vector(vector),
+            None => (vector, 0.0),
+        };
         vector.resize(self.get_padded_dimension(), 0.0);
         kernels::rotate_vector(&mut vector, &self.signs);
-        vector
+        (vector, tail_length)
     }
+}
+
+fn compute_padded_dimension(dimension: usize, projection: Option<&Projection>) -> usize {
+    projection
+        .map_or(dimension, Projection::get_axis_count)
+        .next_multiple_of(BLOCK_DIMENSION)
 }
 
 pub fn subtract_vectors(left: &[f32], right: &[f32]) -> Vec<f32> {
@@ -93,6 +133,10 @@ pub struct Query {
     pub squared_norm: f32,
     /// Whether scores are dot products rather than distances.
     pub is_dot: bool,
+    /// Zero without a projection. `values` and `squared_norm` do not include the tail.
+    pub tail_length: f32,
+    pub tail_weights: TailWeights,
+    pub fine_vector: FineVector,
     pub levels: Vec<i8>,
     step: f32,
     level_sum: i32,
@@ -107,6 +151,9 @@ impl Query {
             squared_norm: compute_dot(&values, &values),
             level_sum: levels.iter().map(|&level| i32::from(level)).sum(),
             is_dot: false,
+            tail_length: 0.0,
+            tail_weights: TailWeights::default(),
+            fine_vector: FineVector::new(&values),
             values,
             levels,
             step,
@@ -114,14 +161,36 @@ impl Query {
     }
 
     /// Converts a result of `sum_selected` to the dot product with the code's vector of ±1.
-    #[inline]
+    #[inline(always)]
     pub fn to_sign_dot(&self, selected_sum: i32) -> f32 {
         self.step * (2 * selected_sum - self.level_sum) as f32
     }
 
+    /// The slope of `to_sign_dot`.
+    #[inline(always)]
+    pub fn get_sum_factor(&self) -> f32 {
+        2.0 * self.step
+    }
+
     /// The variance that rounding to `levels` adds to `to_sign_dot`.
+    #[inline(always)]
     pub fn get_rounding_variance(&self) -> f32 {
         self.levels.len() as f32 * self.step * self.step / 12.0
+    }
+}
+
+/// A vector held at two bytes per dimension, for dot products with `QuantizedVectors`.
+pub struct FineVector {
+    levels: Vec<i16>,
+    step: f32,
+}
+
+impl FineVector {
+    /// `values.len()` is a multiple of `BLOCK_DIMENSION`.
+    pub fn new(values: &[f32]) -> Self {
+        let mut levels = vec![0; values.len()];
+        let step = kernels::quantize_finely(values, &mut levels);
+        Self { levels, step }
     }
 }
 
@@ -172,7 +241,29 @@ impl QuantizedVectors {
             .collect()
     }
 
-    pub fn compute_dot(&self, index: usize, vector: &[f32]) -> f32 {
-        self.steps[index] * kernels::compute_mixed_dot(vector, self.get_levels(index))
+    /// The dot products of `vector` with the vectors at `indexes`.
+    pub fn compute_dots(
+        &self,
+        indexes: impl ExactSizeIterator<Item = usize>,
+        vector: &FineVector,
+    ) -> Vec<f32> {
+        assert_eq!(
+            vector.levels.len(),
+            self.dimension,
+            "wrong vector dimension"
+        );
+        let mut batch = RecordBatch::new(self.dimension, indexes.len());
+        let mut dots: Vec<f32> = indexes
+            .map(|index| {
+                batch.push_record(bytemuck::cast_slice(&self.levels), index);
+                self.steps[index]
+            })
+            .collect();
+        let mut sums = vec![0; dots.len()];
+        kernels::sum_products(&vector.levels, &batch, &mut sums);
+        for (dot, sum) in dots.iter_mut().zip(sums) {
+            *dot *= sum as f32 * vector.step;
+        }
+        dots
     }
 }

@@ -1,18 +1,17 @@
 //! Evaluation of a filter on one shard: per row, as an estimate, or as the set of all matches.
 
-use liveshard_rows::{Row, RowSet};
+use liveshard_rows::{Bitset, Row, RowSet};
 
 use crate::{
-    bitset::Bitset,
     expression::{Expression, Threshold, Truth},
     row_test::{ROW_TEST_COST_NS, RowTest},
 };
 
-/// Bitset operations cost time in proportion to the shard's size. They are not used if the indexes
-/// narrow the filter to fewer than one row in this many.
-const SPARSE_ROW_RATIO: usize = 512;
-/// The same for a single condition, whose rows need no further tests.
-const SPARSE_LEAF_ROW_RATIO: usize = 64;
+/// A bitset costs time in proportion to the shard's size. Fewer matches than one row in this many
+/// are sorted instead.
+const SPARSE_ROW_RATIO: usize = 2048;
+/// Testing this many rows is cheaper than the tree lookups that might find a smaller superset.
+const SMALL_SUPERSET_LEN: usize = 256;
 
 /// The approximate cost of the bitset operations of one condition, per 64 rows.
 const WORD_COST_NS: usize = 2;
@@ -74,18 +73,7 @@ impl<'a> BoundFilter<'a> {
             [Threshold::Possible, Threshold::Certain].map(|threshold| {
                 self.expression.estimate_selectivity(threshold, row_count) * row_count as f64
             });
-        let max_row_count = self
-            .expression
-            .get_superset_len()
-            .unwrap_or(row_count)
-            .min(row_count);
-        let word_count = if self.is_sparse(max_row_count) {
-            0
-        } else {
-            row_count / 64
-        };
-        let cost_ns =
-            word_count * WORD_COST_NS + self.expression.estimate_cost_ns(max_row_count, word_count);
+        let (_, cost_ns) = self.plan_materialization();
         Estimate {
             possible_count,
             unverified_count: possible_count - certain_count,
@@ -99,9 +87,9 @@ impl<'a> BoundFilter<'a> {
             Expression::Constant(Truth::Unknown) => {
                 (self.live_rows.clone(), self.live_rows.clone())
             }
-            expression => match expression.get_superset_len() {
-                Some(row_count) if self.is_sparse(row_count) => self.find_sparse_matches(row_count),
-                _ => self.find_dense_matches(),
+            _ => match self.plan_materialization() {
+                (Some(superset_len), _) => self.find_superset_matches(superset_len),
+                (None, _) => self.find_dense_matches(),
             },
         };
         Matches {
@@ -110,33 +98,90 @@ impl<'a> BoundFilter<'a> {
         }
     }
 
-    fn is_sparse(&self, superset_len: usize) -> bool {
-        let ratio = match self.expression {
-            Expression::Leaf(_) => SPARSE_LEAF_ROW_RATIO,
-            _ => SPARSE_ROW_RATIO,
-        };
-        superset_len <= self.live_rows.len() / ratio
+    /// `Matches::possible_rows` in the form that a vector search tests.
+    pub fn find_possible_rows(&self) -> Bitset {
+        match self.plan_materialization() {
+            (Some(superset_len), _) => self.to_bitset(&self.list_possible_rows(superset_len)),
+            (None, _) => self.combine_bitsets(),
+        }
     }
 
-    fn find_sparse_matches(&self, superset_len: usize) -> (RowSet, RowSet) {
-        let to_row_set = |rows: &[Row]| {
-            RowSet::from_words(rows.iter().map(|row| (*row as usize / 64, 1 << (row % 64))))
+    /// Returns the length of the superset if testing its rows is cheaper than combining bitsets,
+    /// and the cost of the cheaper method.
+    fn plan_materialization(&self) -> (Option<usize>, usize) {
+        let (row_count, superset_len) = (self.live_rows.len(), self.expression.get_superset_len());
+        let word_count = row_count / 64;
+        if let Some(len) = superset_len
+            && len
+                <= SMALL_SUPERSET_LEN
+                    .min(row_count / 16)
+                    .max(row_count / SPARSE_ROW_RATIO)
+        {
+            return (superset_len, len * ROW_TEST_COST_NS);
+        }
+        let max_row_count = superset_len.unwrap_or(row_count).min(row_count);
+        let dense_cost_ns = self.expression.estimate_cost_ns(max_row_count, word_count);
+        let (superset_len, cost_ns) = match superset_len {
+            Some(len) if len * ROW_TEST_COST_NS < dense_cost_ns => {
+                (superset_len, len * ROW_TEST_COST_NS)
+            }
+            _ => (None, dense_cost_ns),
         };
+        (superset_len, cost_ns + word_count * WORD_COST_NS)
+    }
+
+    fn to_bitset(&self, rows: &[Row]) -> Bitset {
+        let mut bitset = Bitset::with_capacity_for(self.live_rows);
+        bitset.insert_rows(rows);
+        bitset
+    }
+
+    /// Tests the rows of the superset. The result is unordered and may have duplicates.
+    fn list_possible_rows(&self, superset_len: usize) -> Vec<Row> {
         let mut rows = Vec::with_capacity(superset_len);
         self.expression.collect_superset(&mut rows);
-        rows.sort_unstable();
-        if !matches!(self.expression, Expression::Leaf(_)) {
-            rows.retain(|&row| self.is_possible_match(row));
+        let conditions = self.expression.list_required_conditions();
+        let superset_index = find_smallest_superset(conditions).map(|(index, _)| index);
+        for (index, condition) in conditions.iter().enumerate() {
+            // The superset of a leaf is exactly its matches.
+            if Some(index) != superset_index || !matches!(condition, Expression::Leaf(_)) {
+                condition.retain_listed_matches(Threshold::Possible, &mut rows);
+            }
         }
-        let possible_rows = to_row_set(&rows);
-        rows.retain(|&row| self.is_unverified(row));
-        (possible_rows, to_row_set(&rows))
+        rows
     }
 
-    fn find_dense_matches(&self) -> (RowSet, RowSet) {
+    fn find_superset_matches(&self, superset_len: usize) -> (RowSet, RowSet) {
+        let to_row_set = |rows: &mut [Row]| {
+            if rows.len() > self.live_rows.len() / SPARSE_ROW_RATIO {
+                return self.to_bitset(rows).to_row_set();
+            }
+            rows.sort_unstable();
+            RowSet::from_words(rows.iter().map(|row| (*row as usize / 64, 1 << (row % 64))))
+        };
+        let mut rows = self.list_possible_rows(superset_len);
+        let possible_rows = to_row_set(&mut rows);
+        if self.is_exact {
+            return (possible_rows, RowSet::default());
+        }
+        rows.retain(|&row| self.is_unverified(row));
+        (possible_rows, to_row_set(&mut rows))
+    }
+
+    fn combine_bitsets(&self) -> Bitset {
+        if let Expression::Leaf(test @ RowTest::Keys { .. }) = &self.expression {
+            let mut rows = Bitset::with_capacity_for(self.live_rows);
+            test.visit_rows(&mut |slice| rows.insert_rows(slice));
+            return rows;
+        }
         let mut rows = Bitset::from_row_set(self.live_rows);
         self.expression
             .retain_matches(Threshold::Possible, &mut rows);
+        rows
+    }
+
+    fn find_dense_matches(&self) -> (RowSet, RowSet) {
+        let mut rows = self.combine_bitsets();
         let possible_rows = rows.to_row_set();
         if self.is_exact {
             return (possible_rows, RowSet::default());
@@ -147,7 +192,44 @@ impl<'a> BoundFilter<'a> {
     }
 }
 
+/// Returns the index and the superset length of the condition that a conjunction enumerates.
+fn find_smallest_superset(conditions: &[Expression<RowTest>]) -> Option<(usize, usize)> {
+    let mut best = None;
+    for (index, condition) in conditions.iter().enumerate() {
+        if let Some(len) = condition.get_superset_len()
+            && best.is_none_or(|(_, best_len)| len < best_len)
+        {
+            best = Some((index, len));
+            if len <= SMALL_SUPERSET_LEN {
+                break;
+            }
+        }
+    }
+    best
+}
+
 impl Expression<RowTest<'_>> {
+    /// The operands of a conjunction, or else the expression itself.
+    fn list_required_conditions(&self) -> &[Self] {
+        match self {
+            Self::AtLeast {
+                min_count,
+                operands,
+            } if *min_count == operands.len() => operands,
+            _ => std::slice::from_ref(self),
+        }
+    }
+
+    fn retain_listed_matches(&self, threshold: Threshold, rows: &mut Vec<Row>) {
+        match self {
+            Self::Leaf(test) => test.retain_listed_matches(rows),
+            _ => {
+                rows.iter().for_each(|&row| self.prefetch_row(row));
+                rows.retain(|&row| self.matches_row(threshold, row));
+            }
+        }
+    }
+
     fn matches_row(&self, threshold: Threshold, row: Row) -> bool {
         self.meets_threshold(threshold, &|test| test.matches_row(row))
     }
@@ -217,14 +299,14 @@ impl Expression<RowTest<'_>> {
                 min_count,
                 operands,
             } if *min_count == operands.len() => {
-                operands.iter().filter_map(Self::get_superset_len).min()
+                find_smallest_superset(operands).map(|(_, len)| len)
             }
             Self::AtLeast { operands, .. } => operands.iter().map(Self::get_superset_len).sum(),
         }
     }
 
     /// Orders the operands of a conjunction, most selective first.
-    fn get_sort_key(&self) -> usize {
+    pub(crate) fn get_sort_key(&self) -> usize {
         self.get_superset_len().unwrap_or(usize::MAX)
     }
 
@@ -236,11 +318,11 @@ impl Expression<RowTest<'_>> {
             Self::AtLeast {
                 min_count,
                 operands,
-            } if *min_count == operands.len() => operands
-                .iter()
-                .min_by_key(|operand| operand.get_sort_key())
-                .expect("a conjunction has operands")
-                .collect_superset(rows),
+            } if *min_count == operands.len() => {
+                let (index, _) =
+                    find_smallest_superset(operands).expect("get_superset_len is not None");
+                operands[index].collect_superset(rows);
+            }
             Self::AtLeast { operands, .. } => operands
                 .iter()
                 .for_each(|operand| operand.collect_superset(rows)),
@@ -273,10 +355,9 @@ impl Expression<RowTest<'_>> {
                     .for_each(|operand| operand.remove_matches(threshold, &mut unmatched_rows));
                 rows.remove_rows(&unmatched_rows);
             }
-            Self::AtLeast { .. } => rows.retain_rows(
-                |row| self.prefetch_row(row),
-                |row| self.matches_row(threshold, row),
-            ),
+            Self::AtLeast { .. } => {
+                rows.retain_rows(|rows| self.retain_listed_matches(threshold, rows))
+            }
         }
     }
 

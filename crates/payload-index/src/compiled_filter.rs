@@ -51,7 +51,26 @@ impl CompiledFilter {
     }
 
     pub fn bind_to_shard<'a>(&'a self, source: &'a dyn RowSource) -> BoundFilter<'a> {
-        let expression = self.0.replace_leaves(&|test| match test {
+        BoundFilter::new(self.0.bind_to_shard(source), source.get_live_rows())
+    }
+
+    /// Puts the required conditions that are most selective in `sample` first, so that the
+    /// evaluation on other shards rarely needs to count the rows of the later ones.
+    pub fn sort_conditions(&mut self, sample: &dyn RowSource) {
+        if let Expression::AtLeast {
+            min_count,
+            operands,
+        } = &mut self.0
+            && *min_count == operands.len()
+        {
+            operands.sort_by_cached_key(|operand| operand.bind_to_shard(sample).get_sort_key());
+        }
+    }
+}
+
+impl Expression<Test> {
+    fn bind_to_shard<'a>(&'a self, source: &'a dyn RowSource) -> Expression<RowTest<'a>> {
+        self.replace_leaves(&|test| match test {
             Test::Field {
                 path,
                 field_type,
@@ -66,8 +85,7 @@ impl CompiledFilter {
             Test::HasVector(name) => source
                 .get_vector_rows(name)
                 .map_or(Expression::FALSE, bind_rows),
-        });
-        BoundFilter::new(expression, source.get_live_rows())
+        })
     }
 }
 

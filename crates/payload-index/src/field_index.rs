@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use liveshard_model::FieldType;
-use liveshard_rows::{Row, RowSet, SharedArray, prefetch_address};
+use liveshard_rows::{Row, RowSet, SharedArray};
 
 use crate::{
     field_values::{FieldValues, Key, RowFlags, Term},
@@ -109,24 +109,29 @@ impl FieldIndex {
         }
     }
 
-    #[inline]
-    pub(crate) fn prefetch_keys(&self, row: Row) {
-        if let Some(key) = self.column.get(row) {
-            prefetch_address(key);
-        }
+    /// The element of the column that `decode_cell` needs. It is not loaded yet.
+    #[inline(always)]
+    pub(crate) fn get_cell(&self, row: Row) -> &Key {
+        self.column.get(row).unwrap_or(&NO_KEY)
     }
 
     /// Returns the sorted keys of `row`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn get_keys(&self, row: Row) -> &[Key] {
-        match self.column.get(row) {
-            None | Some(&NO_KEY) => &[],
-            Some(&MULTIPLE_KEYS) => self
+        self.decode_cell(row, self.get_cell(row))
+    }
+
+    /// Like `get_keys`, with the result of `get_cell`.
+    #[inline(always)]
+    pub(crate) fn decode_cell<'a>(&'a self, row: Row, cell: &'a Key) -> &'a [Key] {
+        match *cell {
+            NO_KEY => &[],
+            MULTIPLE_KEYS => self
                 .key_lists
                 .get(row)
                 .and_then(Option::as_deref)
                 .expect("a row marked MULTIPLE_KEYS has a key list"),
-            Some(key) => std::slice::from_ref(key),
+            _ => std::slice::from_ref(cell),
         }
     }
 

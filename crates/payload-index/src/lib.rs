@@ -7,7 +7,6 @@
 //! A filter is compiled once per request (`CompiledFilter`) and bound to each shard
 //! (`BoundFilter`). See `journal/filter-planner.md`.
 
-mod bitset;
 mod bound_filter;
 mod compiled_filter;
 mod expression;

@@ -6,10 +6,15 @@
 
 use std::{ops::Range, ops::RangeInclusive, sync::Arc};
 
+use liveshard_rows::prefetch_slice;
+
 use crate::field_values::Key;
 
 const MAX_LEAF_LEN: usize = if cfg!(test) { 4 } else { 512 };
 const MAX_BRANCH_LEN: usize = if cfg!(test) { 4 } else { 64 };
+
+/// How many leaves ahead `visit_values` prefetches.
+const PREFETCH_DISTANCE: usize = 3;
 
 pub(crate) type KeyRange = RangeInclusive<Key>;
 
@@ -166,8 +171,24 @@ impl<V: Copy + Default + Ord> PairTree<V> {
                 separators,
                 children,
             } => {
-                for child in select_children(separators, children, range) {
-                    child.visit_values(range, visit_slice);
+                let children = select_children(separators, children, range);
+                for child in children {
+                    prefetch_slice(std::slice::from_ref(&*child.node));
+                }
+                for (index, child) in children.iter().enumerate() {
+                    if index + PREFETCH_DISTANCE + 1 < children.len()
+                        && let Node::Leaf(later) = &*children[index + PREFETCH_DISTANCE].node
+                    {
+                        prefetch_slice(&later.values);
+                    }
+                    // The keys of an inner child need no test.
+                    let start = if index == 0 { *range.start() } else { Key::MIN };
+                    let end = if index + 1 == children.len() {
+                        *range.end()
+                    } else {
+                        Key::MAX
+                    };
+                    child.visit_values(&(start..=end), visit_slice);
                 }
             }
         }
@@ -203,11 +224,7 @@ impl<V: Copy + Ord> Leaf<V> {
 
     fn select_values(&self, range: &KeyRange) -> &[V] {
         // Most leaves of a wide range lie inside it, and their keys need no search.
-        if [self.keys.first(), self.keys.last()]
-            .iter()
-            .flatten()
-            .all(|key| range.contains(key))
-        {
+        if *range == (Key::MIN..=Key::MAX) {
             return &self.values;
         }
         let start = self.keys.partition_point(|key| key < range.start());

@@ -3,16 +3,16 @@
 use std::{cell::OnceCell, collections::BTreeSet};
 
 use liveshard_model::{JsonPath, PointId};
-use liveshard_rows::{Row, RowSet};
+use liveshard_rows::{Bitset, Row, RowSet, prefetch_address, retain_branchless};
 
-use crate::{FieldIndex, bitset::Bitset, pair_tree::KeyRange};
+use crate::{FieldIndex, field_values::Key, pair_tree::KeyRange};
 
 /// Approximate costs: of enumerating one posting, and of one tree lookup.
 const POSTING_COST_NS: usize = 2;
 const LOOKUP_COST_NS: usize = 100;
 
 /// The approximate cost of one condition for one of a sequence of ascending rows.
-pub const ROW_TEST_COST_NS: usize = 24;
+pub const ROW_TEST_COST_NS: usize = 16;
 
 /// One immutable state of a shard.
 pub trait RowSource {
@@ -41,15 +41,10 @@ pub(crate) enum RowTest<'a> {
 }
 
 impl RowTest<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn matches_row(&self, row: Row) -> bool {
         match self {
-            Self::Keys { index, ranges, .. } => index.get_keys(row).iter().any(|key| {
-                let range_index = ranges.partition_point(|range| range.end() < key);
-                ranges
-                    .get(range_index)
-                    .is_some_and(|range| range.start() <= key)
-            }),
+            Self::Keys { index, ranges, .. } => has_key_in_ranges(index.get_keys(row), ranges),
             Self::Rows(rows) => rows.contains(row),
             Self::Ids { ids, source } => ids.contains(&source.get_id(row)),
         }
@@ -59,7 +54,7 @@ impl RowTest<'_> {
     #[inline]
     pub fn prefetch_row(&self, row: Row) {
         if let Self::Keys { index, .. } = self {
-            index.prefetch_keys(row);
+            prefetch_address(index.get_cell(row));
         }
     }
 
@@ -109,6 +104,29 @@ impl RowTest<'_> {
         }
     }
 
+    /// Removes the rows that do not match, by testing each of them.
+    pub fn retain_listed_matches(&self, rows: &mut Vec<Row>) {
+        let Self::Keys { index, ranges, .. } = self else {
+            return retain_branchless(rows, |row| self.matches_row(row));
+        };
+        const BATCH_LEN: usize = 256;
+        let (mut cells, mut match_count) = (Vec::with_capacity(BATCH_LEN), 0);
+        let slots = &mut rows[..];
+        for start in (0..slots.len()).step_by(BATCH_LEN) {
+            let batch = slots[start..].iter().take(BATCH_LEN);
+            cells.extend(batch.map(|&row| {
+                let cell = index.get_cell(row);
+                prefetch_address(cell);
+                (row, cell)
+            }));
+            for (row, cell) in cells.drain(..) {
+                slots[match_count] = row;
+                match_count += usize::from(has_key_in_ranges(index.decode_cell(row, cell), ranges));
+            }
+        }
+        rows.truncate(match_count);
+    }
+
     /// Removes the rows that do not match, by intersection or by testing each of them.
     pub fn retain_matches(&self, rows: &mut Bitset) {
         if let Self::Rows(matches) = self {
@@ -118,7 +136,21 @@ impl RowTest<'_> {
             self.visit_rows(&mut |slice| matches.insert_rows(slice));
             rows.intersect_with(&matches);
         } else {
-            rows.retain_rows(|row| self.prefetch_row(row), |row| self.matches_row(row));
+            rows.retain_rows(|rows| self.retain_listed_matches(rows));
         }
     }
+}
+
+#[inline(always)]
+fn has_key_in_ranges(keys: &[Key], ranges: &[KeyRange]) -> bool {
+    if let ([key], [range]) = (keys, ranges) {
+        // The common case has no branch on the result.
+        return (range.start() <= key) & (key <= range.end());
+    }
+    keys.iter().any(|key| {
+        let range_index = ranges.partition_point(|range| range.end() < key);
+        ranges
+            .get(range_index)
+            .is_some_and(|range| range.start() <= key)
+    })
 }

@@ -1,10 +1,9 @@
 //! Batched reads of the vectors and payloads of rows of several shards.
 
-use futures::future::try_join_all;
 use liveshard_index::Candidate;
 use liveshard_model::{Payload, Result};
-use liveshard_rows::{Row, RowSet};
-use liveshard_storage::{StoredVector, View};
+use liveshard_rows::RowSet;
+use liveshard_storage::{StoredVector, VectorColumn, View};
 
 use crate::Views;
 
@@ -78,11 +77,10 @@ pub(crate) fn get_payload_len(views: &Views, candidate: Candidate) -> usize {
 
 /// Returns the payloads in the order of `batch`.
 pub(crate) async fn read_payloads(views: &Views, batch: &[Candidate]) -> Result<Vec<Payload>> {
-    let mut reads = Vec::new();
-    for (view, rows) in group_by_shard(views, batch) {
-        reads.push(async move { view.read_payloads(&rows).await });
-    }
-    Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+    let rows = batch
+        .iter()
+        .map(|candidate| (&*views[candidate.shard_index], candidate.row));
+    View::read_scattered_payloads(rows.collect()).await
 }
 
 /// Returns the vectors in the order of `batch`. Every row must have the vector called `name`.
@@ -91,26 +89,9 @@ pub(crate) async fn read_vectors(
     name: &str,
     batch: &[Candidate],
 ) -> Result<Vec<StoredVector>> {
-    let mut reads = Vec::new();
-    for (view, rows) in group_by_shard(views, batch) {
-        let column = view
-            .get_vector_column(name)
-            .expect("the rows have this vector");
-        reads.push(async move { column.read_vectors(&rows).await });
-    }
-    Ok(try_join_all(reads).await?.into_iter().flatten().collect())
-}
-
-fn group_by_shard<'a>(
-    views: &'a Views,
-    batch: &[Candidate],
-) -> impl Iterator<Item = (&'a View, Vec<Row>)> {
-    batch
-        .chunk_by(|left, right| left.shard_index == right.shard_index)
-        .map(|group| {
-            (
-                &*views[group[0].shard_index],
-                group.iter().map(|candidate| candidate.row).collect(),
-            )
-        })
+    let rows = batch.iter().map(|candidate| {
+        let column = views[candidate.shard_index].get_vector_column(name);
+        (column.expect("the rows have this vector"), candidate.row)
+    });
+    VectorColumn::read_scattered_vectors(rows.collect()).await
 }

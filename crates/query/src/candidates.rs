@@ -1,14 +1,15 @@
 //! The choice of the rows that a search scores exactly. It reads no file.
 
-use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use itertools::Itertools;
 use liveshard_index::{
-    AbandonReason, Candidate, CandidateRequest, LazyFilter, ShardPostings, try_find_candidates,
+    AbandonReason, AllowedRows, Candidate, CandidateRequest, LazyFilter, ShardPostings,
+    try_find_candidates,
 };
 use liveshard_model::SearchEffort;
 use liveshard_payload_index::ROW_TEST_COST_NS;
-use liveshard_rows::RowSet;
+use liveshard_rows::{Bitset, RowSet};
 use liveshard_storage::{PostingGroup, VectorColumn};
 
 use crate::{
@@ -18,13 +19,13 @@ use crate::{
 };
 
 /// Approximate costs: of reading and scoring one vector, of scoring one code, and of an unfiltered
-/// index search per requested result at the default effort.
+/// index search for 10 results at the default effort.
 const RESCORING_COST_NS: f64 = 1_000.0;
-const CODE_COST_NS: f64 = 60.0;
-const PROBING_COST_NS: f64 = 20_000.0;
+const CODE_COST_NS: f64 = 25.0;
+const PROBING_COST_NS: f64 = 150_000.0;
 
-/// A lazy filter costs about this much per requested result, divided by its selectivity.
-const LAZY_FILTER_COST_NS: f64 = 8_000.0;
+/// A lazy filter costs about this much for 10 results, divided by its selectivity.
+const LAZY_FILTER_COST_NS: f64 = 25_000.0;
 
 /// The index returns a few candidates per result, so it cannot narrow fewer matches than this.
 const CANDIDATES_PER_RESULT: usize = 4;
@@ -74,13 +75,12 @@ pub(crate) async fn collect_candidates(
             columns: iterate_columns(selection, &request).collect(),
         };
         match &matching_rows {
-            Some(rows) => planner.search_rows(rows),
+            Some(rows) => planner.search_rows(&rows.iter().map(Bitset::from_row_set).collect_vec()),
             None => match planner.search_lazily() {
                 Err(AbandonReason::FilterTooSelective)
                     if selection.estimate.materialization_cost_ns <= max_cost_ns as f64 =>
                 {
-                    let matches = selection.find_possible_matches().into_iter();
-                    planner.search_rows(&matches.map(|matches| matches.possible_rows).collect_vec())
+                    planner.search_rows(&selection.find_possible_rows())
                 }
                 result => result,
             },
@@ -116,23 +116,26 @@ pub(crate) fn estimate_ranking_cost_ns(
 }
 
 fn estimate_probing_cost_ns(selection: &Selection, request: &SearchRequest, limit: usize) -> f64 {
-    let unfiltered_cost_ns = PROBING_COST_NS * scale_limit(request.effort, limit);
+    let unfiltered_cost_ns = PROBING_COST_NS * estimate_relative_work(request.effort, limit);
     // `min` ignores the NaN of 0 / 0.
-    (unfiltered_cost_ns / selection.get_selectivity())
+    (unfiltered_cost_ns / selection.get_selectivity().cbrt())
         .min(selection.estimate.possible_count * CODE_COST_NS)
 }
 
 fn estimate_lazy_cost_ns(selection: &Selection, request: &SearchRequest, limit: usize) -> f64 {
-    LAZY_FILTER_COST_NS * scale_limit(request.effort, limit) / selection.get_selectivity()
+    LAZY_FILTER_COST_NS * estimate_relative_work(request.effort, limit)
+        / selection.get_selectivity()
         + selection.binding_cost_ns
 }
 
-fn scale_limit(effort: SearchEffort, limit: usize) -> f64 {
-    match effort {
-        SearchEffort::Default => limit as f64,
-        SearchEffort::Scaled(percent) => limit as f64 * f64::from(percent) / 100.0,
+/// The work of an index search, relative to one for 10 results at the default effort.
+fn estimate_relative_work(effort: SearchEffort, limit: usize) -> f64 {
+    let effort_factor = match effort {
+        SearchEffort::Default => 1.0,
+        SearchEffort::Scaled(percent) => f64::from(percent) / 100.0,
         SearchEffort::Exact => 0.0,
-    }
+    };
+    effort_factor * (0.75 + limit as f64 / 40.0)
 }
 
 fn iterate_columns<'a>(
@@ -157,7 +160,7 @@ struct Planner<'a> {
 struct GroupRows<'a> {
     shard_index: usize,
     group: &'a PostingGroup,
-    rows: Cow<'a, RowSet>,
+    rows: AllowedRows<'a>,
 }
 
 impl Planner<'_> {
@@ -189,7 +192,7 @@ impl Planner<'_> {
             groups.map(move |group| GroupRows {
                 shard_index,
                 group,
-                rows: Cow::Borrowed(group.get_rows()),
+                rows: AllowedRows::Shared(group.get_rows()),
             })
         });
         let prefetch_row = |shard_index, row| {
@@ -219,10 +222,10 @@ impl Planner<'_> {
         })
     }
 
-    fn search_rows(&self, allowed_rows: &[RowSet]) -> Result<CandidateSet, AbandonReason> {
+    fn search_rows(&self, allowed_rows: &[Bitset]) -> Result<CandidateSet, AbandonReason> {
         let restrict_rows =
-            |shard_index: usize, rows| intersect_rows(&allowed_rows[shard_index], rows);
-        let allowed_count: usize = allowed_rows.iter().map(RowSet::len).sum();
+            |shard_index: usize, rows| allowed_rows[shard_index].select_members(rows);
+        let allowed_count: usize = allowed_rows.iter().map(Bitset::count_rows).sum();
         if self.request.effort == SearchEffort::Exact
             || allowed_count <= self.limit * CANDIDATES_PER_RESULT
         {
@@ -234,18 +237,23 @@ impl Planner<'_> {
                 scanned: scanned.collect(),
             });
         }
-        let groups = self.columns.iter().flat_map(|&(shard_index, column)| {
-            let groups = column.get_posting_groups();
-            groups.iter().map(move |group| GroupRows {
-                shard_index,
-                group,
-                // A row that has moved is in the postings of two groups. Allowing it in both
-                // would let it take two candidate positions.
-                rows: match groups.len() {
-                    1 => Cow::Borrowed(&allowed_rows[shard_index]),
-                    _ => Cow::Owned(restrict_rows(shard_index, group.get_rows())),
-                },
-            })
+        let mut groups = Vec::with_capacity(self.columns.len());
+        for &(shard_index, column) in &self.columns {
+            // A row that has moved is in the postings of two groups. Allowing it in both would
+            // let it take two candidate positions.
+            let is_restricted = column.get_posting_groups().len() > 1;
+            groups.extend(column.get_posting_groups().iter().map(|group| {
+                let rows = is_restricted.then(|| restrict_rows(shard_index, group.get_rows()));
+                (shard_index, group, rows)
+            }));
+        }
+        let groups = groups.iter().map(|(shard_index, group, rows)| GroupRows {
+            shard_index: *shard_index,
+            group,
+            rows: rows.as_ref().map_or(
+                AllowedRows::Flat(&allowed_rows[*shard_index]),
+                AllowedRows::Shared,
+            ),
         });
         Ok(CandidateSet {
             indexed: self.search_groups(groups, None)?,
@@ -291,7 +299,7 @@ impl Planner<'_> {
                 .iter()
                 .map(|entry| ShardPostings {
                     postings: entry.group.iterate_postings().collect(),
-                    allowed_rows: &entry.rows,
+                    allowed_rows: entry.rows,
                 })
                 .collect_vec();
             let is_match = |entry_index: usize, row| {
@@ -324,21 +332,4 @@ impl Planner<'_> {
             .map(|&(shard_index, column)| (shard_index, column.get_unindexed_rows()))
             .filter(|(_, rows)| !rows.is_empty())
     }
-}
-
-fn intersect_rows(left: &RowSet, right: &RowSet) -> RowSet {
-    RowSet::from_words(
-        left.as_words()
-            .iterate_leaves()
-            .flat_map(|(first_index, leaf)| {
-                let first_index = first_index as usize;
-                let other_leaf = right.as_words().get_leaf(first_index / leaf.len());
-                let words = other_leaf
-                    .into_iter()
-                    .flatten()
-                    .zip(leaf)
-                    .map(|(left, right)| left & right);
-                (first_index..).zip(words)
-            }),
-    )
 }

@@ -53,13 +53,17 @@ pub(crate) async fn rescore_candidates(
     let mut batches = Batches::new(candidates.iterate_candidates());
     while let Some(batch) = batches.take_batch(|_| size_of_val(&*request.vector)).await {
         let vectors = read_vectors(views, &request.vector_name, &batch).await?;
-        for (candidate, vector) in batch.into_iter().zip(vectors) {
+        // In a loop of its own, the cache misses of the lookups overlap.
+        let ids: Vec<_> = batch
+            .iter()
+            .map(|candidate| views[candidate.shard_index].get_id(candidate.row))
+            .collect();
+        for ((candidate, vector), id) in batch.into_iter().zip(vectors).zip(ids) {
             let score = compute_score(distance, &request.vector, &vector);
             if request
                 .score_threshold
                 .is_none_or(|threshold| compare_scores(distance, score, threshold).is_lt())
             {
-                let id = views[candidate.shard_index].get_id(candidate.row);
                 best.push(ScoredCandidate {
                     score,
                     id,

@@ -7,7 +7,7 @@ use liveshard_model::{Filter, Result};
 use liveshard_payload_index::{
     BoundFilter, CompiledFilter, Estimate, FieldIndex, Matches, RowSource,
 };
-use liveshard_rows::RowSet;
+use liveshard_rows::{Bitset, RowSet};
 use liveshard_runtime::{Pool, Runtime};
 
 use crate::{
@@ -60,12 +60,15 @@ impl Selection {
         filter: Filter,
         binding_cost_ns: f64,
     ) -> Arc<Self> {
-        let compiled_filter = CompiledFilter::new(&filter, &|path| {
+        let mut compiled_filter = CompiledFilter::new(&filter, &|path| {
             views
                 .iter()
                 .find_map(|view| view.get_field_index(path))
                 .map(FieldIndex::get_field_type)
         });
+        if let Some(view) = views.first() {
+            compiled_filter.sort_conditions(&**view);
+        }
         let row_count = views.iter().map(|view| view.get_live_rows().len()).sum();
         let mut estimate = estimate_matches(&views, &compiled_filter, row_count);
         estimate.materialization_cost_ns += binding_cost_ns;
@@ -112,6 +115,17 @@ impl Selection {
         self.views
             .iter()
             .map(|view| self.compiled_filter.bind_to_shard(&**view).find_matches())
+            .collect()
+    }
+
+    /// Returns the rows that the indexes do not rule out, per shard.
+    pub fn find_possible_rows(&self) -> Vec<Bitset> {
+        (self.views.iter())
+            .map(|view| {
+                self.compiled_filter
+                    .bind_to_shard(&**view)
+                    .find_possible_rows()
+            })
             .collect()
     }
 

@@ -1,6 +1,8 @@
 //! A copy-on-write bitset of rows.
 
-use crate::{Row, SharedArray};
+use std::sync::Arc;
+
+use crate::{Row, SharedArray, run_vectorized};
 
 /// A set of rows. Clones share unchanged 1 KiB leaves.
 #[derive(Clone, Debug, Default)]
@@ -20,6 +22,22 @@ impl RowSet {
             while let Some((index, word)) = words.next_if(|(index, _)| index / 128 == leaf_index) {
                 row_set.row_count += (word & !leaf[index % 128]).count_ones() as usize;
                 leaf[index % 128] |= word;
+            }
+        }
+        row_set
+    }
+
+    /// Takes consecutive leaves in the layout of `as_words`.
+    pub fn from_leaves(leaves: &[[u64; 128]]) -> Self {
+        let mut row_set = Self::default();
+        for (leaf_index, leaf) in leaves.iter().enumerate() {
+            let row_count: u32 = run_vectorized(
+                #[inline(always)]
+                || leaf.iter().map(|word| word.count_ones()).sum(),
+            );
+            if row_count > 0 {
+                row_set.words.set_leaf(leaf_index, Arc::new(*leaf));
+                row_set.row_count += row_count as usize;
             }
         }
         row_set

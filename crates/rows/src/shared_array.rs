@@ -6,14 +6,76 @@ use std::sync::Arc;
 const FANOUT: usize = 32;
 
 type Branch<T> = [Option<Arc<T>>; FANOUT];
-type Root<T> = Vec<Option<Arc<Branch<Branch<T>>>>>;
+
+/// The tree is only as deep as its last leaf requires, because each level can cost a cache miss.
+#[derive(Clone, Debug)]
+enum Root<T> {
+    Lower(Option<Arc<Branch<T>>>),
+    Upper(UpperSlot<T>),
+    Unbounded(Arc<Vec<UpperSlot<T>>>),
+}
+
+type UpperSlot<T> = Option<Arc<Branch<Branch<T>>>>;
+
+impl<T> Default for Root<T> {
+    fn default() -> Self {
+        Self::Lower(None)
+    }
+}
+
+impl<T> Root<T> {
+    #[inline(always)]
+    fn get_lower_branch(&self, lower_index: usize) -> Option<&Branch<T>> {
+        match self {
+            Self::Lower(lower) => lower.as_deref().filter(|_| lower_index == 0),
+            Self::Upper(upper) => upper.as_deref()?.get(lower_index)?.as_deref(),
+            Self::Unbounded(uppers) => {
+                uppers.get(lower_index / FANOUT)?.as_deref()?[lower_index % FANOUT].as_deref()
+            }
+        }
+    }
+
+    /// Deepens the tree if necessary, and unshares the path to the slot.
+    fn get_lower_slot(&mut self, lower_index: usize) -> &mut Option<Arc<Branch<T>>> {
+        if lower_index > 0
+            && let Self::Lower(lower) = self
+        {
+            let mut upper = Branch::default();
+            upper[0] = lower.take();
+            *self = Self::Upper(Some(Arc::new(upper)));
+        }
+        if lower_index >= FANOUT
+            && let Self::Upper(upper) = self
+        {
+            *self = Self::Unbounded(Arc::new(vec![upper.take()]));
+        }
+        let upper = match self {
+            Self::Lower(lower) => return lower,
+            Self::Upper(upper) => upper,
+            Self::Unbounded(uppers) => {
+                let uppers = Arc::make_mut(uppers);
+                uppers.resize(uppers.len().max(lower_index / FANOUT + 1), None);
+                &mut uppers[lower_index / FANOUT]
+            }
+        };
+        &mut Arc::make_mut(upper.get_or_insert_default())[lower_index % FANOUT]
+    }
+
+    fn count_lower_slots(&self) -> usize {
+        match self {
+            Self::Lower(_) => 1,
+            Self::Upper(_) => FANOUT,
+            Self::Unbounded(uppers) => FANOUT * uppers.len(),
+        }
+    }
+}
 
 /// An unbounded array whose elements start as `T::default()`. Clones share unchanged leaves.
 ///
 /// The first change after a clone copies a leaf, so choose `LEAF_LEN` for 1 to 4 KiB per leaf.
 #[derive(Clone, Debug, Default)]
 pub struct SharedArray<T, const LEAF_LEN: usize> {
-    root: Arc<Root<[T; LEAF_LEN]>>,
+    root: Root<[T; LEAF_LEN]>,
 }
 
 impl<T: Clone + Default, const LEAF_LEN: usize> SharedArray<T, LEAF_LEN> {
@@ -27,8 +89,7 @@ impl<T: Clone + Default, const LEAF_LEN: usize> SharedArray<T, LEAF_LEN> {
     /// The elements from index `leaf_index * LEAF_LEN`, if any of them was ever changed.
     #[inline]
     pub fn get_leaf(&self, leaf_index: usize) -> Option<&[T; LEAF_LEN]> {
-        let upper = self.root.get(leaf_index / FANOUT / FANOUT)?.as_deref()?;
-        let lower = upper[leaf_index / FANOUT % FANOUT].as_deref()?;
+        let lower = self.root.get_lower_branch(leaf_index / FANOUT)?;
         lower[leaf_index % FANOUT].as_deref()
     }
 
@@ -40,32 +101,27 @@ impl<T: Clone + Default, const LEAF_LEN: usize> SharedArray<T, LEAF_LEN> {
 
     /// Allocates or unshares the elements from index `leaf_index * LEAF_LEN`.
     pub fn get_leaf_mut(&mut self, leaf_index: usize) -> &mut [T; LEAF_LEN] {
-        let root_index = leaf_index / FANOUT / FANOUT;
-        let root = Arc::make_mut(&mut self.root);
-        if root.len() <= root_index {
-            root.resize(root_index + 1, None);
-        }
-        let upper = Arc::make_mut(root[root_index].get_or_insert_default());
-        let lower = Arc::make_mut(upper[leaf_index / FANOUT % FANOUT].get_or_insert_default());
-        let leaf = lower[leaf_index % FANOUT]
-            .get_or_insert_with(|| Arc::new(std::array::from_fn(|_| T::default())));
-        Arc::make_mut(leaf)
+        let slot = self.get_leaf_slot(leaf_index);
+        Arc::make_mut(slot.get_or_insert_with(|| Arc::new(std::array::from_fn(|_| T::default()))))
+    }
+
+    /// Replaces the elements from index `leaf_index * LEAF_LEN`.
+    pub fn set_leaf(&mut self, leaf_index: usize, leaf: Arc<[T; LEAF_LEN]>) {
+        *self.get_leaf_slot(leaf_index) = Some(leaf);
+    }
+
+    fn get_leaf_slot(&mut self, leaf_index: usize) -> &mut Option<Arc<[T; LEAF_LEN]>> {
+        let lower = self.root.get_lower_slot(leaf_index / FANOUT);
+        &mut Arc::make_mut(lower.get_or_insert_default())[leaf_index % FANOUT]
     }
 
     /// The allocated leaves in ascending order, each with the index of its first element.
     pub fn iterate_leaves(&self) -> impl Iterator<Item = (u32, &[T; LEAF_LEN])> {
-        iterate_children(0, &self.root)
-            .flat_map(|(index, upper)| iterate_children(index, upper))
-            .flat_map(|(index, lower)| iterate_children(index, lower))
-            .map(|(index, leaf)| ((index * LEAF_LEN) as u32, leaf))
+        (0..self.root.count_lower_slots())
+            .filter_map(|lower_index| {
+                Some((lower_index * FANOUT..).zip(self.root.get_lower_branch(lower_index)?))
+            })
+            .flatten()
+            .filter_map(|(index, leaf)| Some(((index * LEAF_LEN) as u32, leaf.as_deref()?)))
     }
-}
-
-fn iterate_children<T>(
-    parent_index: usize,
-    children: &[Option<Arc<T>>],
-) -> impl Iterator<Item = (usize, &T)> {
-    (parent_index * FANOUT..)
-        .zip(children)
-        .filter_map(|(index, child)| Some((index, child.as_deref()?)))
 }

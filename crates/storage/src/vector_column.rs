@@ -100,13 +100,18 @@ impl VectorColumn {
     /// Returns the verified vector of each of `rows`, which must be in [`Self::get_rows`].
     /// Cache misses are read in parallel.
     pub async fn read_vectors(&self, rows: &[Row]) -> Result<Vec<StoredVector>> {
-        self.read_with_priority(rows, ReadPriority::Foreground)
-            .await
+        Self::read_scattered_vectors(rows.iter().map(|&row| (self, row)).collect()).await
+    }
+
+    /// Like [`Self::read_vectors`], for rows of any columns.
+    pub async fn read_scattered_vectors(rows: Vec<(&Self, Row)>) -> Result<Vec<StoredVector>> {
+        Self::read_with_priority(rows, ReadPriority::Foreground).await
     }
 
     /// Like [`Self::read_vectors`], through `BulkIo`.
     pub async fn read_vectors_in_bulk(&self, rows: &[Row]) -> Result<Vec<StoredVector>> {
-        self.read_with_priority(rows, ReadPriority::Bulk).await
+        let rows = rows.iter().map(|&row| (self, row)).collect();
+        Self::read_with_priority(rows, ReadPriority::Bulk).await
     }
 
     /// Draws up to `row_count` distinct rows uniformly and returns them in disk order. The cost is
@@ -121,18 +126,19 @@ impl VectorColumn {
     }
 
     async fn read_with_priority(
-        &self,
-        rows: &[Row],
+        rows: Vec<(&Self, Row)>,
         priority: ReadPriority,
     ) -> Result<Vec<StoredVector>> {
-        for &row in rows {
+        let mut log_rows = Vec::with_capacity(rows.len());
+        for (column, row) in rows {
             assert!(
-                self.rows.contains(row),
+                column.rows.contains(row),
                 "row {row} has no vector {:?}",
-                self.name
+                column.name
             );
+            log_rows.push((&column.log, row));
         }
-        let records = self.log.read_rows(rows, priority).await?;
+        let records = RecordLog::read_scattered_rows(&log_rows, priority).await?;
         Ok(records.into_iter().map(StoredVector::from_record).collect())
     }
 

@@ -91,10 +91,16 @@ impl View {
 
     /// Returns the verified payload of each of `rows`. Cache misses are read in parallel.
     pub async fn read_payloads(&self, rows: &[Row]) -> Result<Vec<Payload>> {
-        let records = self
-            .payloads
-            .read_rows(rows, ReadPriority::Foreground)
-            .await?;
+        Self::read_scattered_payloads(rows.iter().map(|&row| (self, row)).collect()).await
+    }
+
+    /// Like [`Self::read_payloads`], for rows of any views.
+    pub async fn read_scattered_payloads(rows: Vec<(&Self, Row)>) -> Result<Vec<Payload>> {
+        let rows: Vec<_> = rows
+            .into_iter()
+            .map(|(view, row)| (&view.payloads, row))
+            .collect();
+        let records = RecordLog::read_scattered_rows(&rows, ReadPriority::Foreground).await?;
         Ok(records
             .into_iter()
             .map(Payload::from_stored_bytes)

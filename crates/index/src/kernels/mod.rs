@@ -2,6 +2,7 @@
 //!
 //! All instruction sets give bit-identical results, so replicas on different hardware agree.
 
+mod batch;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod portable;
@@ -10,19 +11,14 @@ mod tests;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
-use std::array;
 use std::sync::LazyLock;
 
 use liveshard_model::Distance;
-use liveshard_rows::{CACHE_LINE_BYTES, prefetch_address, prefetch_slice};
+
+pub use batch::RecordBatch;
 
 /// Rotated vectors are padded to a multiple of this many dimensions.
 pub const BLOCK_DIMENSION: usize = 64;
-
-/// How far ahead `sum_selected` prefetches.
-const PREFETCH_BYTES: usize = 4096;
-/// How many codes `sum_selected` sums together.
-const GROUP_LEN: usize = 4;
 
 /// Invariant: only `detect_instruction_sets` creates values, so the CPU supports each of them.
 #[derive(Clone, Copy, Debug)]
@@ -110,7 +106,6 @@ use portable::sum_selected as sum_selected_baseline;
 define_kernel!(compute_dot(left: &[f32], right: &[f32]) -> f32);
 define_kernel!(compute_squared_distance(left: &[f32], right: &[f32]) -> f32);
 define_kernel!(compute_manhattan_distance(left: &[f32], right: &[f32]) -> f32);
-define_kernel!(compute_mixed_dot(left: &[f32], right: &[i8]) -> f32);
 define_kernel!(
     /// Rounds `vector` to multiples of the returned step.
     quantize_vector(vector: &[f32], levels: &mut [i8]) -> f32
@@ -120,67 +115,21 @@ define_kernel!(
     rotate_vector(vector: &mut [f32], signs: &[f32])
 );
 define_kernel!(
-    /// For each code, sums the `levels` whose bit is set. Bytes after the first `levels.len()` bits
-    /// of a code are only prefetched. `levels.len()` is a multiple of `BLOCK_DIMENSION`.
-    sum_selected(levels: &[i8], codes: &[&[u8]], sums: &mut [i32]);
+    /// Like `quantize_vector`, with as many levels as `sum_products` allows without overflow.
+    quantize_finely(vector: &[f32], levels: &mut [i16]) -> f32
+);
+define_kernel!(
+    /// For each code from index `start`, sums the `levels` whose bit is set. In each block of
+    /// `BLOCK_DIMENSION` levels, level `8 * j + i` has bit `j` of byte `i`. Bytes after the first
+    /// `levels.len()` bits of a code are only prefetched.
+    sum_selected(levels: &[i8], codes: &RecordBatch, start: usize, sums: &mut [i32]);
     x86::sum_selected_avx512, x86::sum_selected_avx2, sum_selected_baseline
 );
-
-/// The loop of `sum_selected`. Codes are summed in groups, which share each load of `levels` and
-/// the horizontal additions. `add_block` adds the selected levels of one block to an accumulator.
-#[inline(always)]
-fn sum_code_groups<Accumulator: Copy>(
-    levels: &[i8],
-    codes: &[&[u8]],
-    sums: &mut [i32],
-    zero: Accumulator,
-    add_block: impl Fn(Accumulator, &[i8; BLOCK_DIMENSION], u64) -> Accumulator,
-    reduce_group: impl Fn([Accumulator; GROUP_LEN]) -> [i32; GROUP_LEN],
-) {
-    assert_eq!(codes.len(), sums.len());
-    let (blocks, _) = levels.as_chunks();
-    let prefetch_distance = (PREFETCH_BYTES / (levels.len() / 8)).max(2 * GROUP_LEN);
-    for code in codes.iter().take(prefetch_distance) {
-        prefetch_slice(code);
-    }
-    let (groups, tail) = codes.as_chunks::<GROUP_LEN>();
-    let padded_tail = tail
-        .last()
-        .map(|last| array::from_fn(|index| *tail.get(index).unwrap_or(last)));
-    for group_index in 0..codes.len().div_ceil(GROUP_LEN) {
-        let get_group = |index: usize| groups.get(index).or(padded_tail.as_ref());
-        let group = get_group(group_index).expect("a partial group has a tail");
-        let later_group = get_group(group_index + prefetch_distance / GROUP_LEN).unwrap_or(group);
-        let mut offset = 0;
-        while offset < later_group[0].len() {
-            for code in later_group {
-                prefetch_address(code.as_ptr().wrapping_add(offset));
-            }
-            offset += CACHE_LINE_BYTES;
-        }
-        let mut words = [&[][..]; GROUP_LEN];
-        for index in 0..GROUP_LEN {
-            prefetch_address(later_group[index].as_ptr_range().end.wrapping_sub(1));
-            words[index] = &group[index].as_chunks().0[..blocks.len()];
-        }
-        let mut accumulators = [zero; GROUP_LEN];
-        for (block_index, block) in blocks.iter().enumerate() {
-            for index in 0..GROUP_LEN {
-                accumulators[index] = add_block(
-                    accumulators[index],
-                    block,
-                    u64::from_le_bytes(words[index][block_index]),
-                );
-            }
-        }
-        let group_sums = reduce_group(accumulators);
-        let remaining_sums = &mut sums[group_index * GROUP_LEN..];
-        match remaining_sums.first_chunk_mut() {
-            Some(output) => *output = group_sums,
-            None => remaining_sums.copy_from_slice(&group_sums[..tail.len()]),
-        }
-    }
-}
+define_kernel!(
+    /// The dot product of `levels` with each of `vectors`, which consist of `i8` values.
+    sum_products(levels: &[i16], vectors: &RecordBatch, sums: &mut [i32]);
+    x86::sum_products_avx512, x86::sum_products_avx2, portable::sum_products
+);
 
 /// The exact score that clients see: dot product, Euclidean distance or Manhattan distance.
 pub fn compute_score(distance: Distance, left: &[f32], right: &[f32]) -> f32 {

@@ -3,6 +3,8 @@
 use std::array;
 use std::hint::black_box;
 
+use super::RecordBatch;
+
 const LANE_COUNT: usize = 16;
 
 /// Aligned, because a store across cache lines is not forwarded to the loads that follow it.
@@ -11,7 +13,7 @@ struct Lanes([f32; LANE_COUNT]);
 
 /// Sums `compute_term` over all pairs, in an order that does not depend on the register width.
 #[inline(always)]
-fn sum_terms<T: Copy>(left: &[f32], right: &[T], compute_term: impl Fn(f32, T) -> f32) -> f32 {
+fn sum_terms(left: &[f32], right: &[f32], compute_term: impl Fn(f32, f32) -> f32) -> f32 {
     assert_eq!(left.len(), right.len(), "vector dimensions differ");
     let (left_blocks, left_tail) = left.as_chunks::<{ 4 * LANE_COUNT }>();
     let (right_blocks, right_tail) = right.as_chunks::<{ 4 * LANE_COUNT }>();
@@ -61,12 +63,23 @@ pub fn compute_manhattan_distance(left: &[f32], right: &[f32]) -> f32 {
 }
 
 #[inline(always)]
-pub fn compute_mixed_dot(left: &[f32], right: &[i8]) -> f32 {
-    sum_terms(left, right, |left, right| left * f32::from(right))
+pub fn quantize_vector(vector: &[f32], levels: &mut [i8]) -> f32 {
+    round_to_levels(vector, levels, 127.0, |bits| bits as i8)
 }
 
 #[inline(always)]
-pub fn quantize_vector(vector: &[f32], levels: &mut [i8]) -> f32 {
+pub fn quantize_finely(vector: &[f32], levels: &mut [i16]) -> f32 {
+    let max_level = ((1 << 24) / vector.len()).min(i16::MAX as usize);
+    round_to_levels(vector, levels, max_level as f32, |bits| bits as i16)
+}
+
+#[inline(always)]
+fn round_to_levels<T>(
+    vector: &[f32],
+    levels: &mut [T],
+    max_level: f32,
+    truncate_bits: impl Fn(u32) -> T,
+) -> f32 {
     /// Adding 1.5 * 2^23 leaves the rounded integer in the low mantissa bits.
     const ROUNDING_OFFSET: f32 = 12_582_912.0;
     assert_eq!(vector.len(), levels.len());
@@ -74,10 +87,10 @@ pub fn quantize_vector(vector: &[f32], levels: &mut [i8]) -> f32 {
     let max_bits = vector
         .iter()
         .fold(0, |max, value| value.abs().to_bits().max(max));
-    let step = (f32::from_bits(max_bits) / 127.0).max(f32::MIN_POSITIVE);
+    let step = (f32::from_bits(max_bits) / max_level).max(f32::MIN_POSITIVE);
     let factor = step.recip();
     for (level, value) in levels.iter_mut().zip(vector) {
-        *level = (value * factor + ROUNDING_OFFSET).to_bits() as i8;
+        *level = truncate_bits((value * factor + ROUNDING_OFFSET).to_bits());
     }
     step
 }
@@ -133,11 +146,20 @@ fn apply_butterflies(block: &mut [f32], factor: f32) {
 }
 
 #[cfg(not(target_arch = "aarch64"))]
-pub fn sum_selected(levels: &[i8], codes: &[&[u8]], sums: &mut [i32]) {
-    let add_block = |sum: i32, block: &[i8; 64], bits: u64| {
+pub fn sum_selected(levels: &[i8], codes: &RecordBatch, start: usize, sums: &mut [i32]) {
+    let add_block = |sum: i32, block: &[i8; 64], bytes: [u8; 8]| {
         (0..64).fold(sum, |sum, index| {
-            sum + i32::from(block[index]) * (bits >> index & 1) as i32
+            sum + i32::from(block[index]) * i32::from(bytes[index % 8] >> (index / 8) & 1)
         })
     };
-    super::sum_code_groups(levels, codes, sums, 0, add_block, |sums| sums);
+    codes.sum_records(levels, start, sums, 0, add_block, |sums| sums);
+}
+
+pub fn sum_products(levels: &[i16], vectors: &RecordBatch, sums: &mut [i32]) {
+    let add_block = |sum: i32, block: &[i16; 64], values: [i8; 64]| {
+        (0..64).fold(sum, |sum, index| {
+            sum.wrapping_add(i32::from(block[index]) * i32::from(values[index]))
+        })
+    };
+    vectors.sum_records(levels, 0, sums, 0, add_block, |sums| sums);
 }

@@ -18,11 +18,7 @@ fn generate_vector(dimension: usize, seed: u64) -> Vec<f32> {
 fn float_kernels_match_scalar_reference_and_each_other() {
     for dimension in [1, 3, 63, 64, 65, 100, 384, 1536] {
         let left = generate_vector(dimension, 1);
-        let levels: Vec<i8> = generate_vector(dimension, 2)
-            .iter()
-            .map(|&value| value as i8)
-            .collect();
-        let right: Vec<f32> = levels.iter().map(|&level| level.into()).collect();
+        let right = generate_vector(dimension, 2);
         let check_kernel = |run_kernel: &dyn Fn(InstructionSet) -> f32,
                             compute_term: fn(f64, f64) -> f64| {
             let terms = left
@@ -41,7 +37,6 @@ fn float_kernels_match_scalar_reference_and_each_other() {
             }
         };
         check_kernel(&|set| set.compute_dot(&left, &right), |x, y| x * y);
-        check_kernel(&|set| set.compute_mixed_dot(&left, &levels), |x, y| x * y);
         check_kernel(
             &|set| set.compute_squared_distance(&left, &right),
             |x, y| (x - y).powi(2),
@@ -59,25 +54,61 @@ fn code_scan_matches_scalar_reference() {
     for dimension in PADDED_DIMENSIONS {
         let code_len = dimension / 8 + 12;
         let mut codes = vec![vec![0; code_len], vec![u8::MAX; code_len]];
-        codes.extend((0..50).map(|_| (0..code_len).map(|_| random.random()).collect()));
-        let codes: Vec<&[u8]> = codes.iter().map(Vec::as_slice).collect();
+        codes.extend((0..203).map(|_| (0..code_len).map(|_| random.random()).collect()));
+        let array = codes.concat();
+        let mut batch = RecordBatch::new(code_len, 0);
+        batch.push_record(&array, 0);
+        batch.push_records(&array, 1..codes.len());
         let random_levels = (0..dimension).map(|_| random.random()).collect();
         for levels in [
             random_levels,
             vec![i8::MIN; dimension],
             vec![i8::MAX; dimension],
         ] {
-            let sum_code = |code: &&[u8]| -> i32 {
+            let sum_code = |code: &Vec<u8>| -> i32 {
                 (0..dimension)
-                    .filter(|index| code[index / 8] >> (index % 8) & 1 == 1)
+                    .filter(|index| code[index / 64 * 8 + index % 8] >> (index / 8 % 8) & 1 == 1)
                     .map(|index| i32::from(levels[index]))
                     .sum()
             };
             let expected: Vec<i32> = codes.iter().map(sum_code).collect();
             for set in detect_instruction_sets() {
                 let mut sums = vec![0; codes.len()];
-                set.sum_selected(&levels, &codes, &mut sums);
+                set.sum_selected(&levels, &batch, 0, &mut sums[..7]);
+                set.sum_selected(&levels, &batch, 7, &mut sums[7..]);
                 assert_eq!(sums, expected, "{set:?}, dimension {dimension}");
+            }
+        }
+    }
+}
+
+#[test]
+fn integer_dot_products_match_scalar_reference_without_overflow() {
+    let mut random = ChaCha8Rng::seed_from_u64(7);
+    for dimension in PADDED_DIMENSIONS.into_iter().chain([65_536]) {
+        let mut array = [vec![127_i8; dimension], vec![-127; dimension]].concat();
+        array.extend((0..9 * dimension).map(|_| random.random_range(-127..=127_i8)));
+        let mut batch = RecordBatch::new(dimension, 0);
+        batch.push_records(bytemuck::cast_slice(&array), 0..11);
+        for vector in [generate_vector(dimension, 8), vec![1.0; dimension]] {
+            for set in detect_instruction_sets() {
+                let mut levels = vec![0; dimension];
+                let step = set.quantize_finely(&vector, &mut levels);
+                for (&level, value) in levels.iter().zip(&vector) {
+                    assert!((f32::from(level) - value / step).abs() <= 0.51, "{set:?}");
+                }
+                let expected = array.chunks(dimension).map(|values| {
+                    let pairs = values.iter().zip(&levels);
+                    pairs
+                        .map(|(&value, &level)| i64::from(value) * i64::from(level))
+                        .sum::<i64>()
+                });
+                let mut sums = [0; 11];
+                set.sum_products(&levels, &batch, &mut sums);
+                assert!(
+                    expected.eq(sums.map(i64::from)),
+                    "{set:?}, dimension {dimension}"
+                );
             }
         }
     }

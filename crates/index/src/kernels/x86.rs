@@ -1,63 +1,139 @@
-//! The code scan for AVX-512 and AVX2.
+//! The integer kernels for AVX-512 and AVX2.
 
 use std::arch::x86_64::*;
 
-use super::sum_code_groups;
+use bytemuck::cast;
+
+use super::RecordBatch;
+
+/// Word `j` has bit `j` of each byte.
+const BIT_MASKS: [u64; 8] = {
+    const ONES: u64 = 0x0101_0101_0101_0101;
+    [
+        ONES,
+        ONES << 1,
+        ONES << 2,
+        ONES << 3,
+        ONES << 4,
+        ONES << 5,
+        ONES << 6,
+        ONES << 7,
+    ]
+};
 
 #[inline]
 #[target_feature(enable = "avx512bw,avx512vl,avx512vnni")]
-pub fn sum_selected_avx512(levels: &[i8], codes: &[&[u8]], sums: &mut [i32]) {
-    let add_block = |sums, block: &[i8; 64], bits| {
-        _mm512_dpbusd_epi32(
-            sums,
-            _mm512_maskz_set1_epi8(bits, 1),
-            bytemuck::cast(*block),
-        )
+pub fn sum_selected_avx512(levels: &[i8], codes: &RecordBatch, start: usize, sums: &mut [i32]) {
+    let add_block = |sums, block: &[i8; 64], bits: i64| {
+        let weights = _mm512_and_si512(_mm512_set1_epi64(bits), cast(BIT_MASKS));
+        _mm512_dpbusd_epi32(sums, weights, cast(*block))
     };
-    let add_halves = |sums| {
-        _mm256_add_epi32(
-            _mm512_castsi512_si256(sums),
-            _mm512_extracti64x4_epi64::<1>(sums),
-        )
-    };
-    sum_code_groups(
+    // The sums in word `j` are `1 << j` times too large.
+    let shifts = _mm512_setr_epi32(0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7);
+    codes.sum_records(
         levels,
-        codes,
+        start,
         sums,
         _mm512_setzero_si512(),
         add_block,
         |group| {
-            reduce_group([
-                add_halves(group[0]),
-                add_halves(group[1]),
-                add_halves(group[2]),
-                add_halves(group[3]),
-            ])
+            reduce_pairs(
+                _mm512_srav_epi32(add_within_words(group[0], group[1]), shifts),
+                _mm512_srav_epi32(add_within_words(group[2], group[3]), shifts),
+            )
         },
     );
 }
 
 #[inline]
+#[target_feature(enable = "avx512bw,avx512vl,avx512vnni")]
+pub fn sum_products_avx512(levels: &[i16], vectors: &RecordBatch, sums: &mut [i32]) {
+    // Each half has an accumulator, which hides the latency of the multiplication.
+    let add_block = |sums: [__m512i; 2], block: &[i16; 64], values: [__m256i; 2]| {
+        let halves: [__m512i; 2] = cast(*block);
+        [
+            _mm512_dpwssd_epi32(sums[0], _mm512_cvtepi8_epi16(values[0]), halves[0]),
+            _mm512_dpwssd_epi32(sums[1], _mm512_cvtepi8_epi16(values[1]), halves[1]),
+        ]
+    };
+    let add_halves = |sums: [__m512i; 2]| _mm512_add_epi32(sums[0], sums[1]);
+    vectors.sum_records(
+        levels,
+        0,
+        sums,
+        [_mm512_setzero_si512(); 2],
+        add_block,
+        |group| {
+            reduce_pairs(
+                add_within_words(add_halves(group[0]), add_halves(group[1])),
+                add_within_words(add_halves(group[2]), add_halves(group[3])),
+            )
+        },
+    );
+}
+
+/// Each 64-bit word of the result holds the sum of that word in `left`, then that in `right`.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn add_within_words(left: __m512i, right: __m512i) -> __m512i {
+    _mm512_add_epi32(
+        _mm512_mask_shuffle_epi32::<_MM_PERM_CDAB>(left, 0xaaaa, right),
+        _mm512_mask_shuffle_epi32::<_MM_PERM_CDAB>(right, 0x5555, left),
+    )
+}
+
+/// Completes the sums of two results of `add_within_words`.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn reduce_pairs(first: __m512i, second: __m512i) -> [i32; 4] {
+    let sums = _mm512_add_epi32(
+        _mm512_unpacklo_epi64(first, second),
+        _mm512_unpackhi_epi64(first, second),
+    );
+    add_lanes(_mm256_add_epi32(
+        _mm512_castsi512_si256(sums),
+        _mm512_extracti64x4_epi64::<1>(sums),
+    ))
+}
+
+#[inline]
 #[target_feature(enable = "avx2")]
-pub fn sum_selected_avx2(levels: &[i8], codes: &[&[u8]], sums: &mut [i32]) {
-    const BYTE_ONES: i64 = 0x0101_0101_0101_0101;
-    // Byte i of a block is selected by bit i % 8 of code byte i / 8.
-    let byte_indexes: [__m256i; 2] =
-        bytemuck::cast([0, 1, 2, 3, 4, 5, 6, 7].map(|index| index * BYTE_ONES));
-    let bit_masks = _mm256_set1_epi64x(0x8040_2010_0804_0201_u64 as i64);
-    let add_block = |sums, block: &[i8; 64], bits: u64| {
-        let bits = _mm256_set1_epi64x(bits as i64);
-        let halves: [__m256i; 2] = bytemuck::cast(*block);
+pub fn sum_selected_avx2(levels: &[i8], codes: &RecordBatch, start: usize, sums: &mut [i32]) {
+    let bit_masks: [__m256i; 2] = cast(BIT_MASKS);
+    let add_block = |sums, block: &[i8; 64], bits: i64| {
+        let bits = _mm256_set1_epi64x(bits);
+        let halves: [__m256i; 2] = cast(*block);
         let sum_pairs = |half: usize| {
-            let masked = _mm256_and_si256(_mm256_shuffle_epi8(bits, byte_indexes[half]), bit_masks);
+            let masked = _mm256_and_si256(bits, bit_masks[half]);
             _mm256_maddubs_epi16(_mm256_min_epu8(masked, _mm256_set1_epi8(1)), halves[half])
         };
         let pairs = _mm256_add_epi16(sum_pairs(0), sum_pairs(1));
         _mm256_add_epi32(sums, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)))
     };
-    sum_code_groups(
+    codes.sum_records(
         levels,
-        codes,
+        start,
+        sums,
+        _mm256_setzero_si256(),
+        add_block,
+        |group| reduce_group(group),
+    );
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn sum_products_avx2(levels: &[i16], vectors: &RecordBatch, sums: &mut [i32]) {
+    let add_block = |mut sums, block: &[i16; 64], values: [__m128i; 4]| {
+        let quarters: [__m256i; 4] = cast(*block);
+        for index in 0..4 {
+            let products = _mm256_madd_epi16(_mm256_cvtepi8_epi16(values[index]), quarters[index]);
+            sums = _mm256_add_epi32(sums, products);
+        }
+        sums
+    };
+    vectors.sum_records(
+        levels,
+        0,
         sums,
         _mm256_setzero_si256(),
         add_block,
@@ -78,11 +154,16 @@ fn reduce_group(group: [__m256i; 4]) -> [i32; 4] {
         add_interleaved(group[0], group[1]),
         add_interleaved(group[2], group[3]),
     );
-    let sums = _mm256_add_epi32(
+    add_lanes(_mm256_add_epi32(
         _mm256_unpacklo_epi64(low, high),
         _mm256_unpackhi_epi64(low, high),
-    );
-    bytemuck::cast(_mm_add_epi32(
+    ))
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn add_lanes(sums: __m256i) -> [i32; 4] {
+    cast(_mm_add_epi32(
         _mm256_castsi256_si128(sums),
         _mm256_extracti128_si256::<1>(sums),
     ))

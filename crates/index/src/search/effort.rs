@@ -33,6 +33,12 @@ impl Effort {
         }
     }
 
+    /// The half-width of the interval around an estimated score.
+    #[inline(always)]
+    pub fn compute_margin(self, score: f32, deviation: f32) -> f32 {
+        self.confidence * (deviation + self.metric_deviation * score.abs())
+    }
+
     /// The fraction of missed neighbors is roughly inversely proportional to `percent`.
     pub fn scale_by_percent(self, percent: u32) -> Self {
         let factor = (percent.max(1) as f32 / 100.0).powf(0.6);

@@ -3,11 +3,14 @@
 mod effort;
 mod pool;
 mod probe;
+mod probe_table;
+mod refinement;
+mod runs;
 mod scanner;
 mod sources;
 
 use liveshard_model::SearchEffort;
-use liveshard_rows::{Row, RowSet};
+use liveshard_rows::Row;
 use serde::{Deserialize, Serialize};
 
 use crate::{Codebook, PostingBuffer, PostingSegment, ProbePlan};
@@ -15,6 +18,7 @@ pub use effort::Effort;
 use pool::Pool;
 use probe::Prober;
 use scanner::Scanner;
+pub use sources::AllowedRows;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Postings<'a> {
@@ -27,7 +31,7 @@ pub enum Postings<'a> {
 pub struct ShardPostings<'a> {
     pub postings: Vec<Postings<'a>>,
     /// The live rows, or the filter's matches. May include rows that are not in `postings`.
-    pub allowed_rows: &'a RowSet,
+    pub allowed_rows: AllowedRows<'a>,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -2,10 +2,11 @@
 
 use std::collections::hash_map::Entry;
 
-use liveshard_rows::Row;
+use liveshard_rows::{Row, retain_branchless};
 use rustc_hash::FxHashMap;
 
 use super::Effort;
+use crate::selection::{from_sort_key, to_sort_key};
 
 /// How many rows beyond the limit the convergence sample has.
 const EXTRA_SAMPLE_COUNT: usize = 40;
@@ -41,6 +42,13 @@ impl Estimate {
     }
 }
 
+/// The standard deviation of the sum of two independent errors, within 8%. Unlike the exact
+/// formula, this has no squares that could overflow or underflow.
+#[inline(always)]
+pub fn combine_deviations(left: f32, right: f32) -> f32 {
+    0.65 * (left + right) + 0.35 * (left - right).abs()
+}
+
 pub struct Pool {
     pub estimates: Vec<Estimate>,
     pub effort: Effort,
@@ -53,13 +61,13 @@ pub struct Pool {
     /// The sample extends beyond the merged results, and more distant rows are found later. This is
     /// the expected ratio between the late fractions of the sample and of those results.
     depth_correction: f32,
-    /// The `limit`-th best lower bound, as of the last `prune_estimates`.
+    /// The `limit`-th best lower bound, as of the last `add_estimates`.
     bound_threshold: f32,
-    /// The `sample_count`-th best score of distinct vectors, as of the last `prune_estimates`.
+    /// The `sample_count`-th best score of distinct vectors, as of the last `add_estimates`.
     sample_threshold: f32,
-    /// The lower of the two thresholds.
-    coarse_threshold: f32,
-    /// The length after the last `prune_estimates`.
+    /// The lower of the two thresholds. A row whose upper bound is below it is rejected.
+    pub min_upper_bound: f32,
+    /// The length after the last `add_estimates`.
     pruned_len: usize,
     /// Scratch space, used only for lookups.
     indexes: FxHashMap<(u32, u32), usize>,
@@ -84,47 +92,32 @@ impl Pool {
             depth_correction: depth_ratio.powf(0.4).min(MAX_DEPTH_CORRECTION),
             bound_threshold: f32::NEG_INFINITY,
             sample_threshold: f32::NEG_INFINITY,
-            coarse_threshold: f32::NEG_INFINITY,
+            min_upper_bound: f32::NEG_INFINITY,
             pruned_len: 0,
             indexes: FxHashMap::with_capacity_and_hasher(1024, Default::default()),
         }
     }
 
-    #[inline]
-    fn compute_margin(&self, score: f32, deviation: f32) -> f32 {
-        self.effort.confidence * (deviation + self.effort.metric_deviation * score.abs())
-    }
-
-    /// Implies `is_rejected`, also for every lower `score`, with one comparison. False for NaN.
-    #[inline]
-    pub fn is_certainly_rejected(&self, score: f32, deviation: f32) -> bool {
-        score + self.compute_margin(score, deviation) < self.coarse_threshold
-    }
-
     /// Whether a row can be neither a candidate nor in the convergence sample. False for NaN.
     #[inline]
     pub fn is_rejected(&self, score: f32, deviation: f32) -> bool {
-        (score + self.compute_margin(score, deviation) < self.bound_threshold)
+        (score + self.effort.compute_margin(score, deviation) < self.bound_threshold)
             & (score < self.sample_threshold)
     }
 
-    #[inline]
-    pub fn push_estimate(&mut self, mut estimate: Estimate) {
-        if !(estimate.score + estimate.deviation).is_finite() {
-            // The computation overflowed, so only the exact score can rank this row.
-            (estimate.score, estimate.deviation) = (0.0, f32::MAX);
-        }
-        self.estimates.push(estimate);
-        if self.estimates.len() >= 2 * (self.pruned_len + self.sample_count) {
-            self.prune_estimates();
-        }
-    }
-
     /// Merges the estimates of each row, updates the thresholds and drops the rejected rows.
-    pub fn prune_estimates(&mut self) {
-        if self.estimates.len() == self.pruned_len {
+    pub fn add_estimates(&mut self, estimates: Vec<Estimate>) {
+        if estimates.is_empty() {
             return;
         }
+        self.estimates
+            .extend(estimates.into_iter().map(|mut estimate| {
+                if !(estimate.score + estimate.deviation).is_finite() {
+                    // The computation overflowed, so only the exact score can rank this row.
+                    (estimate.score, estimate.deviation) = (0.0, f32::MAX);
+                }
+                estimate
+            }));
         self.merge_rows();
         self.limit_duplicates();
         // Many overlapping intervals mean that errors rather than scores decide which rows set the
@@ -137,22 +130,23 @@ impl Pool {
             .max(self.initial_confidence * widening);
         let estimates = self.estimates.iter();
         let lower_bounds = estimates.clone().map(|estimate| {
-            estimate.score - self.compute_margin(estimate.score, estimate.deviation)
+            estimate.score
+                - self
+                    .effort
+                    .compute_margin(estimate.score, estimate.deviation)
         });
         self.bound_threshold = find_nth_best(lower_bounds, self.limit);
         let scores = estimates
             .filter(|estimate| !estimate.is_duplicate)
             .map(|estimate| estimate.score);
         self.sample_threshold = find_nth_best(scores, self.sample_count);
-        self.coarse_threshold = self.bound_threshold.min(self.sample_threshold);
-        let mut len = 0;
-        for index in 0..self.estimates.len() {
-            let estimate = self.estimates[index];
-            self.estimates[len] = estimate;
-            len += usize::from(!self.is_rejected(estimate.score, estimate.deviation));
-        }
-        self.estimates.truncate(len);
-        self.pruned_len = len;
+        self.min_upper_bound = self.bound_threshold.min(self.sample_threshold);
+        let mut estimates = std::mem::take(&mut self.estimates);
+        retain_branchless(&mut estimates, |estimate| {
+            !self.is_rejected(estimate.score, estimate.deviation)
+        });
+        self.pruned_len = estimates.len();
+        self.estimates = estimates;
     }
 
     fn merge_rows(&mut self) {
@@ -188,8 +182,7 @@ impl Pool {
 
     /// The fraction of the best rows that were first found at `late_probe_index` or later, as a
     /// multiple of `Effort::late_fraction`.
-    pub fn compute_late_ratio(&mut self, late_probe_index: usize) -> f32 {
-        self.prune_estimates();
+    pub fn compute_late_ratio(&self, late_probe_index: usize) -> f32 {
         if self.sample_threshold == f32::NEG_INFINITY {
             return f32::INFINITY;
         }
@@ -205,7 +198,6 @@ impl Pool {
 
     /// Empties the pool and returns the rows that may be among the best `limit`.
     pub fn take_contenders(&mut self) -> Vec<Estimate> {
-        self.prune_estimates();
         let mut estimates = std::mem::take(&mut self.estimates);
         self.sample_threshold = f32::INFINITY;
         estimates.retain(|estimate| !self.is_rejected(estimate.score, estimate.deviation));
@@ -217,9 +209,9 @@ impl Pool {
 
 /// The `count`-th highest value, or negative infinity if there are fewer.
 fn find_nth_best(values: impl Iterator<Item = f32>, count: usize) -> f32 {
-    let mut values: Vec<f32> = values.collect();
-    match values.len().checked_sub(count) {
-        Some(index) => *values.select_nth_unstable_by(index, f32::total_cmp).1,
+    let mut keys: Vec<i32> = values.map(to_sort_key).collect();
+    match keys.len().checked_sub(count) {
+        Some(index) => from_sort_key(*keys.select_nth_unstable(index).1),
         None => f32::NEG_INFINITY,
     }
 }

@@ -3,74 +3,23 @@
 
 use std::ops::Range;
 
-use liveshard_rows::Row;
+use liveshard_rows::{retain_branchless, run_vectorized};
 
-use super::pool::{Estimate, Pool};
+use super::LazyFilter;
+use super::pool::{Estimate, Pool, combine_deviations};
+use super::probe_table::{Probe, ProbeTable};
 use super::sources::Sources;
-use super::{Candidate, LazyFilter};
 use crate::Codebook;
-use crate::centroids::{ListId, ScoredList};
-use crate::codes::{EntryTrailer, RefinementTrailer, SIGN_CODE_VARIANCE, read_trailer};
-use crate::kernels::{compute_dot, sum_selected};
-use crate::ranking::to_sort_key;
-use crate::segment::Sections;
+use crate::codes::{EntryTrailer, read_trailer};
+use crate::kernels::{RecordBatch, sum_selected};
+use crate::selection::{take_best_indexes, to_sort_key};
 use crate::space::Query;
 
-const BATCH_LEN: usize = 512;
-/// The queue always has this many free slots.
-const QUEUE_STEP: usize = 8;
-
-/// Entries enter the pool when this many are pending, and at the end of each round.
-const MAX_PENDING_COUNT: usize = 1024;
-/// The upper bound of an estimated centroid score, in standard deviations.
-const CENTROID_CONFIDENCE: f32 = 1.25;
-/// One exact centroid score costs about as much as this many estimated ones.
-const EXACT_CENTROID_COST: usize = 6;
-
-/// The value in `Scanner::probe_indexes` of a list without a probe.
-pub const NO_PROBE: u16 = u16::MAX;
-
-/// A list with the terms that its entries share.
-#[derive(Clone, Copy)]
-pub struct Probe {
-    centroid_score: f32,
-    /// The squared distance between the query and the anchor of the list's codes.
-    anchor_squared_distance: f32,
-    /// The standard deviation of an entry's estimate, divided by the entry's scale.
-    unit_deviation: f32,
-    /// If false, `centroid_score` is an upper bound from the centroid's 1-bit code.
-    is_exact: bool,
-}
-
-/// A scanned entry that the pool did not reject at that time.
-#[derive(Clone, Copy)]
-struct PendingEntry {
-    /// Ordered like the estimated score.
-    sort_key: i32,
-    /// The estimated score minus that of the centroid.
-    residual_score: f32,
-    scale: f32,
-    row: Row,
-    origin: EntryOrigin,
-}
-
-impl PendingEntry {
-    /// Returns the score and its standard deviation.
-    #[inline(always)]
-    fn estimate_score(&self, probes: &[Probe]) -> (f32, f32) {
-        let probe = &probes[usize::from(self.origin.probe_index)];
-        (
-            probe.centroid_score + self.residual_score,
-            self.scale * probe.unit_deviation,
-        )
-    }
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct EntryOrigin {
-    pub source_index: u32,
-    pub probe_index: u16,
-}
+/// The queue is scanned at this length, and at the end of each round.
+const MAX_QUEUE_LEN: usize = 7168;
+const QUEUE_CAPACITY: usize = 8192;
+/// Estimates are computed after this many codes, while the next codes arrive from memory.
+const CHUNK_LEN: usize = 32;
 
 pub struct Scanner<'a> {
     pub codebook: &'a Codebook,
@@ -79,17 +28,52 @@ pub struct Scanner<'a> {
     pub filter: Option<LazyFilter<'a>>,
     pub filter_call_count: usize,
     pub filter_rejection_count: usize,
+    /// Whether only the entries of allowed rows are queued.
+    pub is_prefiltered: bool,
     pub pool: Pool,
-    pub probes: Vec<Probe>,
-    /// For each list, its index in `probes` followed by `unscored_lists`.
-    pub probe_indexes: Vec<u16>,
-    unscored_lists: Vec<ScoredList>,
-    /// The score of the zero vector, for a dot product query.
-    origin_score: f32,
-    queued_entries: Box<[&'a [u8]; BATCH_LEN]>,
-    queued_origins: Box<[EntryOrigin; BATCH_LEN]>,
-    queued_count: usize,
-    pending_entries: Vec<PendingEntry>,
+    pub probe_table: ProbeTable<'a>,
+    queued_entries: RecordBatch<'a>,
+    /// The queue index at which the entries of each source start, with the source index.
+    queued_sources: Vec<(usize, u32)>,
+}
+
+/// Returns the score of an entry and its standard deviation.
+#[inline(always)]
+fn estimate_score(query: &Query, probe: Probe, trailer: EntryTrailer, sum: i32) -> (f32, f32) {
+    let tail_deviation = query
+        .tail_weights
+        .compute_deviation(trailer.get_tail_length());
+    (
+        probe.centroid_score + (trailer.scale * query.to_sign_dot(sum) + trailer.bias),
+        combine_deviations(trailer.scale * probe.unit_deviation, tail_deviation),
+    )
+}
+
+/// Stores for each entry at least the upper bound of its `estimate_score`. This runs for every
+/// scanned entry, so it has as few operations as possible.
+// Only as an argument of a function is `bounds` known not to overlap the other data.
+#[inline(never)]
+fn bound_scores<'a>(
+    query: &Query,
+    probe_table: &ProbeTable,
+    confidence: f32,
+    entries: impl Iterator<Item = (&'a [u8], i32)>,
+    bounds: &mut [f32],
+) {
+    let (offset, factor) = (query.to_sign_dot(0), query.get_sum_factor());
+    let has_tail = query.tail_length > 0.0;
+    for (bound, (entry, sum)) in bounds.iter_mut().zip(entries) {
+        let trailer: EntryTrailer = read_trailer(entry);
+        let probe = probe_table.get_probe(trailer.list);
+        let sign_dot = factor * sum as f32 + (offset + confidence * probe.unit_deviation);
+        *bound = trailer.scale * sign_dot + (probe.centroid_score + trailer.bias);
+        if has_tail {
+            *bound += confidence
+                * query
+                    .tail_weights
+                    .compute_deviation(trailer.get_tail_length());
+        }
+    }
 }
 
 impl<'a> Scanner<'a> {
@@ -107,332 +91,181 @@ impl<'a> Scanner<'a> {
             filter,
             filter_call_count: 0,
             filter_rejection_count: 0,
+            is_prefiltered: false,
             pool,
-            probes: Vec::new(),
-            probe_indexes: vec![NO_PROBE; codebook.get_list_count()],
-            unscored_lists: Vec::new(),
-            origin_score: compute_dot(&query.values, &codebook.space.origin),
-            queued_entries: Box::new([&[]; BATCH_LEN]),
-            queued_origins: Box::new([EntryOrigin::default(); BATCH_LEN]),
-            queued_count: 0,
-            pending_entries: Vec::with_capacity(MAX_PENDING_COUNT + BATCH_LEN),
+            probe_table: ProbeTable::new(codebook, query),
+            queued_entries: RecordBatch::new(
+                codebook.get_layout().get_entry_bytes(),
+                QUEUE_CAPACITY,
+            ),
+            queued_sources: Vec::with_capacity(sources.segments.len()),
         }
     }
 
-    pub fn add_probe(&mut self, list: ScoredList) {
-        self.probe_indexes[usize::from(list.list)] = self.probes.len() as u16;
-        self.probes.push(self.create_probe(list));
-    }
-
-    #[inline]
-    fn create_probe(&self, ScoredList { list, score }: ScoredList) -> Probe {
-        let anchor_squared_distance = if self.query.is_dot {
-            // Anchors differ within a list. The centroid's direction approximates them.
-            let cosine = (score - self.origin_score)
-                / self.codebook.centroid_lengths[usize::from(list)].max(f32::MIN_POSITIVE);
-            2.0 - 2.0 * cosine.clamp(-1.0, 1.0)
-        } else {
-            2.0 * score.abs()
-        };
-        Probe {
-            is_exact: true,
-            centroid_score: score,
-            anchor_squared_distance,
-            unit_deviation: (SIGN_CODE_VARIANCE * anchor_squared_distance
-                + self.query.get_rounding_variance())
-            .sqrt(),
-        }
-    }
-
-    /// Adds a probe for every grouped list, whose probe index is its list id.
-    fn estimate_all_probes(&mut self) {
-        assert!(self.probes.is_empty());
-        let (table, query) = (&self.codebook.table, self.query);
-        self.probes.reserve(self.probe_indexes.len());
-        let mut lists = Vec::new();
-        for group in table.score_groups(query) {
-            // The codes of the centroids are anchored at the centroid of their group.
-            let squared_distance = table.groups.compute_squared_distance(query, group);
-            let variance = SIGN_CODE_VARIANCE * squared_distance + query.get_rounding_variance();
-            let unit_margin = CENTROID_CONFIDENCE * variance.sqrt();
-            lists.clear();
-            table.estimate_scores(query, group, &mut lists);
-            for &list in &lists {
-                let mut probe = self.create_probe(list);
-                probe.centroid_score += unit_margin * table.get_code_scale(list.list);
-                probe.is_exact = false;
-                self.probe_indexes[usize::from(list.list)] = list.list;
-                self.probes.push(probe);
-            }
-        }
-    }
-
-    /// Returns the probe index of `list`, which is valid after `score_reserved_probes`.
-    #[inline]
-    fn reserve_probe(&mut self, list: ListId) -> u16 {
-        let probe_index = &mut self.probe_indexes[usize::from(list)];
-        if *probe_index == NO_PROBE {
-            *probe_index = (self.probes.len() + self.unscored_lists.len()) as u16;
-            self.unscored_lists.push(ScoredList { list, score: 0.0 });
-        }
-        *probe_index
-    }
-
-    fn score_reserved_probes(&mut self) {
-        let mut lists = std::mem::take(&mut self.unscored_lists);
-        self.codebook
-            .table
-            .lists
-            .compute_scores(self.query, &mut lists);
-        for list in lists {
-            self.add_probe(list);
-        }
-    }
-
+    /// Queues arbitrary entries of one source.
     #[inline(always)]
-    pub fn queue_entry(&mut self, entry: &'a [u8], origin: EntryOrigin) {
-        self.queued_entries[self.queued_count] = entry;
-        self.queued_origins[self.queued_count] = origin;
-        self.queued_count += 1;
-        if self.queued_count + QUEUE_STEP > BATCH_LEN {
+    pub fn queue_entries(
+        &mut self,
+        source_index: u32,
+        entry_indexes: impl ExactSizeIterator<Item = u32>,
+    ) {
+        let entries = self.sources.segments[source_index as usize]
+            .sections
+            .entries;
+        self.queued_sources
+            .push((self.queued_entries.len(), source_index));
+        for entry_index in entry_indexes {
+            self.queued_entries
+                .push_record(entries, entry_index as usize);
+        }
+        if self.queued_entries.len() >= MAX_QUEUE_LEN {
             self.scan_queued_entries();
         }
     }
 
-    /// Queues the entries with `entry_indexes`, which belong to one run.
+    /// Queues ranges of entries of one source.
     #[inline(always)]
-    pub fn queue_run(
-        &mut self,
-        sections: &Sections<'a>,
-        mut entry_indexes: Range<usize>,
-        origin: EntryOrigin,
-    ) {
-        while !entry_indexes.is_empty() {
-            // Writing a fixed number of slots avoids a mispredicted loop exit for every short run.
-            let slots = self.queued_count..self.queued_count + QUEUE_STEP;
-            self.queued_origins[slots.clone()].fill(origin);
-            for (slot, entry) in self.queued_entries[slots]
-                .iter_mut()
-                .zip(sections.iterate_entries_from(entry_indexes.start))
-            {
-                *slot = entry;
-            }
-            self.queued_count += entry_indexes.len().min(QUEUE_STEP);
-            entry_indexes.start += QUEUE_STEP;
-            if self.queued_count + QUEUE_STEP > BATCH_LEN {
+    pub fn queue_runs(&mut self, source_index: u32, runs: impl Iterator<Item = Range<usize>>) {
+        let entries = self.sources.segments[source_index as usize]
+            .sections
+            .entries;
+        self.queued_sources
+            .push((self.queued_entries.len(), source_index));
+        for entry_indexes in runs {
+            self.queued_entries.push_records(entries, entry_indexes);
+            if self.queued_entries.len() >= MAX_QUEUE_LEN {
                 self.scan_queued_entries();
+                self.queued_sources.push((0, source_index));
             }
         }
     }
 
-    /// Brings the pool up to date with all queued entries.
-    pub fn finish_round(&mut self) {
-        self.scan_queued_entries();
-        self.admit_pending_entries();
-    }
-
-    fn scan_queued_entries(&mut self) {
-        self.score_reserved_probes();
-        let count = std::mem::take(&mut self.queued_count);
-        let (entries, origins) = (&self.queued_entries[..count], &self.queued_origins[..count]);
-        let sums = &mut [0; BATCH_LEN][..count];
-        sum_selected(&self.query.levels, entries, sums);
-        let (query, probes) = (self.query, &self.probes[..]);
-        for ((entry, &origin), &sum) in entries.iter().zip(origins).zip(&*sums) {
-            let EntryTrailer { scale, bias, row } = read_trailer(entry);
-            let residual_score = scale * query.to_sign_dot(sum) + bias;
-            let entry = PendingEntry {
-                sort_key: 0,
-                residual_score,
-                scale,
-                row,
-                origin,
-            };
-            let (score, deviation) = entry.estimate_score(probes);
-            if !self.pool.is_certainly_rejected(score, deviation) {
-                let sort_key = to_sort_key(score);
-                self.pending_entries
-                    .push(PendingEntry { sort_key, ..entry });
-            }
-        }
-        if self.pending_entries.len() >= MAX_PENDING_COUNT {
-            self.admit_pending_entries();
-        }
-    }
-
-    /// Admits the best entries first. They raise the pool's thresholds, which spares most others
-    /// the cache misses of the row tests and of an exact centroid score.
-    fn admit_pending_entries(&mut self) {
-        let mut entries = std::mem::take(&mut self.pending_entries);
+    /// Brings the pool up to date with all queued entries. The best are admitted first. They raise
+    /// the pool's thresholds, which spares most others the cache misses of the row tests.
+    #[inline(never)]
+    pub fn scan_queued_entries(&mut self) {
+        let (sums, mut keys) = self.compute_upper_bounds();
         let mut count = 2 * self.pool.sample_count;
-        while !entries.is_empty() {
-            let start = entries.len().saturating_sub(count);
-            entries.select_nth_unstable_by_key(start, |entry| entry.sort_key);
-            self.score_estimated_probes(&entries[start..]);
-            if let Some(filter) = self.filter {
-                for entry in &entries[start..] {
-                    let source = &self.sources.segments[entry.origin.source_index as usize];
-                    (filter.prefetch_row)(source.shard_index, entry.row);
-                }
+        loop {
+            let indexes =
+                take_best_indexes(&mut keys, count, to_sort_key(self.pool.min_upper_bound));
+            self.admit_entries(&indexes, &sums);
+            if indexes.len() < count {
+                break;
             }
-            for entry in entries.drain(start..) {
-                self.admit_entry(entry);
-            }
-            self.pool.prune_estimates();
-            entries.retain(|entry| {
-                let (score, deviation) = entry.estimate_score(&self.probes);
-                !self.pool.is_certainly_rejected(score, deviation)
-            });
             count *= 2;
         }
-        self.pending_entries = entries;
+        self.queued_entries.clear();
+        self.queued_sources.clear();
     }
 
-    fn score_estimated_probes(&mut self, entries: &[PendingEntry]) {
-        let mut lists = Vec::new();
-        for entry in entries {
-            let list = entry.origin.probe_index;
-            if !std::mem::replace(&mut self.probes[usize::from(list)].is_exact, true) {
-                lists.push(ScoredList { list, score: 0.0 });
+    /// Returns the kernel's sum and the sort key of the score's upper bound for each queued entry.
+    fn compute_upper_bounds(&mut self) -> (Vec<i32>, Vec<i32>) {
+        let (query, entries) = (self.query, &self.queued_entries);
+        let (mut sums, mut bounds) = (vec![0; entries.len()], vec![0.0; entries.len()]);
+        let has_sums = self.probe_table.is_estimating_on_demand();
+        if has_sums {
+            sum_selected(&query.levels, entries, 0, &mut sums);
+            let get_list = |entry| read_trailer::<EntryTrailer>(entry).list;
+            let lists = entries.iterate_records(0..entries.len()).map(get_list);
+            self.probe_table.add_estimated_probes(lists);
+        }
+        let effort = self.pool.effort;
+        for (index, (sums, bounds)) in sums
+            .chunks_mut(CHUNK_LEN)
+            .zip(bounds.chunks_mut(CHUNK_LEN))
+            .enumerate()
+        {
+            let start = index * CHUNK_LEN;
+            if !has_sums {
+                sum_selected(&query.levels, entries, start, sums);
             }
+            let entries = entries
+                .iterate_records(start..start + sums.len())
+                .zip(sums.iter().copied());
+            bound_scores(query, &self.probe_table, effort.confidence, entries, bounds);
         }
-        let centroids = &self.codebook.table.lists;
-        centroids.compute_scores(self.query, &mut lists);
-        for list in lists {
-            self.probes[usize::from(list.list)] = self.create_probe(list);
-        }
+        let mut keys: Vec<i32> = bytemuck::cast_vec(bounds);
+        let slots = &mut keys[..];
+        run_vectorized(
+            #[inline(always)]
+            move || {
+                for key in slots {
+                    let bound = f32::from_bits(*key as u32);
+                    *key = to_sort_key(bound + effort.compute_margin(bound, 0.0));
+                }
+            },
+        );
+        (sums, keys)
     }
 
-    fn admit_entry(&mut self, entry: PendingEntry) {
-        let (score, deviation) = entry.estimate_score(&self.probes);
-        let PendingEntry { row, origin, .. } = entry;
-        let source = &self.sources.segments[origin.source_index as usize];
-        if self.pool.is_rejected(score, deviation) || !source.allowed_rows.contains(row) {
-            return;
+    /// Each step is a loop of its own, so that the cache misses of different rows overlap.
+    fn admit_entries(&mut self, queue_indexes: &[usize], sums: &[i32]) {
+        let entries = &self.queued_entries;
+        let trailers: Vec<EntryTrailer> = queue_indexes
+            .iter()
+            .map(|&index| read_trailer(entries.get_record(index)))
+            .collect();
+        self.probe_table
+            .score_exactly(trailers.iter().map(|trailer| trailer.list));
+        let create_estimate = |(&index, trailer): (&usize, EntryTrailer)| {
+            let probe = self.probe_table.get_probe(trailer.list);
+            let (score, deviation) = estimate_score(self.query, probe, trailer, sums[index]);
+            Estimate {
+                score,
+                deviation,
+                source_index: self.queued_sources[self
+                    .queued_sources
+                    .partition_point(|&(start, _)| start <= index)
+                    - 1]
+                .1,
+                row: trailer.row,
+                probe_index: self.probe_table.probe_indexes[usize::from(trailer.list)],
+                is_duplicate: false,
+            }
+        };
+        let mut estimates: Vec<_> = queue_indexes
+            .iter()
+            .zip(trailers)
+            .map(create_estimate)
+            .collect();
+        let get_source =
+            |estimate: Estimate| &self.sources.segments[estimate.source_index as usize];
+        retain_branchless(&mut estimates, |estimate| {
+            !self.pool.is_rejected(estimate.score, estimate.deviation)
+        });
+        if !self.is_prefiltered {
+            retain_branchless(&mut estimates, |estimate| {
+                get_source(estimate).allowed_rows.contains(estimate.row)
+            });
         }
         if let Some(filter) = self.filter {
-            self.filter_call_count += 1;
-            if !(filter.is_match)(source.shard_index, row) {
-                self.filter_rejection_count += 1;
-                return;
+            let call_count = estimates.len();
+            for &estimate in &estimates {
+                (filter.prefetch_row)(get_source(estimate).shard_index, estimate.row);
             }
+            retain_branchless(&mut estimates, |estimate| {
+                (filter.is_match)(get_source(estimate).shard_index, estimate.row)
+            });
+            self.filter_call_count += call_count;
+            self.filter_rejection_count += call_count - estimates.len();
         }
-        self.pool.push_estimate(Estimate {
-            score,
-            deviation,
-            source_index: origin.source_index,
-            row,
-            probe_index: origin.probe_index,
-            is_duplicate: false,
-        });
+        self.pool.add_estimates(estimates);
     }
 
     /// Scans the primary entry of every allowed row.
     pub fn scan_allowed_rows(&mut self) {
-        if self.sources.match_count * EXACT_CENTROID_COST >= self.probe_indexes.len() {
-            self.estimate_all_probes();
-        }
-        let mut rows = Vec::with_capacity(BATCH_LEN);
-        for (source, source_index) in self.sources.segments.iter().zip(0..) {
-            source.visit_allowed_rows(|_, ordinal| {
-                source.sections.prefetch_primary_location(ordinal);
-                rows.push((source_index, ordinal));
-                if rows.len() == BATCH_LEN {
-                    self.queue_primary_entries(&rows);
-                    rows.clear();
-                }
-            });
-        }
-        self.queue_primary_entries(&rows);
-        self.finish_round();
-    }
-
-    /// `rows` holds source indexes and ordinals.
-    fn queue_primary_entries(&mut self, rows: &[(u32, usize)]) {
-        for &(source_index, ordinal) in rows {
-            let sections = &self.sources.segments[source_index as usize].sections;
-            let probe_index = self.reserve_probe(sections.primary_lists[ordinal]);
-            self.queue_entry(
-                sections.get_primary_entry(ordinal),
-                EntryOrigin {
-                    source_index,
-                    probe_index,
-                },
-            );
-        }
-    }
-
-    pub fn select_candidates(mut self) -> Vec<Candidate> {
-        let mut contenders = self.pool.take_contenders();
-        if self.codebook.get_layout().get_refinement_plane_count() > 0 {
-            self.refine_estimates(&mut contenders);
-            contenders = self.pool.take_contenders();
-        }
-        let to_candidate = |estimate: &Estimate| Candidate {
-            shard_index: self.sources.segments[estimate.source_index as usize].shard_index,
-            row: estimate.row,
-        };
-        let mut candidates: Vec<_> = contenders.iter().map(to_candidate).collect();
-        candidates.sort_unstable();
-        candidates
-    }
-
-    /// Adds `estimates` to the pool again, with the scores of their multi-bit codes.
-    fn refine_estimates(&mut self, estimates: &mut [Estimate]) {
-        let layout = self.codebook.get_layout();
-        let plane_count = 1 + layout.get_refinement_plane_count();
-        let get_sections =
-            |estimate: &Estimate| &self.sources.segments[estimate.source_index as usize].sections;
-        for estimate in &*estimates {
-            get_sections(estimate).prefetch_row_words(estimate.row);
-        }
-        // A separate short loop lets the cache misses of several rows overlap.
-        let locations: Vec<_> = estimates
-            .iter()
-            .map(|estimate| {
-                (
-                    get_sections(estimate),
-                    get_sections(estimate).find_ordinal(estimate.row),
-                )
-            })
-            .collect();
-        let mut planes = Vec::with_capacity(plane_count * estimates.len());
-        let mut lists = Vec::with_capacity(estimates.len());
-        for (sections, ordinal) in locations {
-            lists.push(sections.primary_lists[ordinal]);
-            planes.push(sections.get_primary_entry(ordinal));
-            let (inner_planes, last_plane) = sections
-                .get_refinement(ordinal)
-                .split_at((plane_count - 2) * layout.get_plane_bytes());
-            planes.extend(inner_planes.chunks(layout.get_plane_bytes()));
-            planes.push(last_plane);
-        }
-        for (estimate, list) in estimates.iter_mut().zip(lists) {
-            estimate.probe_index = self.reserve_probe(list);
-        }
-        self.score_reserved_probes();
-        let mut sums = vec![0; planes.len()];
-        sum_selected(&self.query.levels, &planes, &mut sums);
-
-        let rows = planes.chunks(plane_count).zip(sums.chunks(plane_count));
-        for (estimate, (planes, sums)) in estimates.iter().zip(rows) {
-            let entry: EntryTrailer = read_trailer(planes[0]);
-            let RefinementTrailer {
-                scale,
-                bias,
-                variance,
-            } = read_trailer(planes[plane_count - 1]);
-            let code_dot = sums
-                .iter()
-                .fold(0.0, |dot, &sum| 2.0 * dot + self.query.to_sign_dot(sum));
-            let probe = &self.probes[usize::from(estimate.probe_index)];
-            let deviation = (variance.sqrt() * probe.anchor_squared_distance.sqrt())
-                .hypot(entry.scale * self.query.get_rounding_variance().sqrt());
-            self.pool.push_estimate(Estimate {
-                score: probe.centroid_score + scale * code_dot + bias,
-                deviation,
-                ..*estimate
-            });
-        }
+        self.is_prefiltered = true;
+        self.probe_table.enable_estimates(self.sources.match_count);
+        let sources = self.sources;
+        sources.visit_allowed_ordinals(|source_index, ordinals| {
+            let primary_entries = sources.segments[source_index].sections.primary_entries;
+            // In a loop this short, many cache misses overlap.
+            for ordinal in &mut *ordinals {
+                *ordinal = primary_entries[*ordinal as usize];
+            }
+            self.queue_entries(source_index as u32, ordinals.iter().copied());
+        });
+        self.scan_queued_entries();
     }
 }

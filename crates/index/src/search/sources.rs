@@ -1,29 +1,51 @@
 //! The segments and allowed rows of one request, flattened for the inner loops.
 
-use liveshard_rows::{Row, RowSet};
+use std::borrow::Cow;
+
+use liveshard_rows::{Bitset, Row, RowSet, prefetch_address, run_vectorized};
 
 use super::{Candidate, Postings, ShardPostings};
 use crate::PostingSegment;
-use crate::segment::Sections;
+use crate::segment::{RowWord, Sections};
+
+/// `visit_allowed_ordinals` passes the rows of this many words at a time.
+const BATCH_WORD_COUNT: usize = 1024;
+
+/// The rows of one shard that a search may return.
+#[derive(Clone, Copy, Debug)]
+pub enum AllowedRows<'a> {
+    Shared(&'a RowSet),
+    Flat(&'a Bitset),
+}
+
+impl<'a> AllowedRows<'a> {
+    fn count_rows(self) -> usize {
+        match self {
+            Self::Shared(rows) => rows.len(),
+            Self::Flat(rows) => rows.count_rows(),
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn contains(self, row: Row) -> bool {
+        match self {
+            Self::Shared(rows) => rows.contains(row),
+            Self::Flat(rows) => rows.contains(row),
+        }
+    }
+
+    fn to_bitset(self) -> Cow<'a, Bitset> {
+        match self {
+            Self::Shared(rows) => Cow::Owned(Bitset::from_row_set(rows)),
+            Self::Flat(rows) => Cow::Borrowed(rows),
+        }
+    }
+}
 
 pub struct Source<'a> {
     pub sections: Sections<'a>,
     pub shard_index: usize,
-    pub allowed_rows: &'a RowSet,
-}
-
-impl Source<'_> {
-    /// Calls `visit_row` with each allowed row of the segment and its ordinal.
-    #[inline]
-    pub fn visit_allowed_rows(&self, mut visit_row: impl FnMut(Row, usize)) {
-        let allowed_words = self.allowed_rows.as_words();
-        for word in self.sections.row_words {
-            let mask = allowed_words.get(word.word_index).copied().unwrap_or(0);
-            for (row, ordinal) in word.iterate_rows(mask) {
-                visit_row(row, ordinal);
-            }
-        }
-    }
+    pub allowed_rows: AllowedRows<'a>,
 }
 
 pub struct Sources<'a> {
@@ -61,7 +83,7 @@ impl<'a> Sources<'a> {
                 }
             }
             row_count += shard_row_count;
-            match_count += shard_row_count.min(shard.allowed_rows.len());
+            match_count += shard_row_count.min(shard.allowed_rows.count_rows());
         }
         Self {
             shards,
@@ -71,43 +93,110 @@ impl<'a> Sources<'a> {
         }
     }
 
+    pub fn get_selectivity(&self) -> f32 {
+        self.match_count as f32 / self.row_count as f32
+    }
+
+    /// Calls `visit_batch` with a source index and ordinals of its allowed rows, in no particular order.
+    pub fn visit_allowed_ordinals(&self, mut visit_batch: impl FnMut(usize, &mut [u32])) {
+        let row_sets = self.flatten_allowed_rows();
+        let (mut words, mut ordinals) = ([(0, 0); BATCH_WORD_COUNT], Vec::new());
+        for (source_index, source) in self.segments.iter().enumerate() {
+            let allowed_words = row_sets[source.shard_index].as_words();
+            for batch in source.sections.row_words.chunks(BATCH_WORD_COUNT) {
+                ordinals.clear();
+                run_vectorized(
+                    #[inline(always)]
+                    || {
+                        let word_count = find_allowed_words(batch, allowed_words, &mut words);
+                        append_ordinals(batch, &mut words[..word_count], &mut ordinals);
+                    },
+                );
+                visit_batch(source_index, &mut ordinals);
+            }
+        }
+    }
+
+    /// The allowed rows of each shard.
+    pub fn flatten_allowed_rows(&self) -> Vec<Cow<'a, Bitset>> {
+        self.shards
+            .iter()
+            .map(|shard| shard.allowed_rows.to_bitset())
+            .collect()
+    }
+
     pub fn list_allowed_rows(&self) -> Vec<Candidate> {
         let mut candidates = Vec::new();
-        for source in &self.segments {
-            let shard_index = source.shard_index;
-            source.visit_allowed_rows(|row, _| candidates.push(Candidate { shard_index, row }));
+        let row_sets = self.flatten_allowed_rows();
+        for &Source {
+            sections,
+            shard_index,
+            ..
+        } in &self.segments
+        {
+            let allowed_words = row_sets[shard_index].as_words();
+            for word in sections.row_words {
+                let mask = allowed_words
+                    .get(word.word_index as usize)
+                    .copied()
+                    .unwrap_or(0);
+                candidates.extend(
+                    word.iterate_rows(mask)
+                        .map(|(row, _)| Candidate { shard_index, row }),
+                );
+            }
         }
         candidates.sort();
         candidates
     }
 }
 
-/// The leaves of a `RowSet` in one array, for membership tests without branches.
-pub struct FlatRowSet<'a> {
-    /// Ends with an empty leaf, which stands for all later rows.
-    leaves: Vec<&'a [u64; LEAF_WORD_COUNT]>,
+/// Stores the indexes of the words of `batch` that have allowed rows, with the bits of those rows.
+/// Returns their number.
+#[inline(always)]
+fn find_allowed_words(
+    batch: &[RowWord],
+    allowed_words: &[u64],
+    words: &mut [(usize, u64)],
+) -> usize {
+    let first_index = batch[0].word_index as usize;
+    let is_contiguous = batch[batch.len() - 1].word_index as usize == first_index + batch.len() - 1;
+    let mut count = 0;
+    for (index, word) in batch.iter().enumerate() {
+        // With few matches, most words of a contiguous batch are never loaded.
+        let word_index = if is_contiguous {
+            first_index + index
+        } else {
+            word.word_index as usize
+        };
+        let bits = allowed_words.get(word_index).copied().unwrap_or(0);
+        words[count] = (index, bits);
+        count += usize::from(bits != 0);
+    }
+    (words[..count].iter()).for_each(|&(index, _)| prefetch_address(&batch[index]));
+    for position in 0..std::mem::take(&mut count) {
+        let (index, mut bits) = words[position];
+        bits &= batch[index].bits;
+        words[count] = (index, bits);
+        count += usize::from(bits != 0);
+    }
+    count
 }
 
-const LEAF_WORD_COUNT: usize = 128;
-
-impl<'a> FlatRowSet<'a> {
-    pub fn new(rows: &'a RowSet) -> Self {
-        let mut leaves = Vec::new();
-        for (first_word_index, leaf) in rows.as_words().iterate_leaves() {
-            leaves.resize(
-                first_word_index as usize / LEAF_WORD_COUNT,
-                &[0; LEAF_WORD_COUNT],
-            );
-            leaves.push(leaf);
+/// Each pass takes one row of each of `words`, so that no branch depends on a word.
+#[inline(always)]
+fn append_ordinals(batch: &[RowWord], mut words: &mut [(usize, u64)], ordinals: &mut Vec<u32>) {
+    while !words.is_empty() {
+        let get_ordinal =
+            |&(index, bits): &(usize, u64)| batch[index].get_ordinal(bits.trailing_zeros()) as u32;
+        ordinals.extend(words.iter().map(get_ordinal));
+        let mut count = 0;
+        for position in 0..words.len() {
+            let (index, mut bits) = words[position];
+            bits &= bits - 1;
+            words[count] = (index, bits);
+            count += usize::from(bits != 0);
         }
-        leaves.push(&[0; LEAF_WORD_COUNT]);
-        Self { leaves }
-    }
-
-    #[inline]
-    pub fn contains(&self, row: Row) -> bool {
-        let word_index = row as usize / 64;
-        let leaf = self.leaves[(word_index / LEAF_WORD_COUNT).min(self.leaves.len() - 1)];
-        leaf[word_index % LEAF_WORD_COUNT] >> (row % 64) & 1 == 1
+        words = &mut words[..count];
     }
 }

@@ -30,7 +30,7 @@ impl Sections<'_> {
             (word.bits != 0 && word.rank as usize == rank && word.word_index <= Row::MAX / 64)
                 .then(|| rank + word.bits.count_ones() as usize)
         });
-        row_count == Some(self.primary_lists.len())
+        row_count == Some(self.primary_entries.len())
             && self
                 .row_words
                 .is_sorted_by(|left, right| left.word_index < right.word_index)
@@ -47,14 +47,14 @@ impl Sections<'_> {
 
     /// Whether each row has one primary and one secondary entry. Requires valid rows and runs.
     fn has_valid_entries(&self) -> bool {
-        let mut seen_slots = vec![[false; 2]; self.primary_lists.len()];
+        let mut seen_slots = vec![[false; 2]; self.primary_entries.len()];
         self.run_lists.iter().enumerate().all(|(run_index, &list)| {
             self.get_run_entries(run_index).all(|entry_index| {
                 let row = self.entry_rows[entry_index];
                 self.search_ordinal(row).is_some_and(|ordinal| {
-                    let is_primary = self.primary_lists[ordinal] == list;
-                    is_primary == (self.primary_entries[ordinal] as usize == entry_index)
-                        && read_trailer::<EntryTrailer>(self.get_entry(entry_index)).row == row
+                    let is_primary = self.primary_entries[ordinal] as usize == entry_index;
+                    let trailer: EntryTrailer = read_trailer(self.get_entry(entry_index));
+                    (trailer.row, trailer.list) == (row, list)
                         && !std::mem::replace(
                             &mut seen_slots[ordinal][usize::from(is_primary)],
                             true,

@@ -8,7 +8,9 @@ use liveshard_rows::{Row, RowSet};
 use super::jobs::map_chunks;
 use super::{JOB_VECTOR_COUNT, JobRunner, TrainingSet};
 use crate::search::{Effort, search_postings};
-use crate::{CandidateRequest, Codebook, PostingSegment, Postings, ShardPostings, compute_score};
+use crate::{
+    AllowedRows, CandidateRequest, Codebook, PostingSegment, Postings, ShardPostings, compute_score,
+};
 
 /// The initial effort gives about 0.97 on embeddings. A higher target would react to sampling noise.
 const TARGET_RECALL: f32 = 0.963;
@@ -179,7 +181,7 @@ impl Benchmark {
         };
         let shard = ShardPostings {
             postings: vec![Postings::Segment(&self.segment)],
-            allowed_rows: &self.rows,
+            allowed_rows: AllowedRows::Shared(&self.rows),
         };
         search_postings(&self.codebook, effort, &request, &[shard], None, u64::MAX)
             .into_iter()

@@ -4,6 +4,7 @@ mod calibration;
 mod jobs;
 mod kmeans;
 mod policy;
+mod principal_axes;
 mod sample;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use crate::Codebook;
 use crate::centroids::{CentroidTable, compute_mean};
 use crate::kernels::compute_dot;
 use crate::length_lists::compute_length_thresholds;
+use crate::projection::Projection;
 use crate::ranking::ListRanker;
 use crate::space::{Query, Space};
 use jobs::map_chunks;
@@ -29,8 +31,9 @@ pub use sample::TrainingSample;
 const JOB_VECTOR_COUNT: usize = 1024;
 
 /// The state that all training jobs share.
+#[derive(Clone)]
 struct TrainingSet {
-    sample: TrainingSample,
+    sample: Arc<TrainingSample>,
     space: Space,
     /// Shuffled sample indexes from which the centroids are computed.
     training_indexes: Vec<usize>,
@@ -41,16 +44,25 @@ struct TrainingSet {
 impl TrainingSet {
     fn new(sample: TrainingSample) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(sample.seed);
-        let space = Space::new(sample.params, sample.center.clone(), &mut random);
+        let space = Space::new(sample.params, sample.center.clone(), None, &mut random);
         let mut held_out_indexes: Vec<usize> = (0..sample.get_vector_count()).collect();
         held_out_indexes.shuffle(&mut random);
         let training_indexes =
             held_out_indexes.split_off(DRIFT_SAMPLE_SIZE.min(sample.get_vector_count() / 8));
         Self {
-            sample,
+            sample: Arc::new(sample),
             space,
             training_indexes,
             held_out_indexes,
+        }
+    }
+
+    fn apply_projection(&self, projection: Projection) -> Self {
+        let (params, center) = (self.sample.params, self.sample.center.clone());
+        let mut random = ChaCha8Rng::seed_from_u64(self.sample.seed);
+        Self {
+            space: Space::new(params, center, Some(projection), &mut random),
+            ..self.clone()
         }
     }
 
@@ -92,7 +104,14 @@ pub async fn train_codebook(sample: TrainingSample, runner: &impl JobRunner) -> 
         sample.get_vector_count() > 0,
         "the training sample is empty"
     );
-    let set = Arc::new(runner.run_job(|| TrainingSet::new(sample)).await);
+    let mut set = Arc::new(runner.run_job(|| TrainingSet::new(sample)).await);
+    if let Some(projection) = principal_axes::train_projection(&set, runner).await {
+        set = Arc::new(
+            runner
+                .run_job(move || set.apply_projection(projection))
+                .await,
+        );
+    }
     let dimension = set.space.get_padded_dimension();
     let centroids = create_initial_centroids(&set, runner).await;
     let table = runner

@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Codebook;
 use crate::encoding::find_nearest_lists;
-use crate::space::Query;
 
 /// The number of vectors that `Codebook::has_drifted` needs.
 pub const DRIFT_SAMPLE_SIZE: usize = 512;
@@ -72,9 +71,9 @@ impl Codebook {
         let count = vectors.len().max(1) as f64;
         let (mut mean, mut mean_square, mut spread) = (0.0, 0.0, 0.0);
         for vector in vectors {
-            let point = Query::from_point(self.space.transform_point(vector));
-            let squared_distance =
-                -2.0 * f64::from(find_nearest_lists(&self.table, &point)[0].score);
+            let point = self.space.prepare_point(vector);
+            let squared_distance = f64::from(point.tail_length).powi(2)
+                - 2.0 * f64::from(find_nearest_lists(&self.table, &point)[0].score);
             mean += squared_distance / count;
             mean_square += squared_distance * squared_distance / count;
             spread += f64::from(point.squared_norm) / count;

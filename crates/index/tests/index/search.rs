@@ -158,6 +158,36 @@ fn every_code_layout_reaches_default_recall_with_few_candidates() {
     }
 }
 
+/// 700 dimensions take about 420 bytes per row in full, and 310 after a projection.
+fn is_projected(fixture: &Fixture) -> bool {
+    let segment = &fixture.index.shards[0].0[0];
+    segment.as_bytes().len() < 330 * segment.get_row_count()
+}
+
+#[test]
+fn projected_vectors_reach_default_recall_also_outside_the_trained_axes() {
+    let [trained, later] = [(14_000, 1), (1_000, 2)].map(|(count, seed)| {
+        generate_vectors(Distribution::Clustered, count + QUERY_COUNT, 700, seed)
+    });
+    for distance in DISTANCES {
+        let vectors = [&trained[QUERY_COUNT..], &later[..], &trained[..QUERY_COUNT]].concat();
+        let mut fixture = Fixture::new(Dataset::new(distance, vectors, 2 * QUERY_COUNT), 14_000);
+        assert!(is_projected(&fixture), "{distance:?}");
+        for queries in std::mem::take(&mut fixture.dataset.queries).chunks(QUERY_COUNT) {
+            fixture.dataset.queries = queries.to_vec();
+            fixture.assert_default_recall(&fixture.all_ids, 10);
+        }
+    }
+}
+
+#[test]
+fn vectors_without_principal_axes_are_not_projected() {
+    let dataset = generate_dataset(Distribution::Uniform, Distance::Euclid, 14_000, 700);
+    let fixture = Fixture::new(dataset, 14_000);
+    assert!(!is_projected(&fixture));
+    fixture.assert_default_recall(&fixture.all_ids, 10);
+}
+
 #[test]
 fn recall_holds_for_any_filter_and_limit() {
     let fixture = Fixture::from_clusters();

@@ -1,10 +1,10 @@
 //! Postings laid out as on a node, shared with `examples/measure_search.rs`.
 
 use liveshard_index::{
-    Candidate, CandidateRequest, Codebook, EncodedVector, PostingBuffer, PostingSegment, Postings,
-    SearchScope, ShardPostings, find_candidates,
+    AllowedRows, Candidate, CandidateRequest, Codebook, EncodedVector, PostingBuffer,
+    PostingSegment, Postings, SearchScope, ShardPostings, find_candidates,
 };
-use liveshard_rows::{Row, RowSet};
+use liveshard_rows::{Bitset, Row, RowSet};
 
 /// Vector `id` is row `id / shard_count` of shard `id % shard_count`.
 pub struct ShardedIndex {
@@ -40,12 +40,12 @@ impl ShardedIndex {
         }
     }
 
-    pub fn to_row_sets(&self, ids: &[usize]) -> Vec<RowSet> {
+    pub fn to_row_sets(&self, ids: &[usize]) -> Vec<Bitset> {
         let mut row_sets = vec![RowSet::default(); self.shards.len()];
         for id in ids {
             row_sets[id % self.shards.len()].insert((id / self.shards.len()) as Row);
         }
-        row_sets
+        row_sets.iter().map(Bitset::from_row_set).collect()
     }
 
     pub fn to_ids(&self, candidates: &[Candidate]) -> Vec<usize> {
@@ -55,7 +55,7 @@ impl ShardedIndex {
             .collect()
     }
 
-    pub fn list_postings<'a>(&'a self, row_sets: &'a [RowSet]) -> Vec<ShardPostings<'a>> {
+    pub fn list_postings<'a>(&'a self, row_sets: &'a [Bitset]) -> Vec<ShardPostings<'a>> {
         let shards = self.shards.iter().zip(row_sets);
         shards
             .map(|((segments, buffer), allowed_rows)| ShardPostings {
@@ -64,7 +64,7 @@ impl ShardedIndex {
                     .map(Postings::Segment)
                     .chain([Postings::Buffer(buffer)])
                     .collect(),
-                allowed_rows,
+                allowed_rows: AllowedRows::Flat(allowed_rows),
             })
             .collect()
     }

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::try_join_all;
 use liveshard_model::Result;
-use liveshard_rows::{Row, SharedArray};
+use liveshard_rows::{Row, SharedArray, prefetch_address};
 use liveshard_runtime::BulkClass;
 use roaring::RoaringTreemap;
 
@@ -125,8 +125,20 @@ impl RecordLog {
     }
 
     pub async fn read_rows(&self, rows: &[Row], priority: ReadPriority) -> Result<Vec<Bytes>> {
-        let sequences: Vec<_> = rows.iter().map(|&row| self.get_sequence(row)).collect();
-        self.read_sequences(&sequences, priority).await
+        let rows: Vec<_> = rows.iter().map(|&row| (self, row)).collect();
+        Self::read_scattered_rows(&rows, priority).await
+    }
+
+    /// Like `read_rows`, for rows of any logs.
+    pub async fn read_scattered_rows(
+        rows: &[(&Self, Row)],
+        priority: ReadPriority,
+    ) -> Result<Vec<Bytes>> {
+        let sequences: Vec<_> = rows
+            .iter()
+            .map(|&(log, row)| (log, log.get_sequence(row)))
+            .collect();
+        Self::read_records(&sequences, priority).await
     }
 
     /// Returns the records in the order of `sequences`. Each record from a file is verified.
@@ -135,24 +147,44 @@ impl RecordLog {
         sequences: &[u64],
         priority: ReadPriority,
     ) -> Result<Vec<Bytes>> {
+        let sequences: Vec<_> = sequences.iter().map(|&sequence| (self, sequence)).collect();
+        Self::read_records(&sequences, priority).await
+    }
+
+    async fn read_records(
+        sequences: &[(&Self, u64)],
+        priority: ReadPriority,
+    ) -> Result<Vec<Bytes>> {
         let (max_gap_bytes, max_parallel_reads) = match priority {
             ReadPriority::Foreground => (0, usize::MAX),
             ReadPriority::Bulk => (32 << 10, 8),
         };
         let mut records = vec![Bytes::new(); sequences.len()];
-        let mut reads: Vec<RangeRead> = Vec::new();
-        for (output_index, &sequence) in sequences.iter().enumerate() {
-            if let Some(record) = self.find_buffered_record(sequence) {
-                records[output_index] = record.clone();
-                continue;
+        // Each step of the lookup is a loop of its own, so that the cache misses of different
+        // records overlap.
+        let mut files = Vec::with_capacity(sequences.len());
+        for (output_index, &(log, sequence)) in sequences.iter().enumerate() {
+            match log.find_buffered_record(sequence) {
+                Some(record) => records[output_index] = record.clone(),
+                None => files.push((output_index, log.find_file(sequence))),
             }
-            let file = self.find_file(sequence);
-            let (range, checksum) = file.locate_record(sequence);
-            let request = RecordRequest {
-                output_index,
-                range: range.clone(),
-                checksum,
-            };
+        }
+        let mut requests = Vec::with_capacity(files.len());
+        for (output_index, file) in files {
+            prefetch_address(Arc::as_ptr(&file.handle).cast::<u8>());
+            let (range, checksum) = file.locate_record(sequences[output_index].1);
+            requests.push((
+                file,
+                RecordRequest {
+                    output_index,
+                    range,
+                    checksum,
+                },
+            ));
+        }
+        let mut reads: Vec<RangeRead> = Vec::with_capacity(requests.len());
+        for (file, request) in requests {
+            let range = request.range.clone();
             match reads.last_mut() {
                 Some(read)
                     if Arc::ptr_eq(read.file, file)

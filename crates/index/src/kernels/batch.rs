@@ -1,0 +1,167 @@
+//! Batches of scattered records, and the loop that the integer kernels run over them.
+
+use std::array;
+use std::marker::PhantomData;
+use std::ops::Range;
+
+use bytemuck::Pod;
+use liveshard_rows::{CACHE_LINE_BYTES, extend_in_blocks, prefetch_address};
+
+use super::BLOCK_DIMENSION;
+
+/// How far ahead the kernels prefetch. See `journal/search-cost.md`.
+const PREFETCH_BYTES: usize = 8192;
+/// How many records are summed together.
+const GROUP_LEN: usize = 4;
+
+/// Borrowed records of one size, anywhere in memory.
+pub struct RecordBatch<'a> {
+    record_bytes: usize,
+    /// Invariant: each address starts `record_bytes` bytes that are borrowed for `'a`.
+    addresses: Vec<*const u8>,
+    records: PhantomData<&'a [u8]>,
+}
+
+impl<'a> RecordBatch<'a> {
+    pub fn new(record_bytes: usize, capacity: usize) -> Self {
+        Self {
+            record_bytes,
+            addresses: Vec::with_capacity(capacity),
+            records: PhantomData,
+        }
+    }
+
+    #[inline(always)]
+    pub fn len(&self) -> usize {
+        self.addresses.len()
+    }
+
+    pub fn clear(&mut self) {
+        self.addresses.clear();
+    }
+
+    /// Appends record `index` of `array`.
+    #[inline(always)]
+    pub fn push_record(&mut self, array: &'a [u8], index: usize) {
+        let record = &array[index * self.record_bytes..][..self.record_bytes];
+        self.addresses.push(record.as_ptr());
+    }
+
+    /// Appends consecutive records of `array`.
+    #[inline(always)]
+    pub fn push_records(&mut self, array: &'a [u8], indexes: Range<usize>) {
+        let record_bytes = self.record_bytes;
+        let records =
+            &array[indexes.start * record_bytes..][..indexes.len().strict_mul(record_bytes)];
+        extend_in_blocks(&mut self.addresses, indexes.len(), |index| {
+            records.as_ptr().wrapping_add(index * record_bytes)
+        });
+    }
+
+    #[inline(always)]
+    pub fn get_record(&self, index: usize) -> &'a [u8] {
+        self.iterate_records(index..index + 1)
+            .next()
+            .expect("the range has one index")
+    }
+
+    #[inline(always)]
+    pub fn iterate_records(
+        &self,
+        indexes: Range<usize>,
+    ) -> impl ExactSizeIterator<Item = &'a [u8]> {
+        let record_bytes = self.record_bytes;
+        // SAFETY: by the invariant of `addresses`.
+        let to_record =
+            move |&address| unsafe { std::slice::from_raw_parts(address, record_bytes) };
+        self.addresses[indexes].iter().map(to_record)
+    }
+
+    #[inline(always)]
+    fn prefetch_records(&self, addresses: &[*const u8]) {
+        let mut offset = 0;
+        while offset < self.record_bytes {
+            for address in addresses {
+                prefetch_address(address.wrapping_add(offset));
+            }
+            offset += CACHE_LINE_BYTES;
+        }
+        if offset != self.record_bytes {
+            for address in addresses {
+                prefetch_address(address.wrapping_add(self.record_bytes - 1));
+            }
+        }
+    }
+
+    /// Computes one sum for each record from index `start`. Records are summed in groups, which
+    /// share each load of `levels` and the horizontal additions. `add_block` adds the terms of
+    /// `BLOCK_DIMENSION` dimensions to an accumulator.
+    #[inline(always)]
+    pub(super) fn sum_records<Level, Block: Pod, Accumulator: Copy>(
+        &self,
+        levels: &[Level],
+        start: usize,
+        sums: &mut [i32],
+        zero: Accumulator,
+        add_block: impl Fn(Accumulator, &[Level; BLOCK_DIMENSION], Block) -> Accumulator,
+        reduce_group: impl Fn([Accumulator; GROUP_LEN]) -> [i32; GROUP_LEN],
+    ) {
+        let (blocks, _) = levels.as_chunks();
+        assert!(blocks.len() * size_of::<Block>() <= self.record_bytes);
+        let prefetch_distance = (PREFETCH_BYTES / self.record_bytes).max(GROUP_LEN);
+        let (first_addresses, later_addresses) = self
+            .addresses
+            .split_at((start + prefetch_distance).min(self.len()));
+        if start == 0 {
+            self.prefetch_records(first_addresses);
+        }
+        let mut later_groups = later_addresses.as_chunks::<GROUP_LEN>().0.iter();
+        let (groups, tail) = self.addresses[start..][..sums.len()].as_chunks::<GROUP_LEN>();
+        let (group_sums, tail_sums) = sums.as_chunks_mut::<GROUP_LEN>();
+        for (group, output) in groups.iter().zip(group_sums) {
+            if let Some(later_group) = later_groups.next() {
+                self.prefetch_records(later_group);
+            }
+            // SAFETY: by the invariant of `addresses`, and the assertion above.
+            *output = reduce_group(unsafe {
+                // With a constant count, the levels of 384 dimensions stay in registers.
+                match blocks.as_array::<6>() {
+                    Some(blocks) => accumulate_group(blocks, *group, zero, &add_block),
+                    None => accumulate_group(blocks, *group, zero, &add_block),
+                }
+            });
+        }
+        if let Some(last) = tail.last() {
+            let group = array::from_fn(|index| *tail.get(index).unwrap_or(last));
+            // SAFETY: as above.
+            let accumulators = unsafe { accumulate_group(blocks, group, zero, &add_block) };
+            tail_sums.copy_from_slice(&reduce_group(accumulators)[..tail.len()]);
+        }
+    }
+}
+
+/// # Safety
+///
+/// Each of `addresses` starts `blocks.len()` readable values of type `Block`.
+#[inline(always)]
+unsafe fn accumulate_group<Levels, Block: Pod, Accumulator: Copy>(
+    blocks: &[Levels],
+    addresses: [*const u8; GROUP_LEN],
+    zero: Accumulator,
+    add_block: &impl Fn(Accumulator, &Levels, Block) -> Accumulator,
+) -> [Accumulator; GROUP_LEN] {
+    let mut accumulators = [zero; GROUP_LEN];
+    for (block_index, levels) in blocks.iter().enumerate() {
+        for index in 0..GROUP_LEN {
+            // SAFETY: `block_index` is below `blocks.len()`.
+            let block = unsafe {
+                addresses[index]
+                    .cast::<Block>()
+                    .add(block_index)
+                    .read_unaligned()
+            };
+            accumulators[index] = add_block(accumulators[index], levels, block);
+        }
+    }
+    accumulators
+}

@@ -1,0 +1,76 @@
+//! The projection of high-dimensional vectors onto their principal axes.
+//!
+//! Centroids and codes describe only the projected part of a vector. Of the remainder, the *tail*,
+//! an entry keeps the length. A score estimate thus lacks only the dot product of two tails, which
+//! is treated as one more error. See `journal/vector-projection.md`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::kernels::{BLOCK_DIMENSION, compute_dot};
+use crate::space::{FineVector, QuantizedVectors};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Projection {
+    /// Orthonormal, and padded to a multiple of `BLOCK_DIMENSION`.
+    pub axes: QuantizedVectors,
+    pub tails: TailStatistics,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct TailStatistics {
+    /// The root mean square of the cosine between the tails of neighbors.
+    pub cosine_deviation: f32,
+    /// A longer tail indicates a kind of vector that was absent from the training sample. The
+    /// tails of two such vectors may be parallel.
+    pub max_point_length: f32,
+    /// The same for queries.
+    pub max_query_length: f32,
+}
+
+/// The query's factors in the standard deviation of the dot product of two tails.
+#[derive(Clone, Copy, Default)]
+pub struct TailWeights {
+    length_weight: f32,
+    excess_weight: f32,
+    max_point_length: f32,
+}
+
+impl TailWeights {
+    #[inline(always)]
+    pub fn compute_deviation(self, point_tail_length: f32) -> f32 {
+        let excess_length = (point_tail_length - self.max_point_length).max(0.0);
+        self.length_weight * point_tail_length + self.excess_weight * excess_length
+    }
+}
+
+impl Projection {
+    pub fn get_axis_count(&self) -> usize {
+        self.axes.len()
+    }
+
+    pub fn has_valid_sizes(&self, dimension: usize) -> bool {
+        dimension > 0
+            && self
+                .axes
+                .has_valid_sizes(dimension.next_multiple_of(BLOCK_DIMENSION))
+    }
+
+    /// Returns the coordinates of `vector` on the axes, and the length of its tail.
+    pub fn project_vector(&self, mut vector: Vec<f32>) -> (Vec<f32>, f32) {
+        vector.resize(vector.len().next_multiple_of(BLOCK_DIMENSION), 0.0);
+        let coordinates = self
+            .axes
+            .compute_dots(0..self.axes.len(), &FineVector::new(&vector));
+        let squared_length =
+            compute_dot(&vector, &vector) - compute_dot(&coordinates, &coordinates);
+        (coordinates, squared_length.max(0.0).sqrt())
+    }
+
+    pub fn compute_tail_weights(&self, query_tail_length: f32) -> TailWeights {
+        TailWeights {
+            length_weight: self.tails.cosine_deviation * query_tail_length,
+            excess_weight: (query_tail_length - self.tails.max_query_length).max(0.0),
+            max_point_length: self.tails.max_point_length,
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! The centroid scores of the lists whose entries a search scans.
+
+use liveshard_rows::run_vectorized;
+
+use crate::Codebook;
+use crate::centroids::{ListId, ScoredList};
+use crate::codes::SIGN_CODE_VARIANCE;
+use crate::kernels::compute_dot;
+use crate::space::Query;
+
+/// The upper bound of an estimated centroid score, in standard deviations.
+const CENTROID_CONFIDENCE: f32 = 1.25;
+
+/// The value in `ProbeTable::probe_indexes` of a list without a probe.
+const NO_PROBE: u16 = u16::MAX;
+
+/// The terms that the entries of one list share.
+#[derive(Clone, Copy, Default)]
+pub struct Probe {
+    pub centroid_score: f32,
+    /// The squared distance between the query and the anchor of the list's codes.
+    pub anchor_squared_distance: f32,
+    /// The standard deviation of an entry's estimate, divided by the entry's scale.
+    pub unit_deviation: f32,
+}
+
+pub struct ProbeTable<'a> {
+    codebook: &'a Codebook,
+    query: &'a Query,
+    pub probes: Vec<Probe>,
+    /// For each list, its index in `probes`.
+    pub probe_indexes: Vec<u16>,
+    /// For each probe, whether its score is only an upper bound from the centroid's sign code.
+    estimate_flags: Vec<bool>,
+    /// Each group with the margin of its lists' estimates per unit of code scale. Empty unless
+    /// scores are estimated.
+    groups: Vec<(ScoredList, f32)>,
+    /// The score of the zero vector, for a dot product query.
+    origin_score: f32,
+    rounding_variance: f32,
+}
+
+impl<'a> ProbeTable<'a> {
+    pub fn new(codebook: &'a Codebook, query: &'a Query) -> Self {
+        Self {
+            codebook,
+            query,
+            probes: Vec::with_capacity(256),
+            probe_indexes: vec![NO_PROBE; codebook.get_list_count()],
+            estimate_flags: Vec::with_capacity(256),
+            groups: Vec::new(),
+            rounding_variance: query.get_rounding_variance(),
+            origin_score: compute_dot(&query.values, &codebook.space.origin),
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_probe(&self, list: ListId) -> Probe {
+        self.probes[usize::from(self.probe_indexes[usize::from(list)])]
+    }
+
+    /// Returns false if the list, whose score is exact, already has a probe.
+    pub fn add_probe(&mut self, list: ScoredList) -> bool {
+        let is_new = self.reserve_probe(list.list, false);
+        if is_new {
+            self.set_probe(list, 0.0);
+        }
+        is_new
+    }
+
+    #[inline(always)]
+    fn reserve_probe(&mut self, list: ListId, is_estimate: bool) -> bool {
+        let probe_index = &mut self.probe_indexes[usize::from(list)];
+        let is_new = *probe_index == NO_PROBE;
+        if is_new {
+            *probe_index = self.probes.len() as u16;
+            self.probes.push(Probe::default());
+            self.estimate_flags.push(is_estimate);
+        }
+        is_new
+    }
+
+    #[inline(always)]
+    fn set_probe(&mut self, list: ScoredList, margin: f32) {
+        let probe_index = self.probe_indexes[usize::from(list.list)];
+        self.probes[usize::from(probe_index)] = self.create_probe(
+            list.score,
+            &self.codebook.centroid_lengths[usize::from(list.list)],
+            margin,
+        );
+    }
+
+    /// Only a dot product query loads `centroid_length`.
+    #[inline(always)]
+    fn create_probe(&self, score: f32, centroid_length: &f32, margin: f32) -> Probe {
+        let query = self.query;
+        let (centroid_score, anchor_squared_distance) = if query.is_dot {
+            // Anchors differ within a list. The centroid's direction approximates them.
+            let cosine = (score - self.origin_score) / centroid_length.max(f32::MIN_POSITIVE);
+            (score, 2.0 - 2.0 * cosine.clamp(-1.0, 1.0))
+        } else {
+            (
+                score - 0.5 * query.tail_length * query.tail_length,
+                2.0 * score.abs(),
+            )
+        };
+        Probe {
+            centroid_score: centroid_score + margin,
+            anchor_squared_distance,
+            unit_deviation: (SIGN_CODE_VARIANCE * anchor_squared_distance + self.rounding_variance)
+                .sqrt(),
+        }
+    }
+
+    /// Prepares for `entry_count` primary entries of arbitrary lists, whose probes are estimated.
+    pub fn enable_estimates(&mut self, entry_count: usize) {
+        assert!(self.probes.is_empty());
+        let (table, query) = (&self.codebook.table, self.query);
+        let groups = table.score_groups(query);
+        let attach_margin = |&group| {
+            // The codes of the centroids are anchored at the centroid of their group.
+            let squared_distance = table.groups.compute_squared_distance(query, group);
+            let variance = SIGN_CODE_VARIANCE * squared_distance + query.get_rounding_variance();
+            (group, CENTROID_CONFIDENCE * variance.sqrt())
+        };
+        self.groups = groups.iter().map(attach_margin).collect();
+        // A list costs about three times as much on demand as in one pass over all lists.
+        if 3 * entry_count < self.probe_indexes.len() {
+            return;
+        }
+        let scores = table.estimate_group_members(query, &groups);
+        let mut probes = vec![Probe::default(); scores.len()];
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for &(group, unit_margin) in &self.groups {
+                    let lists = table.get_group_lists(group.list);
+                    let (scores, scales) = (
+                        &scores[lists.clone()],
+                        &table.get_code_scales()[lists.clone()],
+                    );
+                    let lengths = &self.codebook.centroid_lengths[lists.clone()];
+                    for (index, probe) in probes[lists].iter_mut().enumerate() {
+                        *probe = self.create_probe(
+                            scores[index],
+                            &lengths[index],
+                            unit_margin * scales[index],
+                        );
+                    }
+                }
+            },
+        );
+        for (list, probe_index) in self.probe_indexes[..probes.len()].iter_mut().enumerate() {
+            *probe_index = list as u16;
+        }
+        self.estimate_flags.resize(probes.len(), true);
+        self.probes = probes;
+        self.add_estimated_probes(scores.len() as ListId..self.probe_indexes.len() as ListId);
+    }
+
+    /// Whether the lists of scanned entries must be passed to `add_estimated_probes`.
+    pub fn is_estimating_on_demand(&self) -> bool {
+        !self.groups.is_empty() && self.probes.len() < self.probe_indexes.len()
+    }
+
+    /// Adds a probe for each of `lists` that has none. Requires `enable_estimates`.
+    pub fn add_estimated_probes(&mut self, lists: impl ExactSizeIterator<Item = ListId>) {
+        let table = &self.codebook.table;
+        let (mut new_lists, mut groups) = (
+            Vec::with_capacity(lists.len()),
+            Vec::with_capacity(lists.len()),
+        );
+        for list in lists {
+            match table.get_list_group(list) {
+                None => self.score_exactly([list].into_iter()),
+                Some(group) if self.reserve_probe(list, true) => {
+                    new_lists.push(list);
+                    groups.push(group);
+                }
+                Some(_) => {}
+            }
+        }
+        let offsets = table.estimate_score_offsets(self.query, &new_lists);
+        for ((list, group), offset) in new_lists.into_iter().zip(groups).zip(offsets) {
+            let (group, unit_margin) = self.groups[usize::from(group)];
+            let margin = unit_margin * table.get_code_scales()[usize::from(list)];
+            self.set_probe(
+                ScoredList {
+                    list,
+                    score: group.score + offset,
+                },
+                margin,
+            );
+        }
+    }
+
+    /// Gives each of `lists` a probe with an exact score.
+    pub fn score_exactly(&mut self, lists: impl Iterator<Item = ListId>) {
+        let mut scored_lists = Vec::new();
+        for list in lists {
+            self.reserve_probe(list, true);
+            let probe_index = self.probe_indexes[usize::from(list)];
+            if std::mem::take(&mut self.estimate_flags[usize::from(probe_index)]) {
+                scored_lists.push(ScoredList { list, score: 0.0 });
+            }
+        }
+        self.codebook
+            .table
+            .lists
+            .compute_scores(self.query, &mut scored_lists);
+        for list in scored_lists {
+            self.set_probe(list, 0.0);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Narrows the rows that a scan left in the pool, with their multi-bit codes.
+
+use liveshard_rows::{prefetch_address, prefetch_slice};
+
+use super::Candidate;
+use super::pool::{Estimate, combine_deviations};
+use super::scanner::Scanner;
+use super::sources::Sources;
+use crate::codes::{EntryTrailer, RefinementTrailer, read_trailer};
+use crate::kernels::{RecordBatch, sum_selected};
+
+impl Scanner<'_> {
+    pub fn select_candidates(mut self) -> Vec<Candidate> {
+        let mut contenders = self.pool.take_contenders();
+        if self.codebook.get_layout().get_refinement_plane_count() > 0 {
+            self.refine_estimates(&mut contenders);
+            self.pool.add_estimates(contenders);
+            contenders = self.pool.take_contenders();
+        }
+        let to_candidate = |estimate: &Estimate| Candidate {
+            shard_index: self.sources.segments[estimate.source_index as usize].shard_index,
+            row: estimate.row,
+        };
+        let mut candidates: Vec<_> = contenders.iter().map(to_candidate).collect();
+        candidates.sort_unstable();
+        candidates
+    }
+
+    /// Returns the primary entry and the refinement of each row. Each dependent load has a loop of
+    /// its own, so that the cache misses of different rows overlap.
+    fn locate_codes<'a>(
+        sources: &Sources<'a>,
+        estimates: &[Estimate],
+    ) -> Vec<(&'a [u8], &'a [u8])> {
+        let get_sections =
+            |estimate: &Estimate| &sources.segments[estimate.source_index as usize].sections;
+        for estimate in estimates {
+            get_sections(estimate).prefetch_row_words(estimate.row);
+        }
+        let find_ordinal = |estimate| {
+            let sections = get_sections(estimate);
+            let ordinal = sections.find_ordinal(estimate.row);
+            prefetch_address(&sections.primary_entries[ordinal]);
+            prefetch_slice(sections.get_refinement(ordinal));
+            (sections, ordinal)
+        };
+        let ordinals: Vec<_> = estimates.iter().map(find_ordinal).collect();
+        (ordinals.into_iter())
+            .map(|(sections, ordinal)| {
+                (
+                    sections.get_primary_entry(ordinal),
+                    sections.get_refinement(ordinal),
+                )
+            })
+            .collect()
+    }
+
+    fn refine_estimates(&mut self, estimates: &mut [Estimate]) {
+        let (layout, query) = (self.codebook.get_layout(), self.query);
+        let plane_count = 1 + layout.get_refinement_plane_count();
+        let codes = Self::locate_codes(self.sources, estimates);
+        let mut planes = RecordBatch::new(layout.get_plane_bytes(), plane_count * codes.len());
+        for &(entry, refinement) in &codes {
+            planes.push_record(entry, 0);
+            (0..plane_count - 1).for_each(|index| planes.push_record(refinement, index));
+        }
+        let mut sums = vec![0; planes.len()];
+        sum_selected(&query.levels, &planes, 0, &mut sums);
+        let lists = codes
+            .iter()
+            .map(|(entry, _)| read_trailer::<EntryTrailer>(entry).list);
+        self.probe_table.score_exactly(lists);
+
+        let rounding_deviation = query.get_rounding_variance().sqrt();
+        let rows = codes.into_iter().zip(sums.chunks(plane_count));
+        for (estimate, ((entry, refinement), sums)) in estimates.iter_mut().zip(rows) {
+            let entry: EntryTrailer = read_trailer(entry);
+            let RefinementTrailer {
+                scale,
+                bias,
+                variance,
+            } = read_trailer(refinement);
+            let code_dot = sums
+                .iter()
+                .fold(0.0, |dot, &sum| 2.0 * dot + query.to_sign_dot(sum));
+            let probe = self.probe_table.get_probe(entry.list);
+            let code_deviation = variance.sqrt() * probe.anchor_squared_distance.sqrt();
+            estimate.score = probe.centroid_score + scale * code_dot + bias;
+            estimate.deviation = combine_deviations(
+                combine_deviations(code_deviation, entry.scale * rounding_deviation),
+                query
+                    .tail_weights
+                    .compute_deviation(entry.get_tail_length()),
+            );
+        }
+    }
+}

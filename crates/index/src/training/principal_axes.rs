@@ -1,0 +1,196 @@
+//! Finds the principal axes of the sample by subspace iteration, and decides whether to use them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use liveshard_model::Distance;
+use ndarray::{Array2, Axis};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::jobs::map_chunks;
+use super::{JOB_VECTOR_COUNT, JobRunner, TrainingSet};
+use crate::kernels::{BLOCK_DIMENSION, compute_dot, compute_squared_distance, normalize_vector};
+use crate::projection::{Projection, TailStatistics};
+use crate::space::{QuantizedVectors, subtract_vectors};
+
+/// An entry of this many dimensions fills one cache line.
+const AXIS_COUNT: usize = 384;
+/// Fewer dimensions would gain too little, and more would make the training jobs too long.
+const PROJECTED_DIMENSIONS: Range<usize> = 640..8193;
+
+const ITERATION_COUNT: usize = 2;
+const FITTED_VECTOR_COUNT: usize = 8192;
+/// Tails are measured on other vectors, because those of the fitted ones are shorter.
+const TEST_VECTOR_COUNT: usize = 4096;
+const TEST_QUERY_COUNT: usize = 256;
+
+/// The deviation of a score estimate from a 1-bit code of all dimensions, relative to the variance
+/// of the vectors and multiplied by `sqrt(dimension)`. The tails may cause as much.
+const MAX_TAIL_DEVIATION: f32 = 0.45;
+
+/// Returns `None` if the vectors are better encoded in all their dimensions.
+pub async fn train_projection(
+    set: &Arc<TrainingSet>,
+    runner: &impl JobRunner,
+) -> Option<Projection> {
+    if !PROJECTED_DIMENSIONS.contains(&set.sample.params.dimension)
+        || set.training_indexes.len() < FITTED_VECTOR_COUNT + TEST_VECTOR_COUNT
+    {
+        return None;
+    }
+    let job_set = set.clone();
+    let mut axes = runner
+        .run_job(move || orthonormalize_axes(&job_set, load_directions(&job_set, 0..AXIS_COUNT)))
+        .await;
+    for _ in 0..ITERATION_COUNT {
+        let job_set = set.clone();
+        let products = map_chunks(
+            runner,
+            FITTED_VECTOR_COUNT,
+            JOB_VECTOR_COUNT,
+            move |indexes| {
+                let directions = load_directions(&job_set, indexes);
+                vec![axes.dot(&directions.t()).dot(&directions)]
+            },
+        )
+        .await;
+        let job_set = set.clone();
+        let combine_products = move || {
+            let zero = Array2::zeros(products[0].dim());
+            orthonormalize_axes(
+                &job_set,
+                products.iter().fold(zero, |sum, product| sum + product),
+            )
+        };
+        axes = runner.run_job(combine_products).await;
+    }
+    let set = set.clone();
+    runner.run_job(move || evaluate_axes(&set, &axes)).await
+}
+
+/// Centered vectors of unit length, so that an outlier has no more weight than any other.
+fn load_directions(set: &TrainingSet, indexes: Range<usize>) -> Array2<f32> {
+    let shape = (indexes.len(), set.sample.params.dimension);
+    let mut values = Vec::with_capacity(shape.0 * shape.1);
+    for index in indexes {
+        let mut direction = subtract_vectors(&set.load_vector(index), &set.sample.center);
+        normalize_vector(&mut direction);
+        values.extend(
+            direction
+                .iter()
+                .map(|&value| if value.is_finite() { value } else { 0.0 }),
+        );
+    }
+    Array2::from_shape_vec(shape, values).expect("each vector has the sample's dimension")
+}
+
+/// Gram-Schmidt orthonormalization of the rows of `axes`, which is in row-major order.
+fn orthonormalize_axes(set: &TrainingSet, mut axes: Array2<f32>) -> Array2<f32> {
+    let dimension = axes.ncols();
+    let values = axes.as_slice_mut().expect("`axes` is in row-major order");
+    // A dot product query is not centered, so the center must not be part of its tail.
+    values[..dimension].copy_from_slice(&set.sample.center);
+    let mut random = ChaCha8Rng::seed_from_u64(set.sample.seed);
+    for start in (0..values.len()).step_by(dimension) {
+        let (earlier_axes, axis) = values[..start + dimension].split_at_mut(start);
+        normalize_vector(axis);
+        // The noise completes the basis if the sample spans fewer dimensions.
+        axis.iter_mut()
+            .for_each(|value| *value += random.random_range(-1e-6..1e-6));
+        // The second pass removes the rounding errors of the first.
+        for _ in 0..2 {
+            for earlier_axis in earlier_axes.chunks_exact(dimension) {
+                let dot = compute_dot(axis, earlier_axis);
+                for (value, component) in axis.iter_mut().zip(earlier_axis) {
+                    *value -= dot * component;
+                }
+            }
+            normalize_vector(axis);
+        }
+    }
+    axes
+}
+
+struct TestVector {
+    centered_vector: Vec<f32>,
+    coordinates: Vec<f32>,
+    tail_length: f32,
+    query_tail_length: f32,
+}
+
+/// Measures the tails that `axes` leave, and returns a projection if their error is tolerable.
+fn evaluate_axes(set: &TrainingSet, axes: &Array2<f32>) -> Option<Projection> {
+    let (axis_count, dimension) = axes.dim();
+    let padded_dimension = dimension.next_multiple_of(BLOCK_DIMENSION);
+    let padding = Array2::zeros((axis_count, padded_dimension - dimension));
+    let padded_axes: Vec<f32> = ndarray::concatenate![Axis(1), *axes, padding]
+        .into_iter()
+        .collect();
+    let mut projection = Projection {
+        axes: QuantizedVectors::from_vectors(&padded_axes, padded_dimension),
+        tails: TailStatistics::default(),
+    };
+    let project_test_vector = |index| {
+        let mut vector = set.load_vector(FITTED_VECTOR_COUNT + index);
+        let centered_vector = subtract_vectors(&vector, &set.sample.center);
+        let (coordinates, tail_length) = projection.project_vector(centered_vector.clone());
+        let query_tail_length = if set.sample.params.distance == Distance::Dot {
+            normalize_vector(&mut vector);
+            projection.project_vector(vector).1
+        } else {
+            tail_length
+        };
+        TestVector {
+            centered_vector,
+            coordinates,
+            tail_length,
+            query_tail_length,
+        }
+    };
+    let vectors: Vec<_> = (0..TEST_VECTOR_COUNT).map(project_test_vector).collect();
+    let find_quantile = |fraction: f32, get_value: fn(&TestVector) -> f32| {
+        let mut values: Vec<f32> = vectors.iter().map(get_value).collect();
+        *values
+            .select_nth_unstable_by((fraction * vectors.len() as f32) as usize, f32::total_cmp)
+            .1
+    };
+    projection.tails = TailStatistics {
+        cosine_deviation: measure_cosine_deviation(&vectors)
+            .max(((dimension - axis_count) as f32).sqrt().recip()),
+        max_point_length: find_quantile(0.99, |vector| vector.tail_length),
+        max_query_length: find_quantile(0.99, |vector| vector.query_tail_length),
+    };
+    let variance_fraction = find_quantile(0.5, |vector| {
+        vector.tail_length.powi(2) / compute_dot(&vector.centered_vector, &vector.centered_vector)
+    });
+    let deviation = variance_fraction * projection.tails.cosine_deviation;
+    (deviation * (dimension as f32).sqrt() <= MAX_TAIL_DEVIATION).then_some(projection)
+}
+
+/// Pairs some of `vectors` with their nearest neighbors other than copies.
+fn measure_cosine_deviation(vectors: &[TestVector]) -> f32 {
+    let compute_squared_cosine = |query: &TestVector| {
+        let (_, neighbor) = vectors
+            .iter()
+            .map(|other| {
+                (
+                    compute_squared_distance(&query.coordinates, &other.coordinates),
+                    other,
+                )
+            })
+            .filter(|&(squared_distance, _)| squared_distance > 0.0)
+            .min_by(|left, right| left.0.total_cmp(&right.0))?;
+        let tail_dot = compute_dot(&query.centered_vector, &neighbor.centered_vector)
+            - compute_dot(&query.coordinates, &neighbor.coordinates);
+        Some(
+            (tail_dot / (query.tail_length * neighbor.tail_length))
+                .powi(2)
+                .min(1.0),
+        )
+    };
+    let squared_cosines = vectors[..TEST_QUERY_COUNT]
+        .iter()
+        .filter_map(compute_squared_cosine);
+    (squared_cosines.sum::<f32>() / TEST_QUERY_COUNT as f32).sqrt()
+}

@@ -1,0 +1,60 @@
+//! Helpers for loops that the compiler vectorizes.
+
+/// Compiles `function` for AVX2 and the bit manipulation instructions too, and calls that version
+/// if the CPU has them. It affects only inlined code, so `function` needs `#[inline(always)]`.
+#[inline(always)]
+pub fn run_vectorized<T>(function: impl FnOnce() -> T) -> T {
+    #[cfg(target_arch = "x86_64")]
+    {
+        use std::arch::is_x86_feature_detected as has_feature;
+
+        #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+        fn run_avx2<T>(function: impl FnOnce() -> T) -> T {
+            function()
+        }
+        if has_feature!("avx2")
+            && has_feature!("bmi1")
+            && has_feature!("bmi2")
+            && has_feature!("popcnt")
+        {
+            // SAFETY: the CPU has all features that `run_avx2` enables.
+            return unsafe { run_avx2(function) };
+        }
+    }
+    function()
+}
+
+/// Appends `create_value(0..count)`, and may call it with up to 8 further indexes. Writing whole
+/// blocks avoids a mispredicted loop exit for each short sequence.
+#[inline(always)]
+pub fn extend_in_blocks<T: Copy>(
+    values: &mut Vec<T>,
+    count: usize,
+    create_value: impl Fn(usize) -> T,
+) {
+    const BLOCK_LEN: usize = 8;
+    values.reserve(count + BLOCK_LEN);
+    let (blocks, _) = values.spare_capacity_mut().as_chunks_mut::<BLOCK_LEN>();
+    let mut start = 0;
+    for block in &mut blocks[..count.div_ceil(BLOCK_LEN)] {
+        for (offset, slot) in block.iter_mut().enumerate() {
+            slot.write(create_value(start + offset));
+        }
+        // `black_box` keeps the compiler from unrolling this loop, which mostly has one iteration.
+        start = std::hint::black_box(start + BLOCK_LEN);
+    }
+    // SAFETY: the loop initialized at least `count` slots of the spare capacity.
+    unsafe { values.set_len(values.len() + count) };
+}
+
+/// Like `Vec::retain` without a branch on `is_retained`, so that its cache misses overlap.
+#[inline(always)]
+pub fn retain_branchless<T: Copy>(values: &mut Vec<T>, mut is_retained: impl FnMut(T) -> bool) {
+    let (slots, mut len) = (&mut values[..], 0);
+    for index in 0..slots.len() {
+        let value = slots[index];
+        slots[len] = value;
+        len += usize::from(is_retained(value));
+    }
+    values.truncate(len);
+}
