@@ -1,6 +1,7 @@
-//! The first exchange on every connection.
+//! The first exchange on every connection. Its encoding is the same in all protocol versions, so
+//! that any two releases either agree on a version or name their mismatch.
 
-use std::{io, time::Duration};
+use std::{io, ops::RangeInclusive, time::Duration};
 
 use liveshard_model::{ClusterId, NodeId};
 use liveshard_runtime::Connection;
@@ -12,7 +13,9 @@ use tokio::{
 
 use crate::{TrafficClass, frame::encode_frame, transport::Shared};
 
-const PROTOCOL_VERSION: u32 = 1;
+/// A connection uses the highest version that both sides support. For rolling upgrades, the range of
+/// a release must include the highest version of the previous release.
+const PROTOCOL_VERSIONS: RangeInclusive<u32> = 1..=1;
 const MAX_HANDSHAKE_BYTES: u32 = 4096;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const MISMATCH_WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -71,7 +74,7 @@ pub(crate) async fn write_handshake(
     connection: &mut Box<dyn Connection>,
     content: &impl Serialize,
 ) -> io::Result<()> {
-    let frame = encode_frame(&(PROTOCOL_VERSION, content)).map_err(io::Error::other)?;
+    let frame = encode_frame(&(PROTOCOL_VERSIONS, content)).map_err(io::Error::other)?;
     connection.write_all(&frame).await?;
     connection.flush().await
 }
@@ -93,10 +96,13 @@ pub(crate) async fn read_handshake<T: DeserializeOwned>(
     }
     let mut content = vec![0; byte_count as usize];
     connection.read_exact(&mut content).await?;
-    let (version, body) = postcard::take_from_bytes::<u32>(&content).map_err(io::Error::other)?;
-    if version != PROTOCOL_VERSION {
+    let (versions, body): (RangeInclusive<u32>, _) =
+        postcard::take_from_bytes(&content).map_err(io::Error::other)?;
+    if versions.start().max(PROTOCOL_VERSIONS.start()) > versions.end().min(PROTOCOL_VERSIONS.end())
+    {
         return Err(create_error(format!(
-            "expected peer protocol version {PROTOCOL_VERSION}, received {version}"
+            "this node supports the peer protocol versions {PROTOCOL_VERSIONS:?} and the other side \
+             {versions:?}; upgrade a cluster by one release at a time"
         )));
     }
     postcard::from_bytes(body).map_err(io::Error::other)

@@ -1,0 +1,72 @@
+//! Handshakes with a peer of another release, whose frames are written out byte by byte.
+
+use liveshard_runtime::Connection;
+use liveshard_simulator::run_simulation;
+use liveshard_transport::{Rpc, RpcError, TrafficClass, Transport};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+const JOIN_HELLO: u8 = 1;
+const ACCEPTING_REPLY: u8 = 0;
+
+#[derive(Serialize, Deserialize)]
+struct Ping;
+
+impl Rpc for Ping {
+    const NAME: &'static str = "test.ping";
+    const CLASS: TrafficClass = TrafficClass::Control;
+    type Response = ();
+}
+
+/// `content` is the lowest version, the highest version and the body. Returns the received frame.
+async fn exchange_frames(connection: &mut Box<dyn Connection>, content: [u8; 3]) -> Vec<u8> {
+    connection.write_u32(content.len() as u32).await.unwrap();
+    connection.write_all(&content).await.unwrap();
+    let mut frame = vec![0; connection.read_u32().await.unwrap() as usize];
+    connection.read_exact(&mut frame).await.unwrap();
+    frame
+}
+
+#[test]
+fn caller_is_accepted_only_with_a_common_version() {
+    run_simulation(0, async |simulation| {
+        let callee_runtime = simulation.add_node("b").get_runtime();
+        let _callee = Transport::start(callee_runtime, "b:1").await.unwrap();
+        let runtime = simulation.add_node("a").get_runtime();
+        let send_hello = async |min_version, max_version| {
+            let mut connection = runtime.get_network().connect("b:1").await.unwrap();
+            let frame =
+                exchange_frames(&mut connection, [min_version, max_version, JOIN_HELLO]).await;
+            assert_eq!(frame[..2], [1, 1]);
+            postcard::from_bytes::<Result<(), String>>(&frame[2..]).unwrap()
+        };
+        for (min_version, max_version) in [(1, 1), (0, 1), (1, 2)] {
+            assert_eq!(send_hello(min_version, max_version).await, Ok(()));
+        }
+        for (min_version, max_version) in [(0, 0), (2, 3)] {
+            let reason = send_hello(min_version, max_version).await.unwrap_err();
+            let expected_text = format!("1..=1 and the other side {min_version}..={max_version}");
+            assert!(reason.contains(&expected_text), "{reason}");
+        }
+    });
+}
+
+#[test]
+fn caller_names_the_versions_of_a_newer_callee() {
+    run_simulation(0, async |simulation| {
+        let caller_runtime = simulation.add_node("a").get_runtime();
+        let caller = Transport::start(caller_runtime, "a:1").await.unwrap();
+        let runtime = simulation.add_node("b").get_runtime();
+        let mut listener = runtime.get_network().listen("b:1").await.unwrap();
+        let send_reply = async {
+            let mut connection = listener.accept().await.unwrap();
+            exchange_frames(&mut connection, [2, 3, ACCEPTING_REPLY]).await;
+            connection
+        };
+        let (result, _connection) = tokio::join!(caller.call_address("b:1", &Ping), send_reply);
+        assert!(
+            matches!(&result, Err(RpcError::Protocol(reason)) if reason.contains("1..=1 and the other side 2..=3")),
+            "{result:?}"
+        );
+    });
+}
