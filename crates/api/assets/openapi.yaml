@@ -83,6 +83,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/CollectionName"
         - $ref: "#/components/parameters/Full"
+        - $ref: "#/components/parameters/DryRun"
         - $ref: "#/components/parameters/Wait"
       responses:
         "200": { $ref: "#/components/responses/Backup" }
@@ -423,7 +424,7 @@ components:
     Backup:
       type: object
       required: [name, collection_name, creation_time, status, shard_number, points_count,
-        size_bytes, uploaded_bytes]
+        size_bytes, uploaded_bytes, remaining_bytes]
       properties:
         name: { type: string }
         collection_name: { type: string }
@@ -433,6 +434,7 @@ components:
         points_count: { type: integer }
         size_bytes: { type: integer }
         uploaded_bytes: { type: integer }
+        remaining_bytes: { type: integer }
     Verification:
       type: object
       required: [valid, errors]

@@ -7,15 +7,19 @@
 
 mod archive;
 mod index;
+mod plan;
 mod protocol;
+mod reader;
 mod repository;
 mod store;
 
 pub use archive::{ArchiveReader, compute_checksum, stream_archive};
 pub use index::{SnapshotFile, SnapshotIndex, list_files};
+pub use plan::BackupPlan;
 pub use protocol::get_directory;
-pub use repository::{Repository, SnapshotReader};
-pub use store::{BackupPlan, BackupStore};
+pub use reader::SnapshotReader;
+pub use repository::Repository;
+pub use store::BackupStore;
 
 #[derive(Clone, Debug, Default)]
 pub struct BackupOptions {

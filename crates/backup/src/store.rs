@@ -11,29 +11,18 @@
 //! either the backup sees the tombstone, or the deletion sees the plan. A file that no plan needs
 //! is never needed again, which makes a delayed removal harmless. See `journal/backup-store.md`.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    future::ready,
-    sync::Arc,
-};
+use std::{collections::BTreeSet, future::ready, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use liveshard_model::{BackupInfo, ClusterId, ContentHash, Error, NodeId, Result, ShardId};
-use liveshard_runtime::FileFormat;
-use liveshard_shard_map::{FileLocation, SnapshotContents};
+use liveshard_model::{BackupInfo, ClusterId, ContentHash, Error, Result};
 use liveshard_storage::FileDescriptor;
 use liveshard_transfer::ChunkSource;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, path::Path};
-use serde::{Deserialize, Serialize};
 
-use crate::SnapshotIndex;
+use crate::plan::{BackupPlan, PLAN_FORMAT};
 
-const PLAN_FORMAT: FileFormat = FileFormat {
-    magic: *b"LSBACKUP",
-    version: 1,
-};
 const PLANS_PREFIX: &str = "plans";
 const FILES_PREFIX: &str = "files";
 const COMPLETED_PREFIX: &str = "completed";
@@ -43,49 +32,6 @@ const DELETED_PREFIX: &str = "deleted";
 const PART_BYTES: usize = 8 << 20;
 const PARALLEL_REQUEST_COUNT: usize = 16;
 const MAX_SCAN_ATTEMPT_COUNT: u32 = 10;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BackupPlan {
-    pub name: String,
-    pub index: SnapshotIndex,
-    pub point_count: u64,
-    /// The node that uploads each shard.
-    pub holder_ids: BTreeMap<ShardId, NodeId>,
-    /// For each file, its size in bytes and the name of the backup that uploads it.
-    pub files: BTreeMap<ContentHash, (u64, String)>,
-}
-
-impl BackupPlan {
-    pub fn is_uploader(&self, hash: ContentHash) -> bool {
-        self.files[&hash].1 == self.name
-    }
-
-    pub fn to_contents(&self) -> SnapshotContents {
-        SnapshotContents {
-            index: self.index.to_bytes(),
-            location: FileLocation::Backup {
-                name: self.name.clone(),
-            },
-        }
-    }
-
-    pub fn to_info(&self, is_complete: bool) -> BackupInfo {
-        let uploaded_files = self
-            .files
-            .values()
-            .filter(|(_, uploader)| *uploader == self.name);
-        BackupInfo {
-            name: self.name.clone(),
-            collection_name: self.index.collection_name.clone(),
-            creation_time: self.index.creation_time,
-            is_complete,
-            shard_count: self.index.config.shard_count,
-            point_count: self.point_count,
-            size_bytes: self.files.values().map(|(size_bytes, _)| size_bytes).sum(),
-            uploaded_bytes: uploaded_files.map(|(size_bytes, _)| size_bytes).sum(),
-        }
-    }
-}
 
 /// Several clusters may share one store. Clones are cheap.
 #[derive(Clone, Debug)]
@@ -120,13 +66,21 @@ impl BackupStore {
         Ok(object.into_stream().map_err(convert_error).boxed())
     }
 
-    /// Omits a backup whose plan is corrupt.
+    /// Omits a backup whose plan cannot be decoded.
     pub async fn list_backups(&self) -> Result<Vec<BackupInfo>> {
-        let plans = self.list_valid_plans().await?;
-        Ok(plans
-            .iter()
-            .map(|(plan, is_complete)| plan.to_info(*is_complete))
-            .collect())
+        let mut backups = Vec::new();
+        for (plan, is_complete) in self.list_valid_plans().await? {
+            let mut info = plan.to_info(is_complete);
+            if !is_complete {
+                let prefix = Path::from_iter([FILES_PREFIX, &plan.name]);
+                let mut objects = self.objects.list(Some(&prefix));
+                while let Some(object) = objects.try_next().await.map_err(convert_error)? {
+                    info.remaining_bytes = info.remaining_bytes.saturating_sub(object.size);
+                }
+            }
+            backups.push(info);
+        }
+        Ok(backups)
     }
 
     /// Returns the latest complete backup of a collection. If `cluster_id` has made none, that of
@@ -159,7 +113,29 @@ impl BackupStore {
         self.read_plan(name).await
     }
 
-    /// Fills `plan.files` with `files`, sharing those that `parent` has, and stores the plan.
+    /// Fills `plan.files` with `files`, sharing those that `parent` has. Writes nothing.
+    pub async fn assign_files(
+        &self,
+        plan: &mut BackupPlan,
+        files: Vec<FileDescriptor>,
+        parent: Option<&BackupPlan>,
+    ) -> Result<()> {
+        let name = &plan.name;
+        let entries = stream::iter(files).map(|file| async move {
+            let uploader = match parent.and_then(|parent| parent.files.get(&file.hash)) {
+                Some((_, uploader)) if self.has_file(uploader, &file).await? => uploader,
+                _ => name,
+            };
+            Ok::<_, Error>((file.hash, (file.size_bytes, uploader.clone())))
+        });
+        plan.files = entries
+            .buffered(PARALLEL_REQUEST_COUNT)
+            .try_collect()
+            .await?;
+        Ok(())
+    }
+
+    /// Like `assign_files`, and stores the plan.
     pub async fn begin_backup(
         &self,
         plan: &mut BackupPlan,
@@ -272,19 +248,8 @@ impl BackupStore {
         files: Vec<FileDescriptor>,
         parent: Option<&BackupPlan>,
     ) -> Result<()> {
-        let name = &plan.name;
-        let entries = stream::iter(files).map(|file| async move {
-            let uploader = match parent.and_then(|parent| parent.files.get(&file.hash)) {
-                Some((_, uploader)) if self.has_file(uploader, &file).await? => uploader,
-                _ => name,
-            };
-            Ok::<_, Error>((file.hash, (file.size_bytes, uploader.clone())))
-        });
-        plan.files = entries
-            .buffered(PARALLEL_REQUEST_COUNT)
-            .try_collect()
-            .await?;
-        self.write_object(PLANS_PREFIX, name, PLAN_FORMAT.encode_value(plan))
+        self.assign_files(plan, files, parent).await?;
+        self.write_object(PLANS_PREFIX, &plan.name, PLAN_FORMAT.encode_value(plan))
             .await
     }
 
@@ -354,7 +319,9 @@ impl BackupStore {
         };
         let plan = PLAN_FORMAT.decode_value(&read.await.map_err(convert_error)?);
         plan.map_err(|error| {
-            Error::Internal(format!("The plan of backup `{name}` is corrupt: {error}"))
+            Error::Internal(format!(
+                "Cannot decode the plan of backup `{name}`: {error}"
+            ))
         })
     }
 

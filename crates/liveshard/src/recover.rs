@@ -4,7 +4,7 @@ use anyhow::Result;
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::rest_client::ClientOptions;
+use crate::{rest_client::ClientOptions, terminal::OutputOptions};
 
 #[derive(clap::Args)]
 pub struct RecoverOptions {
@@ -14,6 +14,8 @@ pub struct RecoverOptions {
     #[arg(long, global = true)]
     accept_data_loss: bool,
     #[command(flatten)]
+    output: OutputOptions,
+    #[command(flatten, next_help_heading = "Connection")]
     client: ClientOptions,
 }
 
@@ -42,12 +44,12 @@ pub fn run_recovery(options: RecoverOptions) -> Result<()> {
         };
         let query_pairs = [("accept_data_loss", options.accept_data_loss.to_string())];
         let request = client.build_request(Method::POST, path_segments, &query_pairs)?;
-        let outcome = client.send_request(request).await?;
-        match &outcome["source_peer_id"] {
-            Value::Null => println!("Recreated the shard empty."),
-            peer_id => println!("Recovered from peer {peer_id}."),
-        }
-        println!("Removed peers: {}", outcome["removed_peer_ids"]);
-        Ok(())
+        let outcome: Value = client.send_request(request).await?;
+        let source = match &outcome["source_peer_id"] {
+            Value::Null => "Recreated the shard empty.".to_owned(),
+            peer_id => format!("Recovered from peer {peer_id}."),
+        };
+        let text = format!("{source}\nRemoved peers: {}", outcome["removed_peer_ids"]);
+        options.output.print_result(&outcome, text)
     })
 }

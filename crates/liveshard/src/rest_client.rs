@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use reqwest::{
     Certificate, Client, Method, RequestBuilder, StatusCode, Url, header::AUTHORIZATION,
 };
+use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
 use tokio::time::sleep;
 
@@ -41,10 +42,7 @@ pub struct ClientOptions {
 impl ClientOptions {
     pub fn run_command(self, command: impl AsyncFnOnce(RestClient) -> Result<()>) -> Result<()> {
         let client = RestClient::new(self.url, self.api_key, self.ca_cert)?;
-        let executor = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()?;
-        executor.block_on(command(client))
+        tokio::runtime::Runtime::new()?.block_on(command(client))
     }
 }
 
@@ -100,14 +98,13 @@ impl RestClient {
     }
 
     /// Returns the `result` field of the response, or fails with the server's error message.
-    pub async fn send_request(&self, request: RequestBuilder) -> Result<Value> {
+    pub async fn send_request<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
         let describe_failure = || format!("no response from {}", self.get_origin());
         let response = request.send().await.with_context(describe_failure)?;
         let status = response.status();
         let content = response.bytes().await.with_context(describe_failure)?;
-        let body = serde_json::from_slice::<Value>(&content);
         if !status.is_success() {
-            let body = body.unwrap_or_default();
+            let body: Value = serde_json::from_slice(&content).unwrap_or_default();
             let message = escape_text(
                 body["status"]["error"]
                     .as_str()
@@ -115,19 +112,16 @@ impl RestClient {
             );
             return Err(ServerError { status, message }.into());
         }
-        (body
-            .ok()
-            .and_then(|mut body| Some(body.get_mut("result")?.take())))
-        .with_context(|| {
-            format!(
-                "{} answered {status} without a JSON `result`",
-                self.get_origin()
-            )
-        })
+        let Envelope { result } = serde_json::from_slice(&content)
+            .with_context(|| format!("cannot parse the response of {}", self.get_origin()))?;
+        Ok(result)
     }
 
     /// Like `send_request`, but retries after a connection error or a temporary refusal.
-    pub async fn send_idempotent_request(&self, request: RequestBuilder) -> Result<Value> {
+    pub async fn send_idempotent_request<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+    ) -> Result<T> {
         for retry_index in 0..MAX_RETRY_COUNT {
             let attempt = request.try_clone().context("cannot build the request")?;
             match self.send_request(attempt).await {
@@ -140,17 +134,22 @@ impl RestClient {
         self.send_request(request).await
     }
 
-    pub async fn fetch_resource(&self, path_segments: &[&str]) -> Result<Value> {
+    pub async fn fetch_resource<T: DeserializeOwned>(&self, path_segments: &[&str]) -> Result<T> {
         self.send_idempotent_request(self.build_request(Method::GET, path_segments, &[])?)
             .await
     }
 
     pub async fn has_collection(&self, name: &str) -> Result<bool> {
-        Ok(self
+        let result: Value = self
             .fetch_resource(&["collections", name, "exists"])
-            .await?["exists"]
-            == true)
+            .await?;
+        Ok(result["exists"] == true)
     }
+}
+
+#[derive(Deserialize)]
+struct Envelope<T> {
+    result: T,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -67,6 +67,8 @@ pub struct BackupInfo {
     pub size_bytes: u64,
     /// The part of `size_bytes` that the backup does not share with an earlier one.
     pub uploaded_bytes: u64,
+    /// The part of `uploaded_bytes` that is not in the store yet.
+    pub remaining_bytes: u64,
 }
 
 pub enum RestoreInput {
@@ -151,6 +153,8 @@ pub trait SnapshotService {
         is_full: bool,
         is_asynchronous: bool,
     ) -> Result<BackupInfo>;
+    /// Describes the backup that `create_backup` would begin, and writes nothing to the store.
+    async fn preview_backup(&self, collection_name: &str, is_full: bool) -> Result<BackupInfo>;
     /// Returns all backups in the store, oldest first, whichever cluster made them.
     async fn list_backups(&self) -> Result<Vec<BackupInfo>>;
     /// Reads the whole backup, and returns one message per missing or corrupt file.

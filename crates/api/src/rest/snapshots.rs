@@ -166,6 +166,7 @@ fn encode_backup(info: BackupInfo) -> Value {
         "points_count": info.point_count,
         "size_bytes": info.size_bytes,
         "uploaded_bytes": info.uploaded_bytes,
+        "remaining_bytes": info.remaining_bytes,
     })
 }
 
@@ -297,10 +298,13 @@ async fn restore_snapshot(
 
 async fn create_backup(call: Call) -> Result<Value> {
     let (name, is_full) = (call.get_collection_name(), call.parse_flag("full")?);
-    call.service
-        .create_backup(name, is_full, is_asynchronous(&call)?)
-        .await
-        .map(encode_backup)
+    let request = match call.parse_flag("dry_run")? {
+        true => call.service.preview_backup(name, is_full),
+        false => call
+            .service
+            .create_backup(name, is_full, is_asynchronous(&call)?),
+    };
+    request.await.map(encode_backup)
 }
 
 async fn list_backups(call: Call) -> Result<Value> {

@@ -33,6 +33,7 @@ reject_calls! {
     list_restores() -> Vec<RestoreInfo>;
     abort_restore(RestoreId) -> ();
     create_backup(&str, bool, bool) -> BackupInfo;
+    preview_backup(&str, bool) -> BackupInfo;
     list_backups() -> Vec<BackupInfo>;
     verify_backup(&str) -> Vec<String>;
     delete_backup(&str) -> ();

@@ -4,8 +4,9 @@ use std::{collections::BTreeMap, num::NonZeroUsize};
 
 use anyhow::{Context, Result, ensure};
 use reqwest::Method;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json, value::to_raw_value};
+use serde_untagged::UntaggedEnumVisitor;
 use uuid::Uuid;
 
 use crate::rest_client::RestClient;
@@ -21,11 +22,21 @@ pub enum PointId {
     Uuid(Uuid),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 #[serde(untagged)]
 pub enum Vectors {
     Unnamed(Vec<f32>),
     Named(BTreeMap<String, Vec<f32>>),
+}
+
+/// The derived implementation would buffer every component, and parse it as `f64`.
+impl<'de> Deserialize<'de> for Vectors {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        UntaggedEnumVisitor::new()
+            .seq(|components| components.deserialize().map(Self::Unnamed))
+            .map(|vectors| vectors.deserialize().map(Self::Named))
+            .deserialize(deserializer)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,29 +94,49 @@ impl RemoteCollection {
         let request = self
             .client
             .build_request(Method::PUT, &["collections", &self.name], &[])?;
-        self.client.send_request(request.json(body)).await.map(drop)
+        self.client
+            .send_request::<Value>(request.json(body))
+            .await
+            .map(drop)
     }
 
     /// Creates or replaces a payload index, or deletes it if `schema` is `None`.
     pub async fn set_index(&self, field_name: &str, schema: Option<&Value>) -> Result<()> {
         let body = json!({"field_name": field_name, "field_schema": schema});
         match schema {
-            Some(_) => self.send_request(Method::PUT, &["index"], &body).await?,
+            Some(_) => self.send_update(Method::PUT, &["index"], &body).await,
             None => {
-                self.send_request(Method::DELETE, &["index", field_name], &())
-                    .await?
+                self.send_update(Method::DELETE, &["index", field_name], &())
+                    .await
             }
-        };
-        Ok(())
+        }
     }
 
     pub async fn count_points(&self) -> Result<u64> {
-        let result = self
+        let result: Value = self
             .send_request(Method::POST, &["points", "count"], &json!({"exact": true}))
             .await?;
         result["count"]
             .as_u64()
             .context("the response lacks `count`")
+    }
+
+    /// Returns the `next_page_offset` of `scroll_points`, without reading vectors or payloads.
+    pub async fn find_next_offset(
+        &self,
+        offset: Option<PointId>,
+        limit: NonZeroUsize,
+    ) -> Result<Option<PointId>> {
+        let body = json!({"offset": offset, "limit": limit, "with_payload": false});
+        let page: Value = self
+            .send_request(Method::POST, &["points", "scroll"], &body)
+            .await?;
+        let next_offset = Option::deserialize(&page["next_page_offset"])?;
+        ensure!(
+            next_offset.is_none() || next_offset > offset,
+            "the scroll from offset {offset:?} continues at {next_offset:?}, expected a higher id"
+        );
+        Ok(next_offset)
     }
 
     pub async fn scroll_points(
@@ -115,10 +146,9 @@ impl RemoteCollection {
     ) -> Result<Page> {
         let body =
             json!({"offset": offset, "limit": limit, "with_payload": true, "with_vector": true});
-        let page: Page = serde_json::from_value(
-            self.send_request(Method::POST, &["points", "scroll"], &body)
-                .await?,
-        )?;
+        let page: Page = self
+            .send_request(Method::POST, &["points", "scroll"], &body)
+            .await?;
         // A pass deletes the ids that a range of the source lacks, so it depends on this order.
         let ids = page
             .points
@@ -133,9 +163,8 @@ impl RemoteCollection {
     }
 
     pub async fn delete_points(&self, ids: &[PointId]) -> Result<()> {
-        self.send_request(Method::POST, &["points", "delete"], &json!({"points": ids}))
+        self.send_update(Method::POST, &["points", "delete"], &json!({"points": ids}))
             .await
-            .map(drop)
     }
 
     pub async fn upsert_points(&self, points: impl Iterator<Item = &Point>) -> Result<()> {
@@ -149,7 +178,7 @@ impl RemoteCollection {
             });
             let batch;
             (batch, remaining_points) = remaining_points.split_at(fitting_points.count().max(1));
-            self.send_request(
+            self.send_update(
                 Method::PUT,
                 &["points"],
                 &BTreeMap::from([("points", batch)]),
@@ -159,12 +188,23 @@ impl RemoteCollection {
         Ok(())
     }
 
-    async fn send_request(
+    async fn send_update(
         &self,
         method: Method,
         subpath: &[&str],
         body: &impl Serialize,
-    ) -> Result<Value> {
+    ) -> Result<()> {
+        self.send_request::<Value>(method, subpath, body)
+            .await
+            .map(drop)
+    }
+
+    async fn send_request<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        subpath: &[&str],
+        body: &impl Serialize,
+    ) -> Result<T> {
         let path_segments = [&["collections", self.name.as_str()], subpath].concat();
         let request = self.client.build_request(method, &path_segments, &[])?;
         self.client

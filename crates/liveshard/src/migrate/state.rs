@@ -1,4 +1,4 @@
-//! The position and the counts of a pass, and the file from which it resumes.
+//! The file from which an interrupted pass resumes.
 
 use std::{
     io::{ErrorKind, Write},
@@ -7,12 +7,16 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tempfile::NamedTempFile;
 
-use super::collection::PointId;
+use super::{collection::PointId, summary::Summary};
+
+const FORMAT_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
 pub struct PassState {
+    format_version: u32,
     source: String,
     target: String,
     /// The pass has written its differences for all lower ids.
@@ -23,11 +27,22 @@ pub struct PassState {
 impl PassState {
     pub fn new(source: String, target: String) -> Self {
         Self {
+            format_version: FORMAT_VERSION,
             source,
             target,
             next_offset: None,
             summary: Summary::default(),
         }
+    }
+
+    fn from_json(content: &[u8]) -> Result<Self> {
+        let state: Value = serde_json::from_slice(content)?;
+        let version = &state["format_version"];
+        ensure!(
+            *version == FORMAT_VERSION,
+            "format version is {version}, expected {FORMAT_VERSION}"
+        );
+        Ok(Self::deserialize(state)?)
     }
 
     /// Fails if the file belongs to another pair of collections.
@@ -36,8 +51,8 @@ impl PassState {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             result => result.with_context(|| format!("cannot read --state-file {path:?}"))?,
         };
-        let state: Self = serde_json::from_slice(&content)
-            .with_context(|| format!("invalid --state-file {path:?}"))?;
+        let state =
+            Self::from_json(&content).with_context(|| format!("invalid --state-file {path:?}"))?;
         ensure!(
             (&state.source, &state.target) == (&self.source, &self.target),
             "{path:?} records an unfinished pass from {:?} to {:?}; delete it, or choose another --state-file",
@@ -56,52 +71,5 @@ impl PassState {
             Ok(())
         };
         replace_file().with_context(|| format!("cannot write --state-file {path:?}"))
-    }
-}
-
-/// What a pass found in the target, and the sizes of both sides at its end.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Summary {
-    pub equal_point_count: u64,
-    pub missing_point_count: u64,
-    pub changed_point_count: u64,
-    /// The points that the source lacks.
-    pub extra_point_count: u64,
-    pub changed_index_count: u64,
-    pub source_point_count: u64,
-    pub target_point_count: u64,
-}
-
-impl Summary {
-    pub fn count_compared_points(&self) -> u64 {
-        self.equal_point_count + self.missing_point_count + self.changed_point_count
-    }
-
-    pub fn has_differences(&self) -> bool {
-        self.missing_point_count + self.changed_point_count + self.extra_point_count > 0
-            || self.changed_index_count > 0
-            || self.source_point_count != self.target_point_count
-    }
-
-    pub fn format_report(&self, is_verification: bool) -> String {
-        let conclusion = match (self.has_differences(), is_verification) {
-            (false, _) => "The collections are equal.",
-            (true, true) => "Nothing was changed.",
-            (true, false) => {
-                "The differences were copied. To copy later changes, run a pass with --update."
-            }
-        };
-        format!(
-            "Points in the target: {} equal, {} missing, {} changed, {} extra\n\
-             Payload indexes that differed: {}\n\
-             Points now: {} in the source, {} in the target\n{conclusion}",
-            self.equal_point_count,
-            self.missing_point_count,
-            self.changed_point_count,
-            self.extra_point_count,
-            self.changed_index_count,
-            self.source_point_count,
-            self.target_point_count,
-        )
     }
 }

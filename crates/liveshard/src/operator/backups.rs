@@ -1,22 +1,21 @@
-//! `liveshard backup` and `liveshard restore`.
+//! `liveshard backup`.
 
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use itertools::Itertools;
 use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, from_value, json};
+use serde_json::Value;
 
-use super::{
-    Session,
-    transfers::{MoveOptions, POLL_INTERVAL},
-};
+use super::{Session, transfers::POLL_INTERVAL};
 use crate::terminal::{Progress, Unit, escape_text, format_bytes, format_table};
 
 /// For a request that reads or writes a whole backup.
 const BACKUP_TIMEOUT: Duration = Duration::from_hours(24);
+/// Each poll reads the plan of every backup in the store.
+const UPLOAD_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct BackupArguments {
@@ -32,6 +31,9 @@ enum Action {
         /// Upload all files, even those that the previous backup has
         #[arg(long)]
         full: bool,
+        /// Show how much would be uploaded, and upload nothing
+        #[arg(long)]
+        dry_run: bool,
     },
     /// List the backups in the store
     List,
@@ -41,53 +43,33 @@ enum Action {
     Delete { backup: String },
 }
 
-#[derive(clap::Args)]
-pub struct RestoreArguments {
-    /// A name from `liveshard backup list`
-    backup: String,
-    /// The collection to restore into
-    collection: String,
-    /// Replication factor of a new collection [default: that of the backup]
-    #[arg(long, value_name = "COUNT")]
-    replication_factor: Option<u32>,
-    #[command(flatten)]
-    options: MoveOptions,
-}
-
 #[derive(Serialize, Deserialize)]
-struct Backup {
-    name: String,
+pub(super) struct Backup {
+    pub name: String,
     collection_name: String,
     creation_time: String,
-    status: String,
-    shard_number: u32,
+    pub status: String,
+    pub shard_number: u32,
     points_count: u64,
     size_bytes: u64,
     uploaded_bytes: u64,
+    remaining_bytes: u64,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Restore {
-    id: u64,
-    status: String,
-    error: Option<String>,
-    staged_bytes: u64,
-    total_bytes: u64,
+impl Backup {
+    fn get_stored_bytes(&self) -> u64 {
+        self.uploaded_bytes - self.remaining_bytes
+    }
 }
 
 pub(super) async fn manage_backups(session: &Session, arguments: BackupArguments) -> Result<()> {
     let Session { client, output } = session;
     match arguments.action {
-        Action::Create { collection, full } => {
-            let request = client.build_request(
-                Method::POST,
-                &["collections", &collection, "backups"],
-                &[("full", full.to_string())],
-            )?;
-            let backup: Backup =
-                from_value(send_long_request(session, request, "Uploading").await?)?;
-            output.print_result(&backup, format_backups([&backup]))
-        }
+        Action::Create {
+            collection,
+            full,
+            dry_run,
+        } => create_backup(session, &collection, full, dry_run).await,
         Action::List => {
             let backups = fetch_backups(session).await?;
             output.print_result(&backups, format_backups(&backups))
@@ -117,10 +99,66 @@ pub(super) async fn manage_backups(session: &Session, arguments: BackupArguments
     }
 }
 
-async fn fetch_backups(session: &Session) -> Result<Vec<Backup>> {
-    Ok(from_value(
-        session.client.fetch_resource(&["backups"]).await?,
-    )?)
+async fn create_backup(
+    session: &Session,
+    collection: &str,
+    is_full: bool,
+    is_dry_run: bool,
+) -> Result<()> {
+    let Session { client, output } = session;
+    let request = client.build_request(
+        Method::POST,
+        &["collections", collection, "backups"],
+        &[
+            ("full", is_full.to_string()),
+            ("dry_run", is_dry_run.to_string()),
+        ],
+    )?;
+    let earlier_backups = fetch_backups(session).await?;
+    // With `wait=false`, the cause of a failed upload would appear only in the server's log.
+    let backup: Backup = tokio::select! {
+        result = client.send_request(request.timeout(BACKUP_TIMEOUT)) => result?,
+        never = watch_upload(session, collection, &earlier_backups) => match never {},
+    };
+    let text = match is_dry_run {
+        true => format!(
+            "Would upload {} of {}, for {} points.",
+            format_bytes(backup.uploaded_bytes),
+            format_bytes(backup.size_bytes),
+            backup.points_count
+        ),
+        false => format_backups([&backup]),
+    };
+    output.print_result(&backup, text)
+}
+
+/// Shows the progress of the oldest backup that is not in `earlier_backups`. It prefers one of
+/// `collection`, which may be an alias.
+async fn watch_upload(
+    session: &Session,
+    collection: &str,
+    earlier_backups: &[Backup],
+) -> Infallible {
+    let mut progress = Progress::new(Unit::Bytes);
+    loop {
+        tokio::time::sleep(UPLOAD_POLL_INTERVAL).await;
+        // A failed poll must not end the command, whose own request reports the outcome.
+        let backups = fetch_backups(session).await.unwrap_or_default();
+        let new_backup = (backups.iter())
+            .filter(|backup| {
+                earlier_backups
+                    .iter()
+                    .all(|earlier| earlier.name != backup.name)
+            })
+            .find_or_first(|backup| backup.collection_name == collection);
+        if let Some(backup) = new_backup {
+            progress.show_progress(backup.get_stored_bytes(), backup.uploaded_bytes, "");
+        }
+    }
+}
+
+pub(super) async fn fetch_backups(session: &Session) -> Result<Vec<Backup>> {
+    session.client.fetch_resource(&["backups"]).await
 }
 
 /// The server reports no progress for these requests, so only the elapsed time is shown.
@@ -140,7 +178,7 @@ async fn send_long_request(
         .await
 }
 
-fn format_backups<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> String {
+pub(super) fn format_backups<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> String {
     let rows = backups.into_iter().map(|backup| {
         [
             backup.name.clone(),
@@ -149,7 +187,7 @@ fn format_backups<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> String {
             backup.status.clone(),
             backup.points_count.to_string(),
             format_bytes(backup.size_bytes),
-            format_bytes(backup.uploaded_bytes),
+            format_bytes(backup.get_stored_bytes()),
         ]
     });
     format_table(
@@ -163,70 +201,5 @@ fn format_backups<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> String {
             "UPLOADED",
         ],
         rows,
-    )
-}
-
-pub(super) async fn restore_backup(session: &Session, arguments: RestoreArguments) -> Result<()> {
-    let RestoreArguments {
-        backup,
-        collection,
-        replication_factor,
-        options,
-    } = arguments;
-    let Session { client, output } = session;
-    if options.dry_run {
-        return preview_restore(session, &backup, &collection).await;
-    }
-    let body = json!({"collection_name": collection, "replication_factor": replication_factor});
-    let request = client.build_request(
-        Method::POST,
-        &["backups", &backup, "restore"],
-        &[("wait", false.to_string())],
-    )?;
-    let result = client.send_request(request.json(&body)).await?;
-    let id = &result["id"];
-    if options.no_wait {
-        return output.print_result(&result, format!("Started restore {id}."));
-    }
-    let restore = watch_restore(session, id).await?;
-    output.print_result(&restore, format!("Restored collection {collection:?}."))
-}
-
-async fn watch_restore(session: &Session, id: &Value) -> Result<Restore> {
-    let mut progress = Progress::new(Unit::Bytes);
-    loop {
-        let restores: Vec<Restore> =
-            from_value(session.client.fetch_resource(&["restores"]).await?)?;
-        let restore = (restores.into_iter().find(|restore| *id == restore.id))
-            .with_context(|| format!("the cluster no longer lists restore {id}"))?;
-        if let Some(error) = &restore.error {
-            bail!("restore {id} was aborted: {}", escape_text(error));
-        }
-        if restore.status == "completed" {
-            return Ok(restore);
-        }
-        progress.show_progress(restore.staged_bytes, restore.total_bytes, "");
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-}
-
-async fn preview_restore(session: &Session, name: &str, collection: &str) -> Result<()> {
-    let backup = (fetch_backups(session).await?.into_iter())
-        .find(|backup| backup.name == name && backup.status == "complete")
-        .with_context(|| format!("the store has no complete backup named {name:?}"))?;
-    let collection_exists = session.client.has_collection(collection).await?;
-    let effect = match collection_exists {
-        true => format!(
-            "Collection {collection:?} exists, so the restore would fail if it has ever been written."
-        ),
-        false => format!(
-            "Would create collection {collection:?} with {} shards.",
-            backup.shard_number
-        ),
-    };
-    let text = format_backups([&backup]) + "\n" + &effect;
-    session.output.print_result(
-        &json!({"backup": backup, "collection_exists": collection_exists}),
-        text,
     )
 }

@@ -2,6 +2,7 @@
 
 mod backups;
 mod nodes;
+mod restore;
 mod tables;
 mod transfers;
 
@@ -35,7 +36,7 @@ pub enum OperatorCommand {
     /// Create, list, verify or delete backups
     Backup(WithSession<backups::BackupArguments>),
     /// Restore a backup into a new or never-written collection
-    Restore(WithSession<backups::RestoreArguments>),
+    Restore(WithSession<restore::RestoreArguments>),
 }
 
 #[derive(clap::Args)]
@@ -76,7 +77,7 @@ pub fn run_operator_command(command: OperatorCommand) -> Result<()> {
         OperatorCommand::Rebalance(options) => options.run_command(transfers::rebalance_cluster),
         OperatorCommand::Maintenance(options) => options.run_command(nodes::manage_maintenance),
         OperatorCommand::Backup(options) => options.run_command(backups::manage_backups),
-        OperatorCommand::Restore(options) => options.run_command(backups::restore_backup),
+        OperatorCommand::Restore(options) => options.run_command(restore::restore_backup),
     }
 }
 
@@ -87,8 +88,7 @@ struct Session {
 
 impl Session {
     async fn fetch_overview(&self) -> Result<ClusterOverview> {
-        let overview = self.client.fetch_resource(&["cluster", "overview"]).await?;
-        Ok(serde_json::from_value(overview)?)
+        self.client.fetch_resource(&["cluster", "overview"]).await
     }
 
     async fn run_operation(
@@ -100,8 +100,7 @@ impl Session {
         let request =
             self.client
                 .build_request(Method::POST, &["cluster", "operations"], &query_pairs)?;
-        let plan = self.client.send_request(request.json(operation)).await?;
-        Ok(serde_json::from_value(plan)?)
+        self.client.send_request(request.json(operation)).await
     }
 
     /// Runs an operation that causes no transfer.

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use liveshard_model::{ClusterOperation, ClusterOverview, NodeId};
 use reqwest::Method;
+use serde_json::Value;
 
 use super::{
     Session,
@@ -165,7 +166,7 @@ async fn drain_nodes(
     if options.remove {
         // A removed node stops, so it cannot confirm its own removal.
         let client = &session.client;
-        let answering_id = client.fetch_resource(&["cluster"]).await?["peer_id"].as_u64();
+        let answering_id = client.fetch_resource::<Value>(&["cluster"]).await?["peer_id"].as_u64();
         ensure!(
             answering_id.is_none_or(|id| !peer_ids.contains(&NodeId(id))),
             "--url is one of the peers to remove; repeat the command with the --url of a node that remains"
@@ -176,7 +177,7 @@ async fn drain_nodes(
                 &["cluster", "peer", &peer_id.to_string()],
                 &[],
             )?;
-            client.send_idempotent_request(request).await?;
+            client.send_idempotent_request::<Value>(request).await?;
         }
         eprintln!("Removed peers [{peer_list}].");
     }

@@ -155,6 +155,12 @@ async fn maintenance_starts_and_ends() {
 async fn backup_is_created_verified_restored_and_deleted() {
     let harness = Harness::start_cluster(1).await;
     harness.create_products().await;
+    let preview = harness
+        .run_json_command("backup create products --dry-run")
+        .await;
+    assert_eq!(preview["points_count"], 100);
+    assert_eq!(preview["remaining_bytes"], preview["size_bytes"]);
+    assert_eq!(harness.run_json_command("backup list").await, json!([]));
     let backup = harness.run_json_command("backup create products").await;
     let name = backup["name"].as_str().unwrap();
     assert!(harness.run_command("backup list").await.contains(name));
@@ -169,6 +175,12 @@ async fn backup_is_created_verified_restored_and_deleted() {
     harness
         .assert_command_fails(&format!("restore {name} products"), "400")
         .await;
+    harness
+        .assert_command_fails(
+            &format!("restore {name} products --dry-run"),
+            "has 100 points",
+        )
+        .await;
     harness.run_command(&format!("restore {name} copy")).await;
     assert_eq!(
         harness
@@ -179,4 +191,27 @@ async fn backup_is_created_verified_restored_and_deleted() {
 
     harness.run_command(&format!("backup delete {name}")).await;
     assert_eq!(harness.run_json_command("backup list").await, json!([]));
+}
+
+#[tokio::test]
+async fn incomplete_backup_lists_its_remaining_bytes() {
+    let harness = Harness::start_cluster(1).await;
+    harness.create_products().await;
+    let backup = harness.run_json_command("backup create products").await;
+    assert_eq!(backup["remaining_bytes"], 0);
+
+    let (store_path, name) = (
+        harness.directory.path().join("backups"),
+        backup["name"].as_str().unwrap(),
+    );
+    let mut files = store_path.join("files").join(name).read_dir().unwrap();
+    let file = files.next().unwrap().unwrap();
+    let size_bytes = file.metadata().unwrap().len();
+    std::fs::remove_file(file.path()).unwrap();
+    std::fs::remove_file(store_path.join("completed").join(name)).unwrap();
+    let backups = harness.run_json_command("backup list").await;
+    assert_eq!(
+        list_fields(&backups, "remaining_bytes"),
+        json!([size_bytes])
+    );
 }

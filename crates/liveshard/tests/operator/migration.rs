@@ -1,14 +1,11 @@
 //! The source is a collection of the same liveshard cluster.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering},
-};
+use std::sync::{Arc, Mutex};
 
 use axum::{
     Router,
     body::Bytes,
-    http::{HeaderMap, Method, StatusCode, Uri},
+    http::{Method, StatusCode, Uri},
 };
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -62,6 +59,8 @@ async fn further_pass_copies_only_changes() {
         )
         .await;
     let command = format_command(&harness.get_url());
+    let dry_run_command = format!("{command} --dry-run");
+    assert_eq!(run_pass(&harness, &dry_run_command).await, [0, 100, 0, 0]);
     assert_eq!(run_pass(&harness, &command).await, [0, 100, 0, 0]);
     assert_collections_are_equal(&harness).await;
 
@@ -94,6 +93,7 @@ async fn further_pass_copies_only_changes() {
     harness
         .assert_command_fails(&format!("{command} --verify"), "the collections differ")
         .await;
+    assert_eq!(run_pass(&harness, &dry_run_command).await, [61, 2, 2, 37]);
     assert_eq!(
         run_pass(&harness, &format!("{command} --update")).await,
         [61, 2, 2, 37]
@@ -105,14 +105,24 @@ async fn further_pass_copies_only_changes() {
     );
 }
 
-/// Forwards requests to `server_url`, except that it fails the fourth scroll.
-async fn start_proxy(server_url: String, scroll_count: Arc<AtomicUsize>) -> String {
-    let forward_request = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| async move {
-        if uri.path().ends_with("/scroll") && scroll_count.fetch_add(1, Ordering::SeqCst) == 3 {
+/// Forwards requests to `server_url`. `intercept_scroll` can change the body of a scroll, and fails
+/// the request by returning false.
+async fn start_proxy(
+    server_url: String,
+    intercept_scroll: impl Fn(&mut Value) -> bool + Clone + Send + Sync + 'static,
+) -> String {
+    let forward_request = move |method: Method, uri: Uri, body: Bytes| async move {
+        let mut body: Value = serde_json::from_slice(&body).unwrap_or_default();
+        if uri.path().ends_with("/scroll") && !intercept_scroll(&mut body) {
             return (StatusCode::INTERNAL_SERVER_ERROR, Bytes::new());
         }
         let request = create_client().request(method, format!("{server_url}{uri}"));
-        let response = request.headers(headers).body(body).send().await.unwrap();
+        let response = request
+            .bearer_auth(API_KEY)
+            .json(&body)
+            .send()
+            .await
+            .unwrap();
         (response.status(), response.bytes().await.unwrap())
     };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -125,8 +135,21 @@ async fn start_proxy(server_url: String, scroll_count: Arc<AtomicUsize>) -> Stri
 async fn interrupted_pass_resumes_at_its_last_page() {
     let harness = Harness::start_cluster(1).await;
     harness.create_products().await;
-    let scroll_count = Arc::<AtomicUsize>::default();
-    let command = format_command(&start_proxy(harness.get_url(), scroll_count.clone()).await);
+    let read_offsets = Arc::new(Mutex::new(Vec::new()));
+    let recorded_offsets = read_offsets.clone();
+    let fail_first_read_at_30 = move |body: &mut Value| {
+        if body["with_vector"] != true {
+            return true;
+        }
+        let (mut offsets, offset) = (
+            recorded_offsets.lock().unwrap(),
+            body["offset"].as_u64().unwrap_or(0),
+        );
+        let is_forwarded = offset != 30 || offsets.contains(&offset);
+        offsets.push(offset);
+        is_forwarded
+    };
+    let command = format_command(&start_proxy(harness.get_url(), fail_first_read_at_30).await);
     harness
         .assert_command_fails(&command, "cannot read points from the source")
         .await;
@@ -138,8 +161,10 @@ async fn interrupted_pass_resumes_at_its_last_page() {
         .await;
 
     harness.run_command(&command).await;
-    // The first run recorded 2 of the 10 pages.
-    assert_eq!(scroll_count.load(Ordering::SeqCst), 4 + 8);
+    let mut early_offsets = read_offsets.lock().unwrap().clone();
+    early_offsets.retain(|&offset| offset <= 30);
+    early_offsets.sort();
+    assert_eq!(early_offsets, [0, 10, 20, 30, 30]);
     assert_collections_are_equal(&harness).await;
     assert!(
         !harness
@@ -148,4 +173,25 @@ async fn interrupted_pass_resumes_at_its_last_page() {
             .join("liveshard-migrate.json")
             .exists()
     );
+}
+
+/// Ranges of another size than a page result from writes to the source during a pass.
+#[tokio::test]
+async fn range_with_more_or_fewer_points_than_a_page_is_covered_once() {
+    let harness = Harness::start_cluster(1).await;
+    harness.create_products().await;
+    for (range_size, expected_counts) in [(25, [0, 100, 0, 0]), (7, [100, 0, 0, 0])] {
+        let resize_range = move |body: &mut Value| {
+            if body["with_vector"] != true {
+                body["limit"] = range_size.into();
+            }
+            true
+        };
+        let command = format_command(&start_proxy(harness.get_url(), resize_range).await);
+        assert_eq!(
+            run_pass(&harness, &format!("{command} --update")).await,
+            expected_counts
+        );
+        assert_collections_are_equal(&harness).await;
+    }
 }

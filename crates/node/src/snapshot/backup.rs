@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use liveshard_backup::BackupPlan;
-use liveshard_model::{BackupInfo, NodeId, Result};
+use liveshard_model::{BackupInfo, NodeId, Result, ShardId};
 use liveshard_runtime::Executor;
 use liveshard_storage::{FileDescriptor, Manifest};
 
@@ -17,15 +17,22 @@ use crate::context::Context;
 /// Per uploading node.
 const PARALLEL_UPLOAD_COUNT: usize = 4;
 
-pub(super) async fn create_backup(
-    context: Arc<Context>,
-    collection_name: String,
+/// A temporary snapshot, and a plan that lists no file yet.
+struct PreparedBackup {
+    lease: SnapshotLease,
+    plan: BackupPlan,
+    parent: Option<BackupPlan>,
+    files: Vec<(ShardId, FileDescriptor)>,
+}
+
+async fn prepare_backup(
+    context: &Arc<Context>,
+    collection_name: &str,
     is_full: bool,
-    is_asynchronous: bool,
-) -> Result<BackupInfo> {
+) -> Result<PreparedBackup> {
     let store = context.repository.require_store()?;
     let collection = context
-        .resolve_current_target(&collection_name)
+        .resolve_current_target(collection_name)
         .await?
         .collection;
     let cluster_id = context.cluster.load_map().cluster_id;
@@ -44,15 +51,50 @@ pub(super) async fn create_backup(
         reader,
         manifests,
         ..
-    } = capture_shards(&context, &collection, None, &preferred_ids).await?;
+    } = capture_shards(context, &collection, None, &preferred_ids).await?;
     let files = reader.list_all_files(&manifests);
-    let mut plan = BackupPlan {
+    let plan = BackupPlan {
         name: lease.name.clone(),
         index: reader.index,
         point_count: manifests.values().map(Manifest::get_point_count).sum(),
         holder_ids,
         files: BTreeMap::new(),
     };
+    Ok(PreparedBackup {
+        lease,
+        plan,
+        parent,
+        files,
+    })
+}
+
+pub(super) async fn preview_backup(
+    context: Arc<Context>,
+    collection_name: String,
+    is_full: bool,
+) -> Result<BackupInfo> {
+    let store = context.repository.require_store()?;
+    let mut backup = prepare_backup(&context, &collection_name, is_full).await?;
+    let descriptors = backup.files.into_iter().map(|(_, file)| file).collect();
+    store
+        .assign_files(&mut backup.plan, descriptors, backup.parent.as_ref())
+        .await?;
+    Ok(backup.plan.to_info(false))
+}
+
+pub(super) async fn create_backup(
+    context: Arc<Context>,
+    collection_name: String,
+    is_full: bool,
+    is_asynchronous: bool,
+) -> Result<BackupInfo> {
+    let store = context.repository.require_store()?;
+    let PreparedBackup {
+        lease,
+        mut plan,
+        parent,
+        files,
+    } = prepare_backup(&context, &collection_name, is_full).await?;
     context.runtime.pass_failpoint("backup.write_plan").await;
     let descriptors = files.iter().map(|(_, file)| file.clone()).collect();
     store

@@ -126,6 +126,12 @@ impl SnapshotService for Node {
         .await
     }
 
+    async fn preview_backup(&self, collection_name: &str, is_full: bool) -> Result<BackupInfo> {
+        let name = collection_name.to_owned();
+        self.run_bulk_request(|context| backup::preview_backup(context, name, is_full))
+            .await
+    }
+
     async fn list_backups(&self) -> Result<Vec<BackupInfo>> {
         self.run_bulk_request(|context| async move {
             context.repository.require_store()?.list_backups().await

@@ -1,0 +1,60 @@
+//! The list of the objects that one backup needs.
+
+use std::collections::BTreeMap;
+
+use liveshard_model::{BackupInfo, ContentHash, NodeId, ShardId};
+use liveshard_runtime::FileFormat;
+use liveshard_shard_map::{FileLocation, SnapshotContents};
+use serde::{Deserialize, Serialize};
+
+use crate::SnapshotIndex;
+
+pub(crate) const PLAN_FORMAT: FileFormat = FileFormat {
+    magic: *b"LSBACKUP",
+    version: 1,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackupPlan {
+    pub name: String,
+    pub index: SnapshotIndex,
+    pub point_count: u64,
+    /// The node that uploads each shard.
+    pub holder_ids: BTreeMap<ShardId, NodeId>,
+    /// For each file, its size in bytes and the name of the backup that uploads it.
+    pub files: BTreeMap<ContentHash, (u64, String)>,
+}
+
+impl BackupPlan {
+    pub fn is_uploader(&self, hash: ContentHash) -> bool {
+        self.files[&hash].1 == self.name
+    }
+
+    pub fn to_contents(&self) -> SnapshotContents {
+        SnapshotContents {
+            index: self.index.to_bytes(),
+            location: FileLocation::Backup {
+                name: self.name.clone(),
+            },
+        }
+    }
+
+    pub fn to_info(&self, is_complete: bool) -> BackupInfo {
+        let uploaded_files = self
+            .files
+            .values()
+            .filter(|(_, uploader)| *uploader == self.name);
+        let uploaded_bytes = uploaded_files.map(|(size_bytes, _)| size_bytes).sum();
+        BackupInfo {
+            name: self.name.clone(),
+            collection_name: self.index.collection_name.clone(),
+            creation_time: self.index.creation_time,
+            is_complete,
+            shard_count: self.index.config.shard_count,
+            point_count: self.point_count,
+            size_bytes: self.files.values().map(|(size_bytes, _)| size_bytes).sum(),
+            uploaded_bytes,
+            remaining_bytes: if is_complete { 0 } else { uploaded_bytes },
+        }
+    }
+}

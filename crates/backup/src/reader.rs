@@ -1,0 +1,88 @@
+//! Reads and verifies the files of one snapshot or backup.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt};
+use liveshard_model::{ByteStream, Error, Result, ShardId};
+use liveshard_runtime::Runtime;
+use liveshard_storage::{FileDescriptor, Manifest};
+use liveshard_transfer::{ChunkSource, stream_chunks};
+
+use crate::{SnapshotIndex, index::verify_hash, list_files};
+
+pub struct SnapshotReader {
+    pub index: SnapshotIndex,
+    pub(crate) runtime: Runtime,
+    pub(crate) sources: BTreeMap<ShardId, Arc<dyn ChunkSource>>,
+}
+
+impl SnapshotReader {
+    pub async fn read_manifests(&self) -> Result<BTreeMap<ShardId, Manifest>> {
+        let mut manifests = BTreeMap::new();
+        for &shard_id in self.index.manifests.keys() {
+            manifests.insert(shard_id, self.read_manifest(shard_id).await?);
+        }
+        Ok(manifests)
+    }
+
+    /// Returns the manifest files and the files that they list, in archive order, each with one
+    /// shard that has it.
+    pub fn list_all_files(
+        &self,
+        manifests: &BTreeMap<ShardId, Manifest>,
+    ) -> Vec<(ShardId, FileDescriptor)> {
+        let files =
+            (list_files(manifests).into_iter()).map(|file| (file.shard_ids[0], file.descriptor));
+        self.index
+            .manifests
+            .clone()
+            .into_iter()
+            .chain(files)
+            .collect()
+    }
+
+    /// Reads every file, and returns one message per missing or corrupt one.
+    pub async fn verify_files(&self) -> Result<Vec<String>> {
+        let mut messages = Vec::new();
+        let mut record_error = |shard_id, error| match error {
+            Error::Unavailable(_) => Err(error),
+            _ => {
+                messages.push(format!("Shard {shard_id}: {error}"));
+                Ok(())
+            }
+        };
+        let mut manifests = BTreeMap::new();
+        for &shard_id in self.index.manifests.keys() {
+            match self.read_manifest(shard_id).await {
+                Ok(manifest) => drop(manifests.insert(shard_id, manifest)),
+                Err(error) => record_error(shard_id, error)?,
+            }
+        }
+        for file in list_files(&manifests) {
+            if let Err(error) = self.verify_file(file.shard_ids[0], &file.descriptor).await {
+                record_error(file.shard_ids[0], error)?;
+            }
+        }
+        Ok(messages)
+    }
+
+    pub(crate) fn stream_file(&self, shard_id: ShardId, file: &FileDescriptor) -> ByteStream {
+        stream_chunks(&self.runtime, &self.sources[&shard_id], file, 0).boxed()
+    }
+
+    pub(crate) async fn read_manifest(&self, shard_id: ShardId) -> Result<Manifest> {
+        let file = self.index.manifests.get(&shard_id);
+        let file =
+            file.ok_or_else(|| Error::NotFound(format!("The snapshot has no shard {shard_id}")))?;
+        let chunks: Vec<_> = self.stream_file(shard_id, file).try_collect().await?;
+        self.index.decode_manifest(&chunks.concat())
+    }
+
+    async fn verify_file(&self, shard_id: ShardId, file: &FileDescriptor) -> Result<()> {
+        let (mut chunks, mut hasher) = (self.stream_file(shard_id, file), blake3::Hasher::new());
+        while let Some(chunk) = chunks.try_next().await? {
+            hasher.update(&chunk);
+        }
+        verify_hash(file, &hasher)
+    }
+}
