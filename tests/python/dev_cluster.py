@@ -7,14 +7,31 @@ import re
 import signal
 import socket
 import subprocess
+import time
+from collections.abc import Callable
 from pathlib import Path
 
+import httpx
 from qdrant_client import QdrantClient
 
 NODE_COUNT = 3
 PORTS_PER_NODE = 10
 TIMEOUT_SECONDS = 120
-DEFAULT_BINARY_PATH = Path(__file__).resolve().parents[2] / "target/debug/liveshard"
+REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+BINARY_PATH = Path(
+    os.environ.get("LIVESHARD_BINARY", REPOSITORY_ROOT / "target/debug/liveshard")
+).absolute()
+
+
+def wait_until(is_done: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not is_done():
+        assert time.monotonic() < deadline, f"the condition is false after {TIMEOUT_SECONDS} s"
+        time.sleep(0.1)
+
+
+def fetch_result(http: httpx.Client, path: str) -> dict | list:
+    return http.get(path).raise_for_status().json()["result"]
 
 
 def find_base_port() -> int:
@@ -35,7 +52,7 @@ class DevCluster:
 
     def start_nodes(self) -> None:
         command = [
-            os.environ.get("LIVESHARD_BINARY", DEFAULT_BINARY_PATH),
+            BINARY_PATH,
             "dev",
             f"--nodes={NODE_COUNT}",
             f"--data-dir={self.data_directory}",
@@ -58,10 +75,15 @@ class DevCluster:
     def kill_nodes(self) -> None:
         for pid in self.node_pids:
             os.kill(pid, signal.SIGKILL)
-        self.process.communicate(timeout=TIMEOUT_SECONDS)
+        self.stop_nodes()
 
     def get_url(self, node_index: int) -> str:
         return f"http://127.0.0.1:{self.base_port + node_index * PORTS_PER_NODE}"
+
+    def connect_http(self, node_index: int) -> httpx.Client:
+        return httpx.Client(
+            base_url=self.get_url(node_index), timeout=TIMEOUT_SECONDS, trust_env=False
+        )
 
     def connect_client(self, node_index: int, protocol: str) -> QdrantClient:
         port = self.base_port + node_index * PORTS_PER_NODE

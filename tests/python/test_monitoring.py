@@ -2,18 +2,15 @@
 
 import json
 import re
-import time
-from collections.abc import Callable, Iterator
-from pathlib import Path
+from collections.abc import Iterator
 
 import httpx
 import jsonschema
 import openapi_spec_validator
 import pytest
 import yaml
-from dev_cluster import TIMEOUT_SECONDS, DevCluster
+from dev_cluster import REPOSITORY_ROOT, DevCluster, fetch_result, wait_until
 
-REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 VECTOR_PARAMETERS = {"size": 2, "distance": "Dot"}
 
 
@@ -28,21 +25,8 @@ def run_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[DevCluster
 
 @pytest.fixture(name="http")
 def connect_http_client(cluster: DevCluster) -> Iterator[httpx.Client]:
-    with httpx.Client(
-        base_url=cluster.get_url(0), timeout=TIMEOUT_SECONDS, trust_env=False
-    ) as http:
+    with cluster.connect_http(0) as http:
         yield http
-
-
-def wait_until(is_done: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not is_done():
-        assert time.monotonic() < deadline, f"the condition is false after {TIMEOUT_SECONDS} s"
-        time.sleep(0.1)
-
-
-def fetch_result(http: httpx.Client, path: str) -> dict | list:
-    return http.get(path).raise_for_status().json()["result"]
 
 
 def test_documented_metrics_are_the_served_ones(http: httpx.Client) -> None:
@@ -51,7 +35,7 @@ def test_documented_metrics_are_the_served_ones(http: httpx.Client) -> None:
     documented_names, alert_names = (
         {
             name.removesuffix("_bucket")
-            for name in re.findall(r"liveshard_\w+", (REPOSITORY_DIRECTORY / path).read_text())
+            for name in re.findall(r"liveshard_\w+", (REPOSITORY_ROOT / path).read_text())
         }
         for path in ["docs/monitoring.md", "packaging/prometheus/alerts.yml"]
     )

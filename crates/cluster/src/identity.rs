@@ -8,6 +8,9 @@ use liveshard_shard_map::{JoinToken, ShardMap};
 use serde::{Deserialize, Serialize};
 
 const PATH: &str = "node";
+/// Startup reads this file first, so its version is that of the whole data directory. A release that
+/// changes any other format must first rewrite this file with a higher version. An older release
+/// then refuses to start, instead of repairing files that it cannot decode.
 const FORMAT: FileFormat = FileFormat {
     magic: *b"LSHDNODE",
     version: 1,

@@ -78,8 +78,12 @@ impl FileFormat {
         }
         let version = u32::from_le_bytes(*version);
         if version != self.version {
+            let cause = match version > self.version {
+                true => "; a newer release of liveshard wrote it",
+                false => "",
+            };
             return Err(format!(
-                "format version is {version}, expected {}",
+                "format version is {version}, expected {}{cause}",
                 self.version
             ));
         }
