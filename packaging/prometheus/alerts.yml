@@ -7,7 +7,8 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} shards have no reachable majority. Run `liveshard shards`."
+          summary: "{{ $value }} shards have no working majority. Run `liveshard shards`."
+          description: See "A reboot beside a dead node" and "A lost majority" in recovery.md.
       - alert: LiveshardNoMetadataLeader
         expr: absent(liveshard_cluster_has_metadata_leader == 1)
         for: 2m

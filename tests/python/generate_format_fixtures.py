@@ -37,6 +37,8 @@ CONDITIONS = [
     {"key": "uuid", "match": {"value": str(uuid.UUID(int=2))}},
     {"key": "text", "match": {"text": "wool"}},
 ]
+# The boot record is in shared memory.
+VOLATILE_MAGICS = {b"LVSBOOTR"}
 MAGIC_PATTERN = re.compile(rb'(?:magic:|MAGIC: [^=]*=) \*b"([^"]+)"')
 
 
@@ -56,7 +58,9 @@ def generate_point(index: int, revision: int) -> models.PointStruct:
         "nested": {"revision": revision, "note": None},
     }
     point_id = str(uuid.UUID(int=index << 100)) if index % 5 == 4 else index
-    return models.PointStruct(id=point_id, vector=vector, payload=payload if index < PAYLOAD_COUNT else {})
+    return models.PointStruct(
+        id=point_id, vector=vector, payload=payload if index < PAYLOAD_COUNT else {}
+    )
 
 
 def create_collections(client: QdrantClient) -> None:
@@ -157,7 +161,7 @@ def interrupt_migration(fixture: FormatFixture) -> None:
 def require_every_format(directory: Path) -> None:
     content = b"".join(path.read_bytes() for path in directory.rglob("*") if path.is_file())
     for source_path in REPOSITORY_ROOT.glob("crates/*/src/**/*.rs"):
-        for magic in MAGIC_PATTERN.findall(source_path.read_bytes()):
+        for magic in set(MAGIC_PATTERN.findall(source_path.read_bytes())) - VOLATILE_MAGICS:
             assert magic in content, f"no generated file has the format {magic} of {source_path}"
 
 
