@@ -27,6 +27,7 @@ PAYLOAD_SCHEMA = {
     "on_sale": "bool",
     "released": "datetime",
     "seller.rating": "integer",
+    "location": "geo",
 }
 GRPC_CODES = {
     400: {grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.UNIMPLEMENTED},
@@ -50,6 +51,7 @@ def generate_point(generator: random.Random, index: int) -> models.PointStruct:
         "on_sale": generator.random() < 0.3,
         "released": f"2024-{generator.randint(1, 12):02}-10T{index // 60:02}:{index % 60:02}:00Z",
         "seller": {"rating": generator.randint(1, 5)},
+        "location": {"lon": 8 + index % 17 / 4, "lat": 48 + index % 13 / 3},
         "offers": [
             {"size": generator.choice("SML"), "count": generator.randrange(3)} for _ in range(2)
         ],

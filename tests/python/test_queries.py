@@ -13,12 +13,20 @@ IS_ON_SALE = build_match_filter("on_sale", True)
 
 
 @pytest.mark.parametrize("using", NAMED_VECTORS)
-def test_recommend_and_mmr_match_reference(client: QdrantClient, name: str, using: str) -> None:
+def test_examples_and_mmr_match_reference(client: QdrantClient, name: str, using: str) -> None:
     collection = MirroredCollection(client, name)
     vector = generate_vector(collection.generator)
+    examples = {"positive": [1, vector], "negative": [3, 5, 6]}
+    # No point satisfies all pairs of a cycle, so there are no ties at the score 0.
+    pairs = [{"positive": index, "negative": index % 3 + 1} for index in (1, 2, 3)]
     for query in [
         models.RecommendQuery(recommend={"positive": [1, 2]}),
-        models.RecommendQuery(recommend={"positive": [1, vector], "negative": [3, 5, 6]}),
+        models.RecommendQuery(recommend=examples),
+        models.RecommendQuery(recommend={**examples, "strategy": "best_score"}),
+        models.RecommendQuery(recommend={**examples, "strategy": "sum_scores"}),
+        models.RecommendQuery(recommend={"negative": [3], "strategy": "best_score"}),
+        models.DiscoverQuery(discover={"target": vector, "context": pairs[:2]}),
+        models.ContextQuery(context=pairs),
         models.NearestQuery(nearest=vector, mmr={"diversity": 0.7, "candidates_limit": 50}),
         models.NearestQuery(nearest=7, mmr={}),
     ]:

@@ -16,6 +16,7 @@ IS_AVAILABLE_IN_M = [
     {"key": "size", "match": {"value": "M"}},
     {"key": "count", "range": {"gt": 0}},
 ]
+CORNERS = [{"lon": 9, "lat": 51}, {"lon": 11.1, "lat": 48.9}, {"lon": 8.6, "lat": 48.2}]
 CONDITIONS = [
     IS_ACME,
     IS_CHEAP,
@@ -28,6 +29,13 @@ CONDITIONS = [
     {"key": "released", "range": {"gte": "2024-07-01T00:00:00Z"}},
     {"key": "offers[].size", "match": {"value": "S"}},
     {"key": "note", "match": {"text": "refurbished"}},
+    {"key": "note", "match": {"phrase": "Refurbished"}},
+    {"key": "colors", "match": {"text_any": "Red, blue"}},
+    {"key": "colors", "match": {"prefix": "bl"}},
+    {"key": "brand", "match": {"substring": "al"}},
+    {"key": "location", "geo_radius": {"center": CORNERS[0], "radius": 100_000}},
+    {"key": "location", "geo_bounding_box": {"top_left": CORNERS[0], "bottom_right": CORNERS[1]}},
+    {"key": "location", "geo_polygon": {"exterior": {"points": [*CORNERS, CORNERS[0]]}}},
     {"nested": {"key": "offers", "filter": {"must": IS_AVAILABLE_IN_M}}},
     {"is_empty": {"key": "colors"}},
     {"is_null": {"key": "note"}},

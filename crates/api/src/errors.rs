@@ -11,10 +11,8 @@ pub const SPARSE_VECTORS: &str = "sparse vectors";
 pub const MULTI_VECTORS: &str = "multi-vectors";
 pub const INFERENCE: &str = "server-side inference";
 pub const SHARD_KEYS: &str = "shard keys";
-pub const RECOMMEND_STRATEGIES: &str = "a `recommend` strategy other than average_vector";
-pub const LEGACY_RECOMMEND: &str = "`recommend` outside the query endpoint";
-pub const LEGACY_GROUPS: &str = "groups outside the query endpoint";
-pub const GEO_CONDITIONS: &str = "geo conditions";
+pub const PREFETCH_SCORES: &str = "`with_prefetch_scores`";
+pub const PARTIAL_BATCHES: &str = "an `on_error` other than fail_batch";
 
 pub fn build_unsupported_error(feature: impl Display) -> Error {
     Error::Unsupported(format!("liveshard does not support {feature}"))

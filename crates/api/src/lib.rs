@@ -13,6 +13,7 @@ mod admin;
 mod errors;
 mod grpc;
 mod monitoring;
+mod rankings;
 mod reads;
 mod requests;
 mod rest;

@@ -1,18 +1,20 @@
 //! Reads that are composed of other `Service` calls. Each call is linearizable by itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liveshard_model::{
-    Condition, Error, GroupRequest, JsonPath, MatchValue, OrderBy, PointGroup, PointId, Projection,
+    Error, GroupRequest, JsonPath, MatchValue, OrderBy, PointGroup, PointId, Projection,
     QueryRequest, QueryTarget, Record, Result, ScoredRecord, ScrollPage, ScrollRequest, Service,
-    VectorName, VectorSelector, limits,
+    VectorName, limits,
 };
 use serde::Deserialize;
 
 use crate::requests::parse_uuid;
 
 pub struct Query {
+    /// Its `prefetches` are empty until their inputs have been looked up.
     pub request: QueryRequest,
+    pub prefetches: Vec<Query>,
     pub lookup_from: Option<InputLookup>,
 }
 
@@ -30,28 +32,40 @@ pub struct GroupLookup {
     pub projection: Projection,
 }
 
+/// Resolves the inputs that have a `lookup_from`, and excludes those that are points of the
+/// searched collection `name`.
 async fn look_up_inputs(service: &dyn Service, name: &str, query: Query) -> Result<QueryRequest> {
+    let mut excluded_ids = BTreeSet::new();
+    let mut request = look_up_stage(service, name, query, &mut excluded_ids).await?;
+    request.filter.exclude_ids(excluded_ids);
+    Ok(request)
+}
+
+async fn look_up_stage(
+    service: &dyn Service,
+    name: &str,
+    query: Query,
+    excluded_ids: &mut BTreeSet<PointId>,
+) -> Result<QueryRequest> {
     let mut request = query.request;
-    let Some(lookup) = query.lookup_from else {
-        return Ok(request);
-    };
-    let ids = request.target.list_input_ids();
-    limits::EXAMPLE_COUNT.check_value(ids.len())?;
-    if lookup.collection == name {
-        request
-            .filter
-            .must_not
-            .push(Condition::HasId(ids.iter().copied().collect()));
+    limits::PREFETCH_COUNT.check_value(query.prefetches.len())?;
+    for prefetch in query.prefetches {
+        let lookup = Box::pin(look_up_stage(service, name, prefetch, excluded_ids));
+        request.prefetches.push(lookup.await?);
     }
-    let vector_name = lookup.vector.unwrap_or_else(|| request.vector_name.clone());
-    let projection = Projection {
-        vectors: VectorSelector::Include(vec![vector_name.clone()]),
-        ..Projection::default()
-    };
-    let records = service
-        .retrieve_points(&lookup.collection, ids, projection)
-        .await?;
-    request.target.resolve_inputs(&records, &vector_name)?;
+    if let Some(lookup) = query.lookup_from {
+        let ids = request.target.list_input_ids();
+        limits::EXAMPLE_COUNT.check_value(ids.len())?;
+        if lookup.collection == name {
+            excluded_ids.extend(&ids);
+        }
+        let vector_name = lookup.vector.as_ref().unwrap_or(&request.vector_name);
+        let projection = Projection::from_vector_name(vector_name);
+        let records = service
+            .retrieve_points(&lookup.collection, ids, projection)
+            .await?;
+        request.target.resolve_inputs(&records, vector_name)?;
+    }
     Ok(request)
 }
 
@@ -139,6 +153,7 @@ pub async fn run_scroll(
     }
     let request = QueryRequest {
         target: QueryTarget::FieldOrder(order_by),
+        prefetches: Vec::new(),
         vector_name: VectorName::new(),
         filter: scroll.filter,
         limit: scroll.limit,
@@ -147,15 +162,7 @@ pub async fn run_scroll(
         effort: Default::default(),
         projection: scroll.projection,
     };
-    let hits = run_single_query(
-        service,
-        name,
-        Query {
-            request,
-            lookup_from: None,
-        },
-    )
-    .await?;
+    let hits = service.query_points(name, vec![request]).await?.remove(0);
     Ok(ScrollPage {
         records: hits.into_iter().map(|hit| hit.record).collect(),
         next_start_id: None,

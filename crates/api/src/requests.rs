@@ -10,7 +10,6 @@ use crate::errors::reject_feature;
 
 pub const DEFAULT_LIMIT: usize = 10;
 pub const DEFAULT_GROUP_SIZE: usize = 3;
-pub const DEFAULT_DIVERSITY: f32 = 0.5;
 
 fn reject_reserved_key(text: &str) -> Result<()> {
     if text.contains(RESERVED_KEY) {
@@ -90,7 +89,7 @@ pub fn build_field_condition(
     match should.len() {
         0 => Err(Error::InvalidInput(format!(
             "the condition on key `{key}` has no test: expected `match`, `range`, \
-             `values_count`, `is_empty` or `is_null`"
+             `values_count`, `is_empty`, `is_null` or a geo condition"
         ))),
         1 => Ok(should.remove(0)),
         _ => Ok(Condition::Filter(Filter {

@@ -112,6 +112,7 @@ fn concurrent_searches_on_30_nodes_each_get_their_own_complete_result() {
             let position = f32::from(index) - 9.9;
             let query = QueryRequest {
                 target: QueryTarget::from_vector(create_vector(position)),
+                prefetches: Vec::new(),
                 vector_name: VectorName::new(),
                 filter: Filter::default(),
                 limit: 10,

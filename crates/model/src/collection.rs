@@ -88,6 +88,7 @@ pub enum FieldType {
     Datetime,
     Uuid,
     Text(TextParams),
+    Geo,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{JsonPath, PointId, TextParams, VectorName};
+use crate::{GeoArea, JsonPath, PointId, TextParams, VectorName};
 
 /// Matches when all its clauses do. An empty clause matches every point.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -13,6 +13,23 @@ pub struct Filter {
     pub should: Vec<Condition>,
     pub must_not: Vec<Condition>,
     pub min_should: Option<MinShould>,
+}
+
+impl From<Condition> for Filter {
+    fn from(condition: Condition) -> Self {
+        Self {
+            must: vec![condition],
+            ..Self::default()
+        }
+    }
+}
+
+impl Filter {
+    pub fn exclude_ids(&mut self, ids: BTreeSet<PointId>) {
+        if !ids.is_empty() {
+            self.must_not.push(Condition::HasId(ids));
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,12 +59,13 @@ pub enum Predicate {
     /// `match.any`, and `match.value` as a set of one value.
     MatchAny(BTreeSet<MatchValue>),
     MatchExcept(BTreeSet<MatchValue>),
-    /// The field has every token of `text`. Without `params`, one string has every word of `text`,
-    /// in any case. The coordinator copies `params` from the field's text index, so a logged filter
+    /// The field has the tokens of `text`. Without `params`, one string has the words of `text`, in
+    /// any case. The coordinator copies `params` from the field's text index, so a logged filter
     /// gives the same result on every replica.
     MatchText {
         text: String,
         params: Option<TextParams>,
+        mode: TextMode,
     },
     Range(Range<f64>),
     /// Bounds in microseconds since the Unix epoch.
@@ -55,6 +73,26 @@ pub enum Predicate {
     ValuesCount(Range<u64>),
     IsEmpty,
     IsNull,
+    /// Case-sensitive, and without tokenization.
+    MatchPrefix(String),
+    /// Case-sensitive, and without tokenization.
+    MatchSubstring(String),
+    Geo(GeoArea),
+}
+
+impl Predicate {
+    pub fn from_text(text: String, mode: TextMode) -> Self {
+        let params = None;
+        Self::MatchText { text, params, mode }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TextMode {
+    AllTokens,
+    AnyToken,
+    /// One string has all tokens, consecutively and in order.
+    Phrase,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use serde_json::{Number, Value};
 
 use crate::{
-    Condition, FieldSchema, Filter, JsonObject, JsonPath, MatchValue, PathStep, PayloadSchema,
-    PointId, Predicate, Range, TextParams, Tokenizer, parse_datetime,
+    Condition, FieldSchema, Filter, GeoPoint, JsonObject, JsonPath, MatchValue, PathStep,
+    PayloadSchema, PointId, Predicate, Range, TextMode, TextParams, Tokenizer, parse_datetime,
 };
 
 /// Every integer up to this magnitude is exactly representable as an `f64`.
@@ -96,13 +96,14 @@ impl Filter {
         }
     }
 
-    /// The number of conditions, ids, match values and words, which determines the cost of
-    /// preparing the filter for an index.
+    /// The number of conditions, ids, match values, words and vertices, which determines the cost
+    /// of preparing the filter for an index.
     pub fn count_terms(&self) -> usize {
         let count_operands = |condition: &Condition| match condition {
             Condition::Field { predicate, .. } => match predicate {
                 Predicate::MatchAny(operands) | Predicate::MatchExcept(operands) => operands.len(),
                 Predicate::MatchText { text, .. } => text.split_whitespace().count(),
+                Predicate::Geo(area) => area.count_vertices(),
                 _ => 0,
             },
             Condition::HasId(ids) => ids.len(),
@@ -112,6 +113,17 @@ impl Filter {
         self.iterate_conditions()
             .map(|condition| 1 + count_operands(condition))
             .sum()
+    }
+
+    /// Whether the result depends on the vectors that a point has.
+    pub(crate) fn has_vector_condition(&self) -> bool {
+        self.iterate_conditions().any(|condition| match condition {
+            Condition::HasVector(_) => true,
+            Condition::Nested { filter, .. } | Condition::Filter(filter) => {
+                filter.has_vector_condition()
+            }
+            Condition::Field { .. } | Condition::HasId(_) => false,
+        })
     }
 
     pub(crate) fn iterate_conditions(&self) -> impl Iterator<Item = &Condition> {
@@ -175,14 +187,18 @@ impl Predicate {
             Self::MatchExcept(operands) => {
                 elements.any(|element| !element.is_null() && !contains_value(operands, element))
             }
-            Self::MatchText { text, params } => {
-                let mut strings = elements.filter_map(Value::as_str);
-                match params {
-                    Some(params) => has_query_tokens(params, text, strings),
-                    None => strings
-                        .any(|string| has_query_tokens(&UNINDEXED_TEXT_PARAMS, text, [string])),
-                }
+            Self::MatchText { text, params, mode } => {
+                matches_text(*params, *mode, text, elements.filter_map(Value::as_str))
             }
+            Self::MatchPrefix(prefix) => elements
+                .filter_map(Value::as_str)
+                .any(|string| string.starts_with(prefix)),
+            Self::MatchSubstring(substring) => elements
+                .filter_map(Value::as_str)
+                .any(|string| string.contains(substring)),
+            Self::Geo(area) => elements
+                .filter_map(GeoPoint::from_json)
+                .any(|point| area.contains_point(point)),
             Self::Range(range) => elements
                 .filter_map(Value::as_f64)
                 .any(|number| range.contains_value(number)),
@@ -209,21 +225,33 @@ const UNINDEXED_TEXT_PARAMS: TextParams = TextParams {
 };
 
 /// A `query` without tokens matches nothing.
-fn has_query_tokens<'a>(
-    params: &TextParams,
+fn matches_text<'a>(
+    index_params: Option<TextParams>,
+    mode: TextMode,
     query: &str,
-    strings: impl IntoIterator<Item = &'a str>,
+    mut strings: impl Iterator<Item = &'a str>,
 ) -> bool {
-    let mut missing_tokens = params.tokenize_query(query);
-    if missing_tokens.is_empty() {
-        return false;
+    let params = index_params.unwrap_or(UNINDEXED_TEXT_PARAMS);
+    let tokens = params.tokenize_query(query);
+    let mut found_tokens = BTreeSet::<&String>::new();
+    strings.any(|string| {
+        if index_params.is_none() {
+            found_tokens.clear();
+        }
+        params.visit_document_tokens(string, |token| found_tokens.extend(tokens.get(token)));
+        found_tokens.len() >= mode.count_required_tokens(tokens.len())
+            && (mode != TextMode::Phrase || params.contains_phrase(string, query))
+    })
+}
+
+impl TextMode {
+    /// The number of a query's distinct tokens that a matching field has at least.
+    pub fn count_required_tokens(self, query_token_count: usize) -> usize {
+        match self {
+            Self::AllTokens | Self::Phrase => query_token_count.max(1),
+            Self::AnyToken => 1,
+        }
     }
-    for string in strings {
-        params.visit_document_tokens(string, |token| {
-            missing_tokens.remove(token);
-        });
-    }
-    missing_tokens.is_empty()
 }
 
 fn contains_value(operands: &BTreeSet<MatchValue>, value: &Value) -> bool {

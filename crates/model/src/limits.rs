@@ -20,17 +20,19 @@ impl Limit {
     /// Fails with `Error::OutOfRange` if `value` is outside the range.
     pub fn check_value(self, value: usize) -> Result<()> {
         let Self { name, min, max } = self;
-        if (min..=max).contains(&value) {
-            return Ok(());
-        }
+        let (bound, direction) = match value {
+            _ if value < min => (min, "larger"),
+            _ if value > max => (max, "smaller"),
+            _ => return Ok(()),
+        };
         Err(Error::OutOfRange(format!(
-            "{name} must be from {min} to {max}, got {value}"
+            "{name} must be {bound} or {direction}, got {value}"
         )))
     }
 }
 
 pub const NAME_LENGTH: Limit = Limit::new("the length of a collection or alias name", 1, 255);
-pub const VECTOR_NAME_LENGTH: Limit = Limit::new("the length of a vector name", 0, 255);
+pub const VECTOR_NAME_BYTE_COUNT: Limit = Limit::new("the size of a vector name in bytes", 0, 200);
 pub const VECTOR_NAME_COUNT: Limit = Limit::new("the number of named vectors", 0, 64);
 pub const DIMENSION: Limit = Limit::new("the vector size", 1, 65_536);
 /// Keeps every dot product and squared distance finite in `f32`. Cosine vectors are exempt.
@@ -61,7 +63,22 @@ pub const REWRITTEN_VECTOR_BYTE_COUNT: Limit = Limit::new(
     0,
     512 << 20,
 );
-pub const EXAMPLE_COUNT: Limit = Limit::new("the number of `recommend` examples", 0, 1_000);
+pub const PREFETCH_COUNT: Limit = Limit::new("the number of prefetches in a query", 0, 64);
+pub const INHERITED_TERM_COUNT: Limit = Limit::new(
+    "the product of the number of prefetches and the number of conditions, ids and match values \
+     in the filter that they inherit",
+    0,
+    1 << 21,
+);
+pub const FORMULA_EVALUATION_COUNT: Limit = Limit::new(
+    "the product of the number of terms in a formula and the sum of the limits of its prefetches",
+    0,
+    1 << 26,
+);
+/// Keeps every fused score finite in `f32`.
+pub const MAX_FUSION_WEIGHT: f32 = 1e18;
+pub const RANK_CONSTANT: Limit = Limit::new("rrf.k", 1, u32::MAX as usize);
+pub const EXAMPLE_COUNT: Limit = Limit::new("the number of examples in a query", 0, 1_000);
 pub const MMR_CANDIDATE_COUNT: Limit = Limit::new("candidates_limit", 0, 16_384);
 pub const MMR_COMPARISON_COUNT: Limit = Limit::new(
     "the product of candidates_limit and the number of mmr results",
@@ -69,6 +86,7 @@ pub const MMR_COMPARISON_COUNT: Limit = Limit::new(
     1 << 22,
 );
 pub const GROUP_COUNT: Limit = Limit::new("the limit of a grouped query", 1, 10_000);
+pub const GROUP_SIZE: Limit = Limit::new("group_size", 1, GROUP_HIT_COUNT.max);
 pub const GROUP_HIT_COUNT: Limit = Limit::new("the product of limit and group_size", 1, 1_000_000);
 pub const UNGROUPABLE_HIT_COUNT: Limit = Limit::new(
     "the number of hits with a group_by value that is neither a string nor an integer",

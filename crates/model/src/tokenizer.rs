@@ -21,6 +21,24 @@ impl TextParams {
 
     /// Returns the tokens that a field must contain to match the query `text`.
     pub fn tokenize_query(&self, text: &str) -> BTreeSet<String> {
+        self.list_longest_tokens(text).into_iter().collect()
+    }
+
+    /// Whether consecutive words of `document` have the tokens of `phrase`.
+    pub(crate) fn contains_phrase(&self, document: &str, phrase: &str) -> bool {
+        let expected_tokens = self.list_longest_tokens(phrase);
+        let is_match = |(token, expected): (&String, &String)| match self.tokenizer {
+            Tokenizer::Prefix => token.starts_with(expected),
+            Tokenizer::Word | Tokenizer::Whitespace => token == expected,
+        };
+        !expected_tokens.is_empty()
+            && self
+                .list_longest_tokens(document)
+                .windows(expected_tokens.len())
+                .any(|tokens| tokens.iter().zip(&expected_tokens).all(is_match))
+    }
+
+    fn list_longest_tokens(&self, text: &str) -> Vec<String> {
         self.split_words(text)
             .filter_map(|word| match self.tokenizer {
                 Tokenizer::Prefix => self.iterate_prefixes(&word).last().map(str::to_owned),

@@ -6,16 +6,20 @@ use crate::*;
 /// Validates the name of a new collection or alias.
 pub fn validate_name(name: &str) -> Result<()> {
     limits::NAME_LENGTH.check_value(name.chars().count())?;
+    validate_path_segment("collection or alias name", name)
+}
+
+fn validate_path_segment(description: &str, name: &str) -> Result<()> {
     let is_forbidden =
         |character: &char| character.is_control() || r#"<>:"/\|?*"#.contains(*character);
     if let Some(character) = name.chars().find(is_forbidden) {
         return Err(Error::OutOfRange(format!(
-            "collection or alias name {name:?} must not contain {character:?}"
+            "{description} {name:?} must not contain {character:?}"
         )));
     }
     if matches!(name, "." | "..") {
         return Err(Error::OutOfRange(format!(
-            "collection or alias name {name:?} is not usable as a URL path segment"
+            "{description} {name:?} is not usable as a URL path segment"
         )));
     }
     Ok(())
@@ -36,7 +40,8 @@ impl CreateCollection {
     pub fn validate(&self) -> Result<()> {
         limits::VECTOR_NAME_COUNT.check_value(self.vectors.len())?;
         for (name, params) in &self.vectors {
-            limits::VECTOR_NAME_LENGTH.check_value(name.chars().count())?;
+            limits::VECTOR_NAME_BYTE_COUNT.check_value(name.len())?;
+            validate_path_segment("vector name", name)?;
             limits::DIMENSION.check_value(params.dimension)?;
         }
         if let Some(shard_count) = self.shard_count {
@@ -59,9 +64,15 @@ impl CollectionConfig {
     /// frameworks search for the start of the message.
     pub fn get_vector_params(&self, name: &str) -> Result<VectorParams> {
         self.vectors.get(name).copied().ok_or_else(|| {
+            let subject = match name {
+                "" => &format!(
+                    "the request names no vector, expected one of {:?}",
+                    self.vectors.keys()
+                ),
+                _ => name,
+            };
             Error::InvalidInput(format!(
-                "Wrong input: Not existing vector name error: {name} (expected one of {:?})",
-                self.vectors.keys()
+                "Wrong input: Not existing vector name error: {subject}"
             ))
         })
     }
@@ -148,31 +159,6 @@ impl CollectionConfig {
         self.prepare_filter(&mut request.filter)
     }
 
-    pub fn prepare_queries(&self, requests: &mut [QueryRequest]) -> Result<()> {
-        limits::BATCH_QUERY_COUNT.check_value(requests.len())?;
-        requests
-            .iter_mut()
-            .try_for_each(|request| self.prepare_query(request))?;
-        let result_counts = requests
-            .iter()
-            .map(|request| request.limit + request.offset);
-        limits::BATCH_RESULT_COUNT.check_value(result_counts.sum())
-    }
-
-    pub fn prepare_groups(&self, request: &mut GroupRequest) -> Result<()> {
-        assert_eq!(request.query.offset, 0, "a grouped query has no offset");
-        if matches!(request.query.target, QueryTarget::Mmr { .. }) {
-            return Err(Error::Unsupported(
-                "liveshard does not support `mmr` in grouped queries".into(),
-            ));
-        }
-        request.key.validate()?;
-        let group_count = request.query.limit;
-        limits::GROUP_COUNT.check_value(group_count)?;
-        limits::GROUP_HIT_COUNT.check_value(group_count.saturating_mul(request.group_size))?;
-        self.prepare_query(&mut request.query)
-    }
-
     /// Returns the type of the index of `request.key`.
     pub fn prepare_facets(&self, request: &mut FacetRequest) -> Result<FieldType> {
         use FieldType::{Bool, Integer, Keyword, Uuid};
@@ -185,86 +171,6 @@ impl CollectionConfig {
     pub fn get_order_type(&self, order_by: &OrderBy) -> Result<FieldType> {
         use FieldType::{Datetime, Float, Integer};
         self.require_index("`order_by`", &order_by.key, &[Integer, Float, Datetime])
-    }
-
-    pub fn prepare_filter(&self, filter: &mut Filter) -> Result<()> {
-        validate_filter(filter, 1, &mut 0)?;
-        limits::FILTER_TERM_COUNT.check_value(filter.count_terms())?;
-        filter.bind_text_params(&self.payload_schema);
-        Ok(())
-    }
-
-    fn prepare_query(&self, request: &mut QueryRequest) -> Result<()> {
-        limits::RESULT_COUNT.check_value(request.limit)?;
-        limits::RESULT_OFFSET.check_value(request.offset)?;
-        if request.score_threshold.is_some_and(f32::is_nan) {
-            return Err(Error::InvalidInput(
-                "score_threshold must be a number, got NaN".into(),
-            ));
-        }
-        self.prepare_target(request)?;
-        self.validate_projection(&request.projection)?;
-        self.prepare_filter(&mut request.filter)
-    }
-
-    fn prepare_target(&self, request: &mut QueryRequest) -> Result<()> {
-        match &request.target {
-            QueryTarget::IdOrder | QueryTarget::FieldOrder(_)
-                if request.score_threshold.is_some() =>
-            {
-                return Err(Error::InvalidInput(
-                    "score_threshold needs a vector query".into(),
-                ));
-            }
-            QueryTarget::Nearest(_) | QueryTarget::IdOrder => {}
-            QueryTarget::Recommend { positive, negative } => {
-                if positive.is_empty() {
-                    return Err(Error::OutOfRange(
-                        "`recommend` needs at least 1 `positive` example, got 0".into(),
-                    ));
-                }
-                limits::EXAMPLE_COUNT.check_value(positive.len() + negative.len())?;
-            }
-            QueryTarget::Mmr {
-                diversity,
-                candidate_count,
-                ..
-            } => {
-                if !(0.0..=1.0).contains(diversity) {
-                    return Err(Error::OutOfRange(format!(
-                        "diversity must be from 0 to 1, got {diversity}"
-                    )));
-                }
-                let result_count = request.limit + request.offset;
-                let candidate_count = candidate_count.unwrap_or(request.limit);
-                limits::MMR_CANDIDATE_COUNT.check_value(candidate_count)?;
-                limits::MMR_COMPARISON_COUNT
-                    .check_value(candidate_count * result_count.min(candidate_count))?;
-            }
-            QueryTarget::FieldOrder(order_by) => {
-                self.get_order_type(order_by)?;
-                if matches!(order_by.start_value, Some(OrderValue::Float(value)) if value.is_nan())
-                {
-                    return Err(Error::InvalidInput(
-                        "start_from must be a number, got NaN".into(),
-                    ));
-                }
-            }
-        }
-        // The examples of a recommendation are averaged as given, and only their mean is normalized.
-        let is_averaged = matches!(request.target, QueryTarget::Recommend { .. });
-        for input in request.target.iterate_inputs_mut() {
-            self.get_vector_params(&request.vector_name)?;
-            if let VectorInput::Vector(vector) = input {
-                let vector = if is_averaged {
-                    &mut vector.clone()
-                } else {
-                    vector
-                };
-                self.prepare_vector(&request.vector_name, vector, format_args!("the query"))?;
-            }
-        }
-        Ok(())
     }
 
     fn require_index(
@@ -344,7 +250,7 @@ impl CollectionConfig {
             .try_for_each(|name| self.get_vector_params(name).map(drop))
     }
 
-    fn validate_projection(&self, projection: &Projection) -> Result<()> {
+    pub(crate) fn validate_projection(&self, projection: &Projection) -> Result<()> {
         if let VectorSelector::Include(names) = &projection.vectors {
             self.validate_vector_names(names)?;
         }
@@ -382,45 +288,6 @@ fn validate_write_size(point_count: usize) -> Result<()> {
         ));
     }
     limits::BATCH_POINT_COUNT.check_value(point_count)
-}
-
-fn validate_filter(filter: &Filter, depth: usize, condition_count: &mut usize) -> Result<()> {
-    limits::FILTER_DEPTH.check_value(depth)?;
-    if let Some(MinShould { min_count: 0, .. }) = filter.min_should {
-        return Err(Error::OutOfRange(
-            "min_count must be 1 or larger, got 0".into(),
-        ));
-    }
-    for condition in filter.iterate_conditions() {
-        *condition_count += 1;
-        match condition {
-            Condition::Field { key, predicate } => {
-                key.validate()?;
-                match predicate {
-                    Predicate::MatchText { text, .. } => {
-                        limits::MATCH_TEXT_BYTE_COUNT.check_value(text.len())?
-                    }
-                    Predicate::Range(Range { gt, gte, lt, lte })
-                        if [gt, gte, lt, lte]
-                            .iter()
-                            .any(|bound| bound.is_some_and(f64::is_nan)) =>
-                    {
-                        return Err(Error::InvalidInput(format!(
-                            "a range bound of `{key}` must be a number, got NaN"
-                        )));
-                    }
-                    _ => {}
-                }
-            }
-            Condition::HasId(_) | Condition::HasVector(_) => {}
-            Condition::Nested { key, filter } => {
-                key.validate()?;
-                validate_filter(filter, depth + 1, condition_count)?;
-            }
-            Condition::Filter(filter) => validate_filter(filter, depth + 1, condition_count)?,
-        }
-    }
-    limits::FILTER_CONDITION_COUNT.check_value(*condition_count)
 }
 
 fn validate_paths(paths: &[JsonPath]) -> Result<()> {

@@ -51,6 +51,7 @@ fn match_text(text: &str, params: Option<TextParams>) -> Predicate {
     Predicate::MatchText {
         text: text.into(),
         params,
+        mode: TextMode::AllTokens,
     }
 }
 
@@ -240,6 +241,86 @@ fn text_matches_whole_tokens() {
         match_text("x grün sh", Some(params)),
         json!(["Grüße shoe"]),
         json!(["gr shoe"]),
+    );
+}
+
+#[test]
+fn other_text_modes_and_string_matches_test_one_string() {
+    check_predicate(
+        "a",
+        Predicate::from_text("Red shoe".into(), TextMode::Phrase),
+        json!(["a red, red SHOE"]),
+        json!(["shoe red", "red left shoe", ["red", "shoe"]]),
+    );
+    check_predicate(
+        "a",
+        Predicate::from_text("Red shoe".into(), TextMode::AnyToken),
+        json!(["red", [1, "a shoe"]]),
+        json!(["shoes", ""]),
+    );
+    check_predicate(
+        "a",
+        Predicate::MatchPrefix("re".into()),
+        json!(["re", ["x", "red"]]),
+        json!(["Red", "are"]),
+    );
+    check_predicate(
+        "a",
+        Predicate::MatchSubstring("".into()),
+        json!(["", "x"]),
+        json!([1, null]),
+    );
+}
+
+fn create_geo_point([longitude, latitude]: [i32; 2]) -> GeoPoint {
+    GeoPoint {
+        longitude: longitude.into(),
+        latitude: latitude.into(),
+    }
+}
+
+#[track_caller]
+fn check_area(area: GeoArea, inside: &[[i32; 2]], outside: &[[i32; 2]]) {
+    area.validate().unwrap();
+    let [inside, outside] = [inside, outside].map(|points| {
+        points
+            .iter()
+            .map(|&point| json!(create_geo_point(point)))
+            .collect()
+    });
+    check_predicate("a", Predicate::Geo(area), inside, outside);
+}
+
+#[test]
+fn geo_areas_cross_the_antimeridian_and_the_poles() {
+    let [top_left, bottom_right] = [[170, 10], [-170, -10]].map(create_geo_point);
+    check_area(
+        GeoArea::Rectangle {
+            top_left,
+            bottom_right,
+        },
+        &[[180, 0], [-175, 9]],
+        &[[0, 0], [170, 0], [175, 10], [181, 0]],
+    );
+    // One degree of a great circle is 111.2 km.
+    let circle = GeoArea::Circle {
+        center: create_geo_point([0, 89]),
+        radius_meters: 223e3,
+    };
+    check_area(circle, &[[180, 89], [0, 87]], &[[180, 88], [0, 86]]);
+}
+
+#[test]
+fn polygons_exclude_their_holes_and_boundaries() {
+    let create_ring = |points: &[[i32; 2]]| points.iter().copied().map(create_geo_point).collect();
+    let polygon = GeoArea::Polygon {
+        exterior: create_ring(&[[0, 0], [10, 0], [10, 10], [5, 6], [0, 10], [0, 0]]),
+        interiors: vec![create_ring(&[[1, 1], [1, 5], [5, 1], [1, 1]])],
+    };
+    check_area(
+        polygon,
+        &[[1, 6], [9, 9], [6, 1]],
+        &[[5, 7], [-1, 6], [-1, 10], [2, 2], [3, 3], [5, 0], [0, 0]],
     );
 }
 

@@ -116,6 +116,7 @@ fn invalid_queries_name_the_limit() {
     let validate_query = |edit_request: &dyn Fn(&mut QueryRequest)| {
         let mut request = QueryRequest {
             target: QueryTarget::Nearest(VectorInput::Point(PointId::Integer(1))),
+            prefetches: Vec::new(),
             vector_name: String::new(),
             filter: Filter::default(),
             limit: 10,
@@ -140,7 +141,7 @@ fn invalid_queries_name_the_limit() {
     );
     assert_error(
         validate_query(&|request| request.limit = 0),
-        "limit must be from 1",
+        "limit must be 1 or larger",
     );
     assert_error(
         validate_query(&|request| request.offset = usize::MAX),

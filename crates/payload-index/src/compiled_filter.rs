@@ -4,7 +4,7 @@ use std::{cell::OnceCell, collections::BTreeSet};
 
 use liveshard_model::{
     Condition, FieldType, Filter, JsonPath, MatchValue, PathStep, PointId, Predicate, Range,
-    VectorName, extend_nested_prefix,
+    TextMode, VectorName, extend_nested_prefix,
 };
 use liveshard_rows::RowSet;
 
@@ -12,6 +12,7 @@ use crate::{
     BoundFilter, FieldIndex, RowSource,
     expression::Expression,
     field_values::{Key, Term, decode_float, decode_integer},
+    geo_keys::cover_geo_area,
     pair_tree::KeyRange,
     row_test::RowTest,
 };
@@ -31,12 +32,12 @@ enum Test {
     HasVector(VectorName),
 }
 
-/// Terms are sorted.
+/// Terms and ranges are sorted.
 #[derive(Debug)]
 enum FieldTest {
     AnyTerm(Vec<Term>),
     OtherTerm(Vec<Term>),
-    Range(KeyRange),
+    Ranges(Vec<KeyRange>),
     IsPopulated,
     IsNull,
 }
@@ -149,8 +150,11 @@ fn compile_condition(condition: &Condition, get_field_type: GetFieldType) -> Exp
 }
 
 fn compile_predicate(predicate: &Predicate, field_type: FieldType) -> Expression<FieldTest> {
-    // Tokens and timestamps do not identify the stored string.
-    let is_lossless = !matches!(field_type, FieldType::Text(_) | FieldType::Datetime);
+    // Tokens, timestamps and geo keys do not identify the stored value.
+    let is_lossless = !matches!(
+        field_type,
+        FieldType::Text(_) | FieldType::Datetime | FieldType::Geo
+    );
     let test = match (predicate, field_type) {
         (Predicate::IsEmpty, _) => return !Expression::Leaf(FieldTest::IsPopulated),
         (Predicate::IsNull, _) => FieldTest::IsNull,
@@ -178,6 +182,7 @@ fn compile_predicate(predicate: &Predicate, field_type: FieldType) -> Expression
             Predicate::MatchText {
                 text,
                 params: Some(params),
+                mode,
             },
             FieldType::Text(index_params),
         ) if *params == index_params => {
@@ -185,7 +190,15 @@ fn compile_predicate(predicate: &Predicate, field_type: FieldType) -> Expression
             let operands = tokens
                 .iter()
                 .map(|token| Expression::Leaf(FieldTest::AnyTerm(vec![Term::from_string(token)])));
-            return Expression::require_count(tokens.len().max(1), operands.collect());
+            let min_count = mode.count_required_tokens(tokens.len());
+            let has_tokens = Expression::require_count(min_count, operands.collect());
+            return match mode {
+                TextMode::Phrase => has_tokens.into_precondition(),
+                TextMode::AllTokens | TextMode::AnyToken => has_tokens,
+            };
+        }
+        (Predicate::Geo(area), FieldType::Geo) => {
+            return Expression::Leaf(FieldTest::Ranges(cover_geo_area(area))).into_precondition();
         }
         _ => return Expression::Leaf(FieldTest::IsPopulated).into_precondition(),
     };
@@ -237,11 +250,9 @@ fn encode_range<T: Copy + PartialOrd>(
     };
     let start = find_partition_point(&|value| !range.meets_lower_bounds(value));
     let end = find_partition_point(&|value| range.meets_upper_bounds(value));
-    if start < end {
-        FieldTest::Range(start as Key..=(end - 1) as Key)
-    } else {
-        FieldTest::AnyTerm(Vec::new())
-    }
+    FieldTest::Ranges(Vec::from_iter(
+        (start < end).then(|| start as Key..=(end - 1) as Key),
+    ))
 }
 
 impl FieldTest {
@@ -256,7 +267,7 @@ impl FieldTest {
                 .map(|key| key..=key)
                 .collect(),
             Self::OtherTerm(terms) => complement_keys(terms.iter().filter_map(get_key)),
-            Self::Range(range) => vec![range.clone()],
+            Self::Ranges(ranges) => ranges.clone(),
         };
         let test = Expression::Leaf(RowTest::Keys {
             index,

@@ -1,11 +1,13 @@
 //! The encoding of payload values as 64-bit keys. Stored indexes depend on it.
 
 use liveshard_model::{
-    FieldType, JsonObject, JsonPath, MAX_EXACT_FLOAT_INTEGER, convert_to_integer, flatten_values,
-    parse_datetime,
+    FieldType, GeoPoint, JsonObject, JsonPath, MAX_EXACT_FLOAT_INTEGER, convert_to_integer,
+    flatten_values, parse_datetime,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+
+use crate::geo_keys::encode_geo_point;
 
 /// Keys of numbers and datetimes preserve order. Keys of strings are hashes.
 pub(crate) type Key = u64;
@@ -141,6 +143,9 @@ pub(crate) fn encode_value(field_type: FieldType, value: &Value) -> Option<Term>
             Some(integer) => Term::from_integer_as_float(integer),
             None => number.as_f64().map(Term::from_float),
         },
+        (FieldType::Geo, _) => GeoPoint::from_json(value)
+            .map(encode_geo_point)
+            .map(Term::from_key),
         _ => None,
     }
 }

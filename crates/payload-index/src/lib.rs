@@ -14,6 +14,7 @@ mod facets;
 mod field_index;
 mod field_order;
 mod field_values;
+mod geo_keys;
 mod pair_tree;
 mod row_test;
 

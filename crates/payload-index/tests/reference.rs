@@ -154,6 +154,34 @@ const STRINGS: &[&str] = &[
     "1970-01-01 00:00:01",
 ];
 
+fn generate_geo_point() -> impl Strategy<Value = GeoPoint> + Clone {
+    let longitudes = select(&[-180.0, -179.99, -1e-9, 0.0, 1e-9, 0.5, 60.0, 179.99, 180.0][..]);
+    let latitudes = select(&[-90.0, -0.5, 0.0, 0.01, 0.5, 80.0, 89.99, 90.0][..]);
+    (longitudes, latitudes).prop_map(|(longitude, latitude)| GeoPoint {
+        longitude,
+        latitude,
+    })
+}
+
+fn generate_geo_area() -> impl Strategy<Value = GeoArea> {
+    prop_oneof![
+        (generate_geo_point(), generate_geo_point()).prop_map(|(top_left, bottom_right)| {
+            GeoArea::Rectangle {
+                top_left,
+                bottom_right,
+            }
+        }),
+        (generate_geo_point(), 0.0..18.0f64).prop_map(|(center, exponent)| GeoArea::Circle {
+            center,
+            radius_meters: exponent.exp()
+        }),
+        vec(generate_geo_point(), 3..6).prop_map(|points| GeoArea::Polygon {
+            exterior: [&points[..], &points[..1]].concat(),
+            interiors: Vec::new()
+        }),
+    ]
+}
+
 fn generate_path() -> impl Strategy<Value = JsonPath> {
     select(&["a", "a", "a", "b", "b", "a.b", "a[]", "a[1]", "a[].b"][..])
         .prop_map(|text| text.parse().unwrap())
@@ -175,6 +203,7 @@ fn generate_payload() -> impl Strategy<Value = JsonObject> {
         select(INTEGERS).prop_map(Value::from),
         select(FLOATS).prop_map(Value::from),
         select(STRINGS).prop_map(Value::from),
+        generate_geo_point().prop_map(|point| json!(point)),
     ];
     let nested = scalar.clone().prop_recursive(2, 12, 3, |inner| {
         prop_oneof![
@@ -197,7 +226,7 @@ fn generate_text_params() -> impl Strategy<Value = TextParams> {
 fn generate_schema() -> impl Strategy<Value = BTreeMap<JsonPath, FieldType>> {
     use FieldType::*;
     let field_type = prop_oneof![
-        4 => select(&[Keyword, Integer, Float, Bool, Datetime, Uuid][..]),
+        4 => select(&[Keyword, Integer, Float, Bool, Datetime, Uuid, Geo][..]),
         1 => generate_text_params().prop_map(Text),
     ];
     vec((generate_path(), field_type), 0..16).prop_map(BTreeMap::from_iter)
@@ -219,11 +248,16 @@ fn generate_predicate() -> impl Strategy<Value = Predicate> {
         ],
         0..6,
     );
+    let text_modes = select(&[TextMode::AllTokens, TextMode::AnyToken, TextMode::Phrase][..]);
     prop_oneof![
         3 => operands.clone().prop_map(Predicate::MatchAny),
         2 => operands.prop_map(Predicate::MatchExcept),
-        2 => (select(STRINGS), option::weighted(0.8, generate_text_params()))
-            .prop_map(|(text, params)| Predicate::MatchText { text: text.into(), params }),
+        2 => (select(STRINGS), option::weighted(0.8, generate_text_params()), text_modes)
+            .prop_map(|(text, params, mode)| {
+                Predicate::MatchText { text: text.into(), params, mode }
+            }),
+        1 => select(STRINGS).prop_map(|text| Predicate::MatchPrefix(text.into())),
+        3 => generate_geo_area().prop_map(Predicate::Geo),
         3 => generate_range([FLOATS, &[f64::INFINITY, f64::NEG_INFINITY]].concat())
             .prop_map(Predicate::Range),
         1 => generate_range(vec![i64::MIN, 0, 1_000_000, i64::MAX])

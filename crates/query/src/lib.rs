@@ -9,12 +9,15 @@
 
 mod batch_reader;
 mod candidates;
+mod examples;
 mod facets;
 mod field_order;
+mod fusion;
 mod merge;
 mod mmr;
 mod rescoring;
 mod retrieve;
+mod sampling;
 mod scroll;
 mod search;
 mod selection;
@@ -25,12 +28,15 @@ use liveshard_model::{Filter, Result, Statistics};
 use liveshard_runtime::Runtime;
 use liveshard_storage::View;
 
+pub use examples::{ExampleRequest, search_by_examples, sum_weighted_vectors};
 pub use facets::{FacetCounts, count_facet_values, merge_facet_counts};
 pub use field_order::{OrderRequest, compare_ordered_records, merge_ordered_records, order_points};
+pub use fusion::{fuse_rankings, rank_by_formula};
 pub use merge::{merge_retrieved_records, merge_scroll_pages, merge_search_results};
 pub use mmr::select_diverse_hits;
 pub use rescoring::compare_ranks;
 pub use retrieve::retrieve_points;
+pub use sampling::{PartialSample, SampleRequest, merge_samples, sample_points};
 pub use scroll::{PartialPage, find_matching_ids, scroll_points};
 pub use search::{SearchRequest, search_points};
 

@@ -40,8 +40,8 @@ pub fn select_diverse_hits(
     selected
 }
 
-/// Qdrant weighs squared Euclidean distances, and the same `diversity` must give the same result.
-fn convert_to_similarity(distance: Distance, score: f32) -> f32 {
+/// Qdrant weighs squared Euclidean distances, and the same parameters must give the same result.
+pub(crate) fn convert_to_similarity(distance: Distance, score: f32) -> f32 {
     match distance {
         Distance::Cosine | Distance::Dot => score,
         Distance::Euclid => -score * score,

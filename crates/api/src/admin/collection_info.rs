@@ -10,7 +10,7 @@ use qdrant_client::qdrant::{self as proto, vectors_config};
 
 use super::{
     payload_indexes::describe_index,
-    tuning::{CollectionTuning, VectorTuning, decode_tuning},
+    tuning::{CollectionTuning, VectorTuning, decode_metadata, decode_tuning},
 };
 
 pub fn describe_collection(info: &CollectionInfo) -> Result<proto::CollectionInfo> {
@@ -99,7 +99,7 @@ fn describe_config(config: &CollectionConfig) -> Result<proto::CollectionConfig>
         wal_config: Some(wal_config),
         quantization_config: tuning.quantization.unwrap_or_default().pop(),
         strict_mode_config: None,
-        metadata: tuning.metadata,
+        metadata: decode_metadata(tuning.metadata),
         rescoring_strategy: tuning.rescoring_strategy,
     })
 }

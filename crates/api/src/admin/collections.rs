@@ -11,7 +11,9 @@ use qdrant_client::qdrant::{
     vectors_config_diff,
 };
 
-use super::tuning::{CollectionTuning, StoredQuantization, VectorTuning, encode_tuning};
+use super::tuning::{
+    CollectionTuning, StoredQuantization, VectorTuning, encode_metadata, encode_tuning,
+};
 use crate::errors::{MULTI_VECTORS, SHARD_KEYS, SPARSE_VECTORS, reject_feature};
 
 pub async fn create_collection(
@@ -55,7 +57,7 @@ pub async fn create_collection(
         wal_config: request.wal_config,
         quantization: request.quantization_config.map(|config| vec![config]),
         rescoring_strategy: request.rescoring_strategy,
-        metadata: request.metadata,
+        metadata: encode_metadata(request.metadata, false),
     })?;
 
     let name = request.collection_name;
@@ -67,9 +69,14 @@ pub async fn create_collection(
     };
     match service.create_collection(&name, creation).await {
         // VectorDBBench and LlamaIndex search the error text for "already exists!".
-        Err(Error::AlreadyExists(_)) => Err(Error::AlreadyExists(format!(
-            "a collection or alias named `{name}` already exists!"
-        ))),
+        Err(Error::AlreadyExists(_)) => {
+            let aliases = service.list_aliases().await.unwrap_or_default();
+            Err(if aliases.iter().any(|alias| alias.alias_name == name) {
+                Error::InvalidInput(format!("an alias named `{name}` already exists!"))
+            } else {
+                Error::AlreadyExists(format!("a collection named `{name}` already exists!"))
+            })
+        }
         result => result,
     }
 }
@@ -87,11 +94,9 @@ pub async fn update_collection(
     };
     // The service cannot check these names, because the tuning patch is opaque to it.
     if !vector_diffs.is_empty() {
-        let schema = service.get_collection_config(&name).await?.vectors;
-        if let Some(vector_name) = vector_diffs.keys().find(|key| !schema.contains_key(*key)) {
-            return Err(Error::InvalidInput(format!(
-                "collection `{name}` has no vector named {vector_name:?}"
-            )));
+        let config = service.get_collection_config(&name).await?;
+        for vector_name in vector_diffs.keys() {
+            config.get_vector_params(vector_name)?;
         }
     }
 
@@ -111,7 +116,7 @@ pub async fn update_collection(
             .quantization_config
             .and_then(convert_quantization_diff),
         rescoring_strategy: request.rescoring_strategy,
-        metadata: request.metadata,
+        metadata: encode_metadata(request.metadata, true),
         ..Default::default()
     })?;
     service
@@ -149,11 +154,12 @@ fn reject_unsupported_config(
 
 fn split_vector_config(config: proto::VectorParams) -> Result<(VectorParams, VectorTuning)> {
     reject_feature(config.multivector_config.is_some(), MULTI_VECTORS)?;
-    let is_float32 = matches!(
+    // Float16 vectors are stored without rounding, as float32.
+    let is_float = matches!(
         config.datatype.unwrap_or_default().try_into(),
-        Ok(proto::Datatype::Default | proto::Datatype::Float32)
+        Ok(proto::Datatype::Default | proto::Datatype::Float32 | proto::Datatype::Float16)
     );
-    reject_feature(!is_float32, "a `datatype` other than float32")?;
+    reject_feature(!is_float, "a `datatype` other than float32 and float16")?;
     let distance = match config.distance() {
         proto::Distance::Cosine => Distance::Cosine,
         proto::Distance::Euclid => Distance::Euclid,

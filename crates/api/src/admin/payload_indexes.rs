@@ -27,7 +27,7 @@ map_messages! {
         lookup, range, is_principal, on_disk, enable_hnsw, memory in MEMORY, nested,
     }
     proto::FloatIndexParams { is_principal, on_disk, enable_hnsw, memory in MEMORY, nested }
-    proto::GeoIndexParams {}
+    proto::GeoIndexParams { on_disk, enable_hnsw, memory in MEMORY, nested }
     proto::TextIndexParams {
         tokenizer in TOKENIZER, lowercase, min_token_len, max_token_len, ascii_folding,
         phrase_matching, on_disk, enable_hnsw, memory in MEMORY, nested,
@@ -152,7 +152,7 @@ pub async fn create_index(
         proto::FieldType::Bool => FieldType::Bool,
         proto::FieldType::Datetime => FieldType::Datetime,
         proto::FieldType::Uuid => FieldType::Uuid,
-        proto::FieldType::Geo => return Err(build_unsupported_error("geo indexes")),
+        proto::FieldType::Geo => FieldType::Geo,
         proto::FieldType::Text => FieldType::Text(convert_text_params(match params {
             Some(IndexParams::TextIndexParams(params)) => params,
             _ => proto::TextIndexParams::default(),
@@ -205,6 +205,7 @@ pub fn describe_index(schema: &FieldSchema, point_count: u64) -> Result<proto::P
         FieldType::Bool => proto::PayloadSchemaType::Bool,
         FieldType::Datetime => proto::PayloadSchemaType::Datetime,
         FieldType::Uuid => proto::PayloadSchemaType::Uuid,
+        FieldType::Geo => proto::PayloadSchemaType::Geo,
         FieldType::Text(_) => proto::PayloadSchemaType::Text,
     };
     let has_params = schema.tuning != TuningParams::default();

@@ -18,6 +18,8 @@ use crate::requests::encode_payload;
 /// replaces an array, whereas it would merge the objects of two quantization methods.
 pub type StoredQuantization = Vec<proto::QuantizationConfig>;
 
+type Metadata = HashMap<String, proto::Value>;
+
 #[derive(Default)]
 pub struct CollectionTuning {
     /// Whether `vectors` was given as a map. Frameworks branch on the form that is returned.
@@ -31,7 +33,8 @@ pub struct CollectionTuning {
     pub wal_config: Option<proto::WalConfigDiff>,
     pub quantization: Option<StoredQuantization>,
     pub rescoring_strategy: Option<i32>,
-    pub metadata: HashMap<String, proto::Value>,
+    /// The result of [`encode_metadata`].
+    pub metadata: Metadata,
 }
 
 #[derive(Default)]
@@ -50,6 +53,24 @@ map_messages! {
         metadata,
     }
     VectorTuning { hnsw_config, quantization, on_disk, memory in MEMORY, datatype in DATATYPE }
+}
+
+/// Wraps each value in an array, so that a merge patch replaces it whole. In a patch, a null stays
+/// unwrapped and deletes its key.
+pub fn encode_metadata(mut metadata: Metadata, is_patch: bool) -> Metadata {
+    for value in metadata.values_mut() {
+        if !(is_patch && (value.is_null() || value.kind.is_none())) {
+            *value = vec![std::mem::take(value)].into();
+        }
+    }
+    metadata
+}
+
+pub fn decode_metadata(metadata: Metadata) -> Metadata {
+    let entries = metadata.into_iter();
+    entries
+        .filter_map(|(key, value)| Some((key, value.as_list()?.first()?.clone())))
+        .collect()
 }
 
 pub fn encode_tuning<T: JsonForm>(tuning: &T) -> Result<TuningParams> {

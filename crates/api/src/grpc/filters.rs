@@ -2,12 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use liveshard_model::{Condition, Error, Filter, MatchValue, MinShould, Predicate, Range, Result};
+use liveshard_model::{
+    Condition, Error, Filter, GeoArea, GeoPoint, MatchValue, MinShould, Predicate, Range, Result,
+    TextMode,
+};
 use qdrant_client::qdrant::{self as proto, condition::ConditionOneOf};
 
 use super::values::decode_ids;
 use crate::{
-    errors::{GEO_CONDITIONS, build_unsupported_error, reject_feature, require_field},
+    errors::{build_unsupported_error, require_field},
     requests::build_field_condition,
 };
 
@@ -35,7 +38,7 @@ fn decode_conditions(conditions: Vec<proto::Condition>) -> Result<Vec<Condition>
     conditions.into_iter().map(decode_condition).collect()
 }
 
-fn decode_condition(condition: proto::Condition) -> Result<Condition> {
+pub fn decode_condition(condition: proto::Condition) -> Result<Condition> {
     Ok(
         match require_field(condition.condition_one_of, "condition_one_of")? {
             ConditionOneOf::Field(field) => decode_field_condition(field)?,
@@ -60,10 +63,6 @@ fn decode_condition(condition: proto::Condition) -> Result<Condition> {
 }
 
 fn decode_field_condition(field: proto::FieldCondition) -> Result<Condition> {
-    let is_geo = field.geo_bounding_box.is_some()
-        || field.geo_radius.is_some()
-        || field.geo_polygon.is_some();
-    reject_feature(is_geo, GEO_CONDITIONS)?;
     let mut predicates = Vec::new();
     if let Some(operand) = field.r#match {
         predicates.push(decode_match(operand)?);
@@ -82,7 +81,36 @@ fn decode_field_condition(field: proto::FieldCondition) -> Result<Condition> {
     if let Some(proto::ValuesCount { gt, gte, lt, lte }) = field.values_count {
         predicates.push(Predicate::ValuesCount(Range { gt, gte, lt, lte }));
     }
+    if let Some(rectangle) = field.geo_bounding_box {
+        predicates.push(Predicate::Geo(GeoArea::Rectangle {
+            top_left: decode_geo_point(require_field(rectangle.top_left, "top_left")?),
+            bottom_right: decode_geo_point(require_field(rectangle.bottom_right, "bottom_right")?),
+        }));
+    }
+    if let Some(circle) = field.geo_radius {
+        predicates.push(Predicate::Geo(GeoArea::Circle {
+            center: decode_geo_point(require_field(circle.center, "center")?),
+            radius_meters: circle.radius.into(),
+        }));
+    }
+    if let Some(polygon) = field.geo_polygon {
+        predicates.push(Predicate::Geo(GeoArea::Polygon {
+            exterior: decode_ring(require_field(polygon.exterior, "exterior")?),
+            interiors: polygon.interiors.into_iter().map(decode_ring).collect(),
+        }));
+    }
     build_field_condition(&field.key, predicates, field.is_empty, field.is_null)
+}
+
+pub fn decode_geo_point(point: proto::GeoPoint) -> GeoPoint {
+    GeoPoint {
+        longitude: point.lon,
+        latitude: point.lat,
+    }
+}
+
+fn decode_ring(ring: proto::GeoLineString) -> Vec<GeoPoint> {
+    ring.points.into_iter().map(decode_geo_point).collect()
 }
 
 /// Returns microseconds since the Unix epoch.
@@ -109,11 +137,11 @@ fn decode_match(operand: proto::Match) -> Result<Predicate> {
         Operand::Integers(list) => MatchAny(decode_integers(list)),
         Operand::ExceptKeywords(list) => MatchExcept(decode_keywords(list)),
         Operand::ExceptIntegers(list) => MatchExcept(decode_integers(list)),
-        Operand::Text(text) => Predicate::MatchText { text, params: None },
-        Operand::Phrase(_) => return Err(build_unsupported_error("`match.phrase`")),
-        Operand::TextAny(_) => return Err(build_unsupported_error("`match.text_any`")),
-        Operand::Prefix(_) => return Err(build_unsupported_error("`match.prefix`")),
-        Operand::Substring(_) => return Err(build_unsupported_error("`match.substring`")),
+        Operand::Text(text) => Predicate::from_text(text, TextMode::AllTokens),
+        Operand::TextAny(text) => Predicate::from_text(text, TextMode::AnyToken),
+        Operand::Phrase(text) => Predicate::from_text(text, TextMode::Phrase),
+        Operand::Prefix(prefix) => Predicate::MatchPrefix(prefix),
+        Operand::Substring(substring) => Predicate::MatchSubstring(substring),
     })
 }
 

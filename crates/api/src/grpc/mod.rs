@@ -2,9 +2,13 @@
 
 mod collections;
 mod filters;
+mod formulas;
 mod introspection;
+mod legacy_queries;
 mod points;
 mod queries;
+mod query_targets;
+mod reads;
 mod services;
 mod snapshots;
 mod values;

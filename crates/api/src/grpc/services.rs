@@ -10,10 +10,10 @@ use qdrant_client::qdrant::{
 };
 use tonic::{Request, Response, Status};
 
-use super::{collections, encode_error, points, queries, snapshots};
+use super::{collections, encode_error, legacy_queries, points, queries, reads, snapshots};
 use crate::{
     PROTOCOL_VERSION, SERVER_TITLE,
-    errors::{LEGACY_GROUPS, LEGACY_RECOMMEND, SHARD_KEYS, build_unsupported_error},
+    errors::{SHARD_KEYS, build_unsupported_error},
 };
 
 pub struct Dispatcher(pub Arc<dyn Service>);
@@ -104,27 +104,30 @@ implement_service! {
             = points::create_index;
         delete_field_index(DeleteFieldIndexCollection) -> PointsOperationResponse
             = points::delete_index;
-        get(GetPoints) -> GetResponse = queries::retrieve_points;
-        scroll(ScrollPoints) -> ScrollResponse = queries::scroll_points;
-        count(CountPoints) -> CountResponse = queries::count_points;
+        get(GetPoints) -> GetResponse = reads::retrieve_points;
+        scroll(ScrollPoints) -> ScrollResponse = reads::scroll_points;
+        count(CountPoints) -> CountResponse = reads::count_points;
+        facet(FacetCounts) -> FacetResponse = reads::count_facets;
         query(QueryPoints) -> QueryResponse = queries::query_points;
         query_batch(QueryBatchPoints) -> QueryBatchResponse = queries::query_batch;
-        search(SearchPoints) -> SearchResponse = queries::search_points;
-        search_batch(SearchBatchPoints) -> SearchBatchResponse = queries::search_batch;
         query_groups(QueryPointGroups) -> QueryGroupsResponse = queries::query_groups;
-        facet(FacetCounts) -> FacetResponse = queries::count_facets;
+        search(SearchPoints) -> SearchResponse = legacy_queries::search_points;
+        search_batch(SearchBatchPoints) -> SearchBatchResponse = legacy_queries::search_batch;
+        search_groups(SearchPointGroups) -> SearchGroupsResponse = legacy_queries::search_groups;
+        recommend(RecommendPoints) -> RecommendResponse = legacy_queries::recommend_points;
+        recommend_batch(RecommendBatchPoints) -> RecommendBatchResponse
+            = legacy_queries::recommend_batch;
+        recommend_groups(RecommendPointGroups) -> RecommendGroupsResponse
+            = legacy_queries::recommend_groups;
+        discover(DiscoverPoints) -> DiscoverResponse = legacy_queries::discover_points;
+        discover_batch(DiscoverBatchPoints) -> DiscoverBatchResponse
+            = legacy_queries::discover_batch;
     }
     unsupported {
         create_vector_name(CreateVectorNameRequest) -> PointsOperationResponse
             = "vector schema changes";
         delete_vector_name(DeleteVectorNameRequest) -> PointsOperationResponse
             = "vector schema changes";
-        search_groups(SearchPointGroups) -> SearchGroupsResponse = LEGACY_GROUPS;
-        recommend(RecommendPoints) -> RecommendResponse = LEGACY_RECOMMEND;
-        recommend_batch(RecommendBatchPoints) -> RecommendBatchResponse = LEGACY_RECOMMEND;
-        recommend_groups(RecommendPointGroups) -> RecommendGroupsResponse = LEGACY_RECOMMEND;
-        discover(DiscoverPoints) -> DiscoverResponse = "`discover` queries";
-        discover_batch(DiscoverBatchPoints) -> DiscoverBatchResponse = "`discover` queries";
         search_matrix_pairs(SearchMatrixPoints) -> SearchMatrixPairsResponse = "distance matrices";
         search_matrix_offsets(SearchMatrixPoints) -> SearchMatrixOffsetsResponse
             = "distance matrices";

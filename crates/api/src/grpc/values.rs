@@ -20,6 +20,14 @@ use crate::{
     requests::{encode_payload, get_bare_vector, parse_uuid},
 };
 
+pub fn decode_enum<T: TryFrom<i32>>(number: i32, field_name: &str) -> Result<T> {
+    T::try_from(number).map_err(|_| {
+        Error::InvalidInput(format!(
+            "invalid `{field_name}`: unknown enumeration value {number}"
+        ))
+    })
+}
+
 pub fn decode_id(id: proto::PointId) -> Result<PointId> {
     match require_field(id.point_id_options, "point_id_options")? {
         PointIdOptions::Num(number) => Ok(PointId::Integer(number)),
@@ -49,7 +57,7 @@ pub fn decode_point(point: proto::PointStruct) -> Result<Point> {
 }
 
 #[expect(deprecated, reason = "older clients send `data` instead of `dense`")]
-fn decode_vector(vector: proto::Vector) -> Result<Vector> {
+pub fn decode_vector(vector: proto::Vector) -> Result<Vector> {
     reject_feature(vector.indices.is_some(), SPARSE_VECTORS)?;
     reject_feature(vector.vectors_count.is_some(), MULTI_VECTORS)?;
     match vector.vector {
@@ -66,7 +74,7 @@ pub fn decode_payload(fields: HashMap<String, proto::Value>) -> Result<Payload> 
 }
 
 /// Sorts the keys, so that the stored bytes do not depend on the iteration order of `fields`.
-fn decode_object(fields: HashMap<String, proto::Value>) -> Result<JsonObject> {
+pub fn decode_object(fields: HashMap<String, proto::Value>) -> Result<JsonObject> {
     let mut object = JsonObject::with_capacity(fields.len());
     for (key, value) in fields {
         let value = decode_value(&key, value)?;

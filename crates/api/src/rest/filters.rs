@@ -1,8 +1,8 @@
 //! The JSON form of filters. The JSON parser bounds their depth at 128 arrays and objects.
 
 use liveshard_model::{
-    Condition, Error, Filter, JsonPath, MatchValue, MinShould, PointId, Predicate, Range, Result,
-    parse_datetime,
+    Condition, Error, Filter, GeoArea, JsonPath, MatchValue, MinShould, PointId, Predicate, Range,
+    Result, TextMode, parse_datetime,
 };
 use serde::{
     Deserialize, Deserializer,
@@ -10,9 +10,12 @@ use serde::{
 };
 use serde_untagged::UntaggedEnumVisitor;
 
-use super::values::{Wire, deserialize_by_shape, unwrap_list, unwrap_optional};
+use super::{
+    geo_areas::{CircleBody, PolygonBody, RectangleBody},
+    values::{Wire, deserialize_by_shape, unwrap_list, unwrap_optional},
+};
 use crate::{
-    errors::{GEO_CONDITIONS, reject_feature, require_field},
+    errors::{reject_feature, require_field},
     requests::build_field_condition,
 };
 
@@ -63,13 +66,13 @@ deserialize_by_shape! {
         let conditions = Vec::<Wire<Condition>>::deserialize(SeqAccessDeserializer::new(array))?;
         Ok(Wire(unwrap_list(conditions)))
     },
-    object(object) => Ok(Wire(vec![read_condition(object)?])),
+    object(mut object) => Ok(Wire(vec![read_condition(object.next_key()?, object)?])),
 }
 
 deserialize_by_shape! {
     Wire<Condition>, "a condition",
     array(_) => Err(de::Error::custom("expected a condition, got an array")),
-    object(object) => read_condition(object).map(Wire),
+    object(mut object) => read_condition(object.next_key()?, object).map(Wire),
 }
 
 /// The fields of every kind of condition. The fields that are present determine the kind.
@@ -79,6 +82,9 @@ struct ConditionBody {
     r#match: Option<MatchBody>,
     range: Option<RangeBody<Bound>>,
     values_count: Option<RangeBody<u64>>,
+    geo_bounding_box: Option<RectangleBody>,
+    geo_radius: Option<CircleBody>,
+    geo_polygon: Option<PolygonBody>,
     is_empty: Option<PresenceTest>,
     is_null: Option<PresenceTest>,
     has_id: Option<Vec<Wire<PointId>>>,
@@ -96,9 +102,13 @@ struct NestedBody {
     filter: Wire<Filter>,
 }
 
-fn read_condition<'de, A: MapAccess<'de>>(mut object: A) -> Result<Condition, A::Error> {
+/// `next_key` is the first key of `object`, which the caller has read.
+pub fn read_condition<'de, A: MapAccess<'de>>(
+    mut next_key: Option<String>,
+    mut object: A,
+) -> Result<Condition, A::Error> {
     let mut body = Box::<ConditionBody>::default();
-    while let Some(key) = object.next_key::<String>()? {
+    while let Some(key) = next_key {
         match &*key {
             "must" => read_field(&mut object, &key, &mut body.filter.must)?,
             "should" => read_field(&mut object, &key, &mut body.filter.should)?,
@@ -108,6 +118,9 @@ fn read_condition<'de, A: MapAccess<'de>>(mut object: A) -> Result<Condition, A:
             "match" => read_field(&mut object, &key, &mut body.r#match)?,
             "range" => read_field(&mut object, &key, &mut body.range)?,
             "values_count" => read_field(&mut object, &key, &mut body.values_count)?,
+            "geo_bounding_box" => read_field(&mut object, &key, &mut body.geo_bounding_box)?,
+            "geo_radius" => read_field(&mut object, &key, &mut body.geo_radius)?,
+            "geo_polygon" => read_field(&mut object, &key, &mut body.geo_polygon)?,
             "is_empty" => read_field(&mut object, &key, &mut body.is_empty)?,
             "is_null" => read_field(&mut object, &key, &mut body.is_null)?,
             "has_id" => read_field(&mut object, &key, &mut body.has_id)?,
@@ -115,17 +128,14 @@ fn read_condition<'de, A: MapAccess<'de>>(mut object: A) -> Result<Condition, A:
             "nested" => read_field(&mut object, &key, &mut body.nested)?,
             _ => {
                 let is_set = object.next_value::<Option<IgnoredAny>>()?.is_some();
-                reject_feature(is_set && key.starts_with("geo_"), GEO_CONDITIONS)
-                    .and(reject_feature(
-                        is_set && key == "slice",
-                        "`slice` conditions",
-                    ))
+                reject_feature(is_set && key == "slice", "`slice` conditions")
                     .map_err(de::Error::custom)?;
             }
         }
         if !FILTER_KEYS.contains(&&*key) {
             body.non_filter_key = Some(key);
         }
+        next_key = object.next_key()?;
     }
     body.into_condition().map_err(de::Error::custom)
 }
@@ -161,6 +171,12 @@ impl ConditionBody {
         if let Some(range) = self.values_count {
             predicates.push(Predicate::ValuesCount(range.convert_bounds(Ok)?));
         }
+        let areas = [
+            self.geo_bounding_box.map(GeoArea::from),
+            self.geo_radius.map(GeoArea::from),
+            self.geo_polygon.map(GeoArea::from),
+        ];
+        predicates.extend(areas.into_iter().flatten().map(Predicate::Geo));
         if self.key.is_some() || !predicates.is_empty() || is_empty.or(is_null).is_some() {
             let key = require_field(self.key, "key")?;
             conditions.push(build_field_condition(&key, predicates, is_empty, is_null)?);
@@ -219,32 +235,34 @@ struct MatchBody {
     any: Option<Vec<Wire<MatchValue>>>,
     except: Option<Vec<Wire<MatchValue>>>,
     text: Option<String>,
-    text_any: Option<IgnoredAny>,
-    phrase: Option<IgnoredAny>,
-    prefix: Option<IgnoredAny>,
-    substring: Option<IgnoredAny>,
+    text_any: Option<String>,
+    phrase: Option<String>,
+    prefix: Option<String>,
+    substring: Option<String>,
 }
 
 impl MatchBody {
     fn into_predicate(self) -> Result<Predicate> {
-        reject_feature(self.text_any.is_some(), "`match.text_any`")?;
-        reject_feature(self.phrase.is_some(), "`match.phrase`")?;
-        reject_feature(self.prefix.is_some(), "`match.prefix`")?;
-        reject_feature(self.substring.is_some(), "`match.substring`")?;
+        let build_text = |text: Option<String>, mode| Some(Predicate::from_text(text?, mode));
         let mut predicates = [
             self.value
                 .map(|value| Predicate::MatchAny([value.0].into())),
             self.any.map(unwrap_list).map(Predicate::MatchAny),
             self.except.map(unwrap_list).map(Predicate::MatchExcept),
-            self.text
-                .map(|text| Predicate::MatchText { text, params: None }),
+            build_text(self.text, TextMode::AllTokens),
+            build_text(self.text_any, TextMode::AnyToken),
+            build_text(self.phrase, TextMode::Phrase),
+            self.prefix.map(Predicate::MatchPrefix),
+            self.substring.map(Predicate::MatchSubstring),
         ]
         .into_iter()
         .flatten();
         match (predicates.next(), predicates.next()) {
             (Some(predicate), None) => Ok(predicate),
             _ => Err(Error::InvalidInput(
-                "`match` needs exactly one of `value`, `any`, `except` and `text`".into(),
+                "`match` needs exactly one of `value`, `any`, `except`, `text`, `text_any`, \
+                 `phrase`, `prefix` and `substring`"
+                    .into(),
             )),
         }
     }

@@ -5,6 +5,8 @@ mod call;
 mod cluster;
 mod collections;
 mod filters;
+mod formulas;
+mod geo_areas;
 mod monitoring;
 #[cfg(test)]
 mod openapi_tests;
@@ -12,6 +14,7 @@ mod operator;
 mod points;
 mod queries;
 mod query_targets;
+mod reads;
 mod records;
 mod routes;
 mod snapshots;

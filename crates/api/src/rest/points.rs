@@ -168,7 +168,7 @@ impl BatchBody {
                 return Ok(());
             }
             Err(Error::InvalidInput(format!(
-                "`batch.{column}` has {length} elements, but `batch.ids` has {id_count}"
+                "`batch` must have the same number of ids and {column}, got {id_count} and {length}"
             )))
         };
         let mut points: Vec<_> = self

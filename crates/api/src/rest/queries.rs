@@ -1,169 +1,43 @@
-//! Handlers that read points.
+//! Handlers of queries, and of the legacy search, recommend and discover endpoints.
 
 use liveshard_model::{
-    Error, FacetRequest, Filter, JsonPath, MatchValue, OrderBy, PayloadSelector, PointId,
-    Projection, QueryRequest, QueryTarget, Result, ScrollRequest, VectorSelector,
+    Filter, JsonPath, MatchValue, PayloadSelector, Projection, QueryRequest, QueryTarget, Result,
+    VectorInput, VectorSelector,
 };
-use serde::{Deserialize, Deserializer, Serialize, de::IgnoredAny};
-use serde_json::{Value, json};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{
+        IgnoredAny,
+        value::{MapAccessDeserializer, SeqAccessDeserializer},
+    },
+};
 use serde_untagged::UntaggedEnumVisitor;
 
 use super::{
     call::Call,
+    query_targets::{DiscoverBody, PairBody, RecommendBody, Strategy},
     records::{RecordBody, encode_records},
-    values::{Wire, unwrap_list, unwrap_optional},
+    values::{Wire, deserialize_by_shape, unwrap_optional},
     vectors::NamedVector,
 };
 use crate::{
-    errors::{SHARD_KEYS, reject_feature, require_field},
-    reads::{
-        GroupLookup, InputLookup, Query, run_grouped_query, run_queries, run_scroll,
-        run_single_query,
-    },
-    requests::{DEFAULT_GROUP_SIZE, DEFAULT_LIMIT, parse_uuid, select_search_effort},
+    errors::{PARTIAL_BATCHES, PREFETCH_SCORES, SHARD_KEYS, reject_feature, require_field},
+    reads::{GroupLookup, InputLookup, Query, run_grouped_query, run_queries, run_single_query},
+    requests::{DEFAULT_GROUP_SIZE, DEFAULT_LIMIT, select_search_effort},
 };
 
-pub async fn get_point(call: Call) -> Result<RecordBody> {
-    let name = call.get_collection_name();
-    let text = call.get_path_param("id");
-    let id = text
-        .parse()
-        .map(PointId::Integer)
-        .or_else(|_| parse_uuid(text))?;
-    let projection = Projection {
-        payload: PayloadSelector::All,
-        vectors: VectorSelector::All,
-    };
-    let mut records = call
-        .service
-        .retrieve_points(name, vec![id], projection)
-        .await?;
-    records
-        .pop()
-        .map(RecordBody::from)
-        .ok_or_else(|| Error::NotFound(format!("point {id} does not exist in collection `{name}`")))
-}
-
-pub async fn retrieve_points(mut call: Call) -> Result<Vec<RecordBody>> {
-    #[derive(Deserialize)]
-    struct RetrieveBody {
-        ids: Vec<Wire<PointId>>,
-        with_payload: Option<Wire<PayloadSelector>>,
-        #[serde(alias = "with_vectors")]
-        with_vector: Option<Wire<VectorSelector>>,
-        shard_key: Option<IgnoredAny>,
-    }
-
-    let body: RetrieveBody = call.parse_body().await?;
-    reject_feature(body.shard_key.is_some(), SHARD_KEYS)?;
-    let projection = Projection {
-        payload: unwrap_optional(body.with_payload),
-        vectors: unwrap_optional(body.with_vector),
-    };
-    call.service
-        .retrieve_points(
-            call.get_collection_name(),
-            unwrap_list(body.ids),
-            projection,
-        )
-        .await
-        .map(encode_records)
-}
-
-pub async fn scroll_points(mut call: Call) -> Result<impl Serialize> {
-    #[derive(Deserialize)]
-    struct ScrollBody {
-        filter: Option<Wire<Filter>>,
-        offset: Option<Wire<PointId>>,
-        limit: Option<usize>,
-        with_payload: Option<Wire<PayloadSelector>>,
-        #[serde(alias = "with_vectors")]
-        with_vector: Option<Wire<VectorSelector>>,
-        order_by: Option<Wire<OrderBy>>,
-        shard_key: Option<IgnoredAny>,
-    }
-
-    #[derive(Serialize)]
-    struct ScrollResult {
-        points: Vec<RecordBody>,
-        next_page_offset: Option<Wire<PointId>>,
-    }
-
-    let body: ScrollBody = call.parse_body().await?;
-    reject_feature(body.shard_key.is_some(), SHARD_KEYS)?;
-    let request = ScrollRequest {
-        filter: unwrap_optional(body.filter),
-        start_id: body.offset.map(|id| id.0),
-        limit: body.limit.unwrap_or(DEFAULT_LIMIT),
-        projection: Projection {
-            payload: body
-                .with_payload
-                .map_or(PayloadSelector::All, |selector| selector.0),
-            vectors: unwrap_optional(body.with_vector),
-        },
-    };
-    let order_by = body.order_by.map(|order_by| order_by.0);
-    let page = run_scroll(
-        &*call.service,
-        call.get_collection_name(),
-        request,
-        order_by,
-    )
-    .await?;
-    Ok(ScrollResult {
-        points: encode_records(page.records),
-        next_page_offset: page.next_start_id.map(Wire),
-    })
-}
-
-pub async fn count_points(mut call: Call) -> Result<Value> {
-    #[derive(Deserialize)]
-    struct CountBody {
-        filter: Option<Wire<Filter>>,
-        shard_key: Option<IgnoredAny>,
-    }
-
-    let body: CountBody = call.parse_body().await?;
-    reject_feature(body.shard_key.is_some(), SHARD_KEYS)?;
-    let count = call
-        .service
-        .count_points(call.get_collection_name(), unwrap_optional(body.filter))
-        .await?;
-    Ok(json!({"count": count}))
-}
-
-pub async fn count_facets(mut call: Call) -> Result<Value> {
-    #[derive(Deserialize)]
-    struct FacetBody {
-        key: Wire<JsonPath>,
-        filter: Option<Wire<Filter>>,
-        limit: Option<usize>,
-        shard_key: Option<IgnoredAny>,
-    }
-
-    let body: FacetBody = call.parse_body().await?;
-    reject_feature(body.shard_key.is_some(), SHARD_KEYS)?;
-    let request = FacetRequest {
-        key: body.key.0,
-        filter: unwrap_optional(body.filter),
-        limit: body.limit.unwrap_or(DEFAULT_LIMIT),
-    };
-    let hits = call
-        .service
-        .count_facets(call.get_collection_name(), request)
-        .await?;
-    let hits = hits
-        .into_iter()
-        .map(|hit| json!({"value": Wire(hit.value), "count": hit.point_count}));
-    Ok(json!({"hits": Value::from_iter(hits)}))
-}
-
-/// A query, a grouped query, or a legacy search, which has `vector` instead of `query` and `using`.
+/// A query, a grouped query or a prefetch. Instead of `query`, a legacy search has `vector`, and
+/// the other legacy requests have the fields of `RecommendBody` or `DiscoverBody`.
 #[derive(Deserialize)]
-struct QueryBody {
+pub struct QueryBody {
     query: Option<Wire<QueryTarget>>,
     using: Option<String>,
     vector: Option<Wire<NamedVector>>,
+    positive: Option<Vec<Wire<VectorInput>>>,
+    negative: Option<Vec<Wire<VectorInput>>>,
+    strategy: Option<Strategy>,
+    target: Option<Wire<VectorInput>>,
+    context: Option<Wire<Vec<PairBody>>>,
     filter: Option<Wire<Filter>>,
     params: Option<SearchParams>,
     score_threshold: Option<f32>,
@@ -173,12 +47,19 @@ struct QueryBody {
     with_payload: Option<Wire<PayloadSelector>>,
     #[serde(alias = "with_vectors")]
     with_vector: Option<Wire<VectorSelector>>,
-    prefetch: Option<Value>,
+    prefetch: Option<Wire<Vec<QueryBody>>>,
+    with_prefetch_scores: Option<bool>,
     lookup_from: Option<InputLookupBody>,
     shard_key: Option<IgnoredAny>,
     group_by: Option<Wire<JsonPath>>,
     group_size: Option<usize>,
     with_lookup: Option<Wire<GroupLookup>>,
+}
+
+deserialize_by_shape! {
+    Wire<Vec<QueryBody>>, "a prefetch or an array of prefetches",
+    array(array) => Vec::deserialize(SeqAccessDeserializer::new(array)).map(Wire),
+    object(object) => Ok(Wire(vec![QueryBody::deserialize(MapAccessDeserializer::new(object))?])),
 }
 
 #[derive(Deserialize)]
@@ -232,12 +113,9 @@ pub struct QueryResult {
 
 type QueryDecoder = fn(QueryBody) -> Result<Query>;
 
-fn decode_query(body: QueryBody) -> Result<Query> {
+pub fn decode_query(body: QueryBody) -> Result<Query> {
     reject_feature(body.shard_key.is_some(), SHARD_KEYS)?;
-    reject_feature(
-        body.prefetch.is_some_and(|prefetch| prefetch != json!([])),
-        "`prefetch`",
-    )?;
+    reject_feature(body.with_prefetch_scores == Some(true), PREFETCH_SCORES)?;
     let has_lookup_shard_key = body
         .lookup_from
         .as_ref()
@@ -246,6 +124,7 @@ fn decode_query(body: QueryBody) -> Result<Query> {
     let params = body.params.unwrap_or_default();
     let request = QueryRequest {
         target: body.query.map_or(QueryTarget::IdOrder, |target| target.0),
+        prefetches: Vec::new(),
         vector_name: body.using.unwrap_or_default(),
         filter: unwrap_optional(body.filter),
         limit: body.limit.unwrap_or(DEFAULT_LIMIT),
@@ -257,13 +136,42 @@ fn decode_query(body: QueryBody) -> Result<Query> {
             vectors: unwrap_optional(body.with_vector),
         },
     };
+    let prefetches = unwrap_optional(body.prefetch).into_iter();
     Ok(Query {
         request,
+        prefetches: prefetches.map(decode_prefetch).collect::<Result<_>>()?,
         lookup_from: body.lookup_from.map(|body| body.lookup),
     })
 }
 
-fn decode_search(mut body: QueryBody) -> Result<Query> {
+fn decode_prefetch(body: QueryBody) -> Result<Query> {
+    decode_query(QueryBody {
+        offset: None,
+        with_payload: None,
+        with_vector: None,
+        ..body
+    })
+}
+
+pub fn decode_recommendation(mut body: QueryBody) -> Result<Query> {
+    require_field(body.limit, "limit")?;
+    let examples = RecommendBody {
+        positive: body.positive.take(),
+        negative: body.negative.take(),
+        strategy: body.strategy.take(),
+    };
+    body.query = Some(Wire(examples.into_target()));
+    decode_query(body)
+}
+
+pub fn decode_discovery(mut body: QueryBody) -> Result<Query> {
+    require_field(body.limit, "limit")?;
+    let (target, context) = (body.target.take(), body.context.take());
+    body.query = Some(Wire(DiscoverBody { target, context }.into_target()));
+    decode_query(body)
+}
+
+pub fn decode_search(mut body: QueryBody) -> Result<Query> {
     let Wire(NamedVector { name, vector }) = require_field(body.vector.take(), "vector")?;
     require_field(body.limit, "limit")?;
     body.query = Some(Wire(QueryTarget::from_vector(vector.0)));
@@ -271,17 +179,14 @@ fn decode_search(mut body: QueryBody) -> Result<Query> {
     decode_query(body)
 }
 
-async fn run_query(mut call: Call, decode: QueryDecoder) -> Result<Vec<RecordBody>> {
+pub async fn run_query(mut call: Call, decode: QueryDecoder) -> Result<Vec<RecordBody>> {
     let request = decode(call.parse_body().await?)?;
     run_single_query(&*call.service, call.get_collection_name(), request)
         .await
         .map(encode_records)
 }
 
-async fn run_batch(
-    mut call: Call,
-    decode: QueryDecoder,
-) -> Result<impl Iterator<Item = Vec<RecordBody>>> {
+pub async fn run_batch(mut call: Call, decode: QueryDecoder) -> Result<Vec<Vec<RecordBody>>> {
     #[derive(Deserialize)]
     struct BatchBody {
         searches: Vec<QueryBody>,
@@ -290,14 +195,14 @@ async fn run_batch(
 
     let body: BatchBody = call.parse_body().await?;
     let is_partial = body.on_error.is_some_and(|mode| mode != "fail_batch");
-    reject_feature(is_partial, "an `on_error` other than fail_batch")?;
+    reject_feature(is_partial, PARTIAL_BATCHES)?;
     let requests = body
         .searches
         .into_iter()
         .map(decode)
         .collect::<Result<_>>()?;
     let results = run_queries(&*call.service, call.get_collection_name(), requests).await?;
-    Ok(results.into_iter().map(encode_records))
+    Ok(results.into_iter().map(encode_records).collect())
 }
 
 pub async fn query_points(call: Call) -> Result<QueryResult> {
@@ -307,10 +212,13 @@ pub async fn query_points(call: Call) -> Result<QueryResult> {
 
 pub async fn query_batch(call: Call) -> Result<Vec<QueryResult>> {
     let results = run_batch(call, decode_query).await?;
-    Ok(results.map(|points| QueryResult { points }).collect())
+    Ok(results
+        .into_iter()
+        .map(|points| QueryResult { points })
+        .collect())
 }
 
-pub async fn query_groups(mut call: Call) -> Result<impl Serialize> {
+pub async fn run_groups(mut call: Call, decode: QueryDecoder) -> Result<impl Serialize> {
     #[derive(Serialize)]
     struct GroupBody {
         id: Wire<MatchValue>,
@@ -332,7 +240,7 @@ pub async fn query_groups(mut call: Call) -> Result<impl Serialize> {
     let Wire(key) = require_field(body.group_by.take(), "group_by")?;
     let group_size = body.group_size.unwrap_or(DEFAULT_GROUP_SIZE);
     let lookup = body.with_lookup.take().map(|lookup| lookup.0);
-    let (name, query) = (call.get_collection_name(), decode_query(body)?);
+    let (name, query) = (call.get_collection_name(), decode(body)?);
     let groups = run_grouped_query(&*call.service, name, query, key, group_size, lookup).await?;
     let groups = groups.into_iter().map(|(group, record)| GroupBody {
         id: Wire(group.value),
@@ -342,12 +250,4 @@ pub async fn query_groups(mut call: Call) -> Result<impl Serialize> {
     Ok(GroupsResult {
         groups: groups.collect(),
     })
-}
-
-pub async fn search_points(call: Call) -> Result<Vec<RecordBody>> {
-    run_query(call, decode_search).await
-}
-
-pub async fn search_batch(call: Call) -> Result<Vec<Vec<RecordBody>>> {
-    Ok(run_batch(call, decode_search).await?.collect())
 }

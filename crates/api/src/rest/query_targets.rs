@@ -1,32 +1,31 @@
 //! The JSON forms of the `query` and `order_by` fields.
 
-use liveshard_model::{JsonPath, OrderBy, OrderValue, QueryTarget, VectorInput, parse_datetime};
+use liveshard_model::{
+    ExampleScoring, JsonObject, JsonPath, OrderBy, OrderValue, QueryTarget, VectorInput,
+    parse_datetime,
+};
 use serde::{
     Deserialize, Deserializer,
-    de::{Error, IgnoredAny, MapAccess, Unexpected},
+    de::{
+        Error, IgnoredAny, MapAccess, Unexpected,
+        value::{MapAccessDeserializer, SeqAccessDeserializer},
+    },
 };
 use serde_untagged::UntaggedEnumVisitor;
 
 use super::{
-    values::{Wire, deserialize_by_shape, unwrap_list},
+    values::{Wire, deserialize_by_shape, unwrap_list, unwrap_optional},
     vectors::{read_vector, reject_vector_object_key},
 };
 use crate::{
-    errors::{RECOMMEND_STRATEGIES, build_unsupported_error, reject_feature},
-    requests::DEFAULT_DIVERSITY,
+    errors::build_unsupported_error,
+    rankings::{
+        build_discovery, build_formula, build_mmr, build_rank_fusion, build_recommendation,
+        build_score_fusion,
+    },
 };
 
-const UNSUPPORTED_QUERY_KINDS: &[&str] = &[
-    "discover",
-    "context",
-    "fusion",
-    "rrf",
-    "dbsf",
-    "formula",
-    "sample",
-    "relevance_feedback",
-    "text",
-];
+const UNSUPPORTED_QUERY_KINDS: &[&str] = &["relevance_feedback", "text"];
 
 #[derive(Deserialize)]
 struct MmrBody {
@@ -35,10 +34,76 @@ struct MmrBody {
 }
 
 #[derive(Deserialize)]
-struct RecommendBody {
-    positive: Option<Vec<Wire<VectorInput>>>,
-    negative: Option<Vec<Wire<VectorInput>>>,
-    strategy: Option<String>,
+pub struct RecommendBody {
+    pub positive: Option<Vec<Wire<VectorInput>>>,
+    pub negative: Option<Vec<Wire<VectorInput>>>,
+    pub strategy: Option<Strategy>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Strategy {
+    AverageVector,
+    BestScore,
+    SumScores,
+}
+
+impl RecommendBody {
+    pub fn into_target(self) -> QueryTarget {
+        let scoring = match self.strategy {
+            None | Some(Strategy::AverageVector) => None,
+            Some(Strategy::BestScore) => Some(ExampleScoring::BestScore),
+            Some(Strategy::SumScores) => Some(ExampleScoring::SumScores),
+        };
+        let [positive, negative] =
+            [self.positive, self.negative].map(|inputs| unwrap_list(inputs.unwrap_or_default()));
+        build_recommendation(scoring, positive, negative)
+    }
+}
+
+#[derive(Deserialize)]
+pub struct DiscoverBody {
+    pub target: Option<Wire<VectorInput>>,
+    pub context: Option<Wire<Vec<PairBody>>>,
+}
+
+#[derive(Deserialize)]
+pub struct PairBody {
+    positive: Wire<VectorInput>,
+    negative: Wire<VectorInput>,
+}
+
+deserialize_by_shape! {
+    Wire<Vec<PairBody>>, "a pair of examples or an array of pairs",
+    array(array) => Vec::deserialize(SeqAccessDeserializer::new(array)).map(Wire),
+    object(object) => Ok(Wire(vec![PairBody::deserialize(MapAccessDeserializer::new(object))?])),
+}
+
+impl DiscoverBody {
+    pub fn into_target(self) -> QueryTarget {
+        let pairs = unwrap_optional(self.context).into_iter();
+        let pairs = pairs.map(|pair| (pair.positive.0, pair.negative.0));
+        build_discovery(self.target.map(|target| target.0), pairs.collect())
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum FusionName {
+    Rrf,
+    Dbsf,
+}
+
+#[derive(Deserialize)]
+struct FusionBody {
+    k: Option<u32>,
+    weights: Option<Vec<f32>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum SampleName {
+    Random,
 }
 
 deserialize_by_shape! {
@@ -49,42 +114,75 @@ deserialize_by_shape! {
 }
 
 fn read_query_object<'de, A: MapAccess<'de>>(mut object: A) -> Result<QueryTarget, A::Error> {
-    let (mut nearest, mut mmr, mut recommend, mut order_by) = (None, None, None, None);
+    let (mut targets, mut mmr, mut defaults) = (Vec::new(), None, None);
     while let Some(key) = object.next_key::<String>()? {
         match &*key {
-            "nearest" => nearest = object.next_value::<Option<Wire<VectorInput>>>()?,
             "mmr" => mmr = object.next_value::<Option<MmrBody>>()?,
-            "recommend" => recommend = object.next_value::<Option<RecommendBody>>()?,
-            "order_by" => order_by = object.next_value::<Option<Wire<OrderBy>>>()?,
-            _ if object.next_value::<Option<IgnoredAny>>()?.is_none() => {}
-            key if UNSUPPORTED_QUERY_KINDS.contains(&key) => {
-                return Err(Error::custom(build_unsupported_error(format_args!(
-                    "`{key}` queries"
-                ))));
-            }
-            key => reject_vector_object_key(key)?,
+            "defaults" => defaults = object.next_value::<Option<JsonObject>>()?,
+            key => targets.extend(read_target(key, &mut object)?),
         }
     }
-    match (nearest, mmr, recommend, order_by) {
-        (Some(Wire(input)), None, None, None) => Ok(QueryTarget::Nearest(input)),
-        (Some(Wire(input)), Some(mmr), None, None) => Ok(QueryTarget::Mmr {
-            input,
-            diversity: mmr.diversity.unwrap_or(DEFAULT_DIVERSITY),
-            candidate_count: mmr.candidates_limit,
-        }),
-        (None, None, Some(body), None) => {
-            let is_other_strategy = body.strategy.is_some_and(|name| name != "average_vector");
-            reject_feature(is_other_strategy, RECOMMEND_STRATEGIES).map_err(Error::custom)?;
-            Ok(QueryTarget::Recommend {
-                positive: unwrap_list(body.positive.unwrap_or_default()),
-                negative: unwrap_list(body.negative.unwrap_or_default()),
-            })
+    match (targets.pop().filter(|_| targets.is_empty()), mmr) {
+        (Some(QueryTarget::Nearest(input)), Some(mmr)) => {
+            Ok(build_mmr(input, mmr.diversity, mmr.candidates_limit))
         }
-        (None, None, None, Some(Wire(order_by))) => Ok(QueryTarget::FieldOrder(order_by)),
+        (Some(QueryTarget::Formula(formula)), None) => {
+            build_formula(formula.expression, defaults.unwrap_or_default()).map_err(Error::custom)
+        }
+        (Some(target), None) => Ok(target),
         _ => Err(Error::custom(
-            "expected exactly one of `nearest` (with an optional `mmr`), `recommend` and `order_by`",
+            "expected exactly one of `nearest` (with an optional `mmr`), `recommend`, `discover`, \
+             `context`, `order_by`, `sample`, `fusion`, `rrf`, `dbsf` and `formula`",
         )),
     }
+}
+
+/// Reads the value of `key`. Returns `None` if it is null or if `key` is not a kind of query.
+fn read_target<'de, A: MapAccess<'de>>(
+    key: &str,
+    object: &mut A,
+) -> Result<Option<QueryTarget>, A::Error> {
+    match key {
+        "nearest" => convert_value(object, |Wire(input)| Ok(QueryTarget::Nearest(input))),
+        "recommend" => convert_value(object, |body: RecommendBody| Ok(body.into_target())),
+        "discover" => convert_value(object, |body: DiscoverBody| Ok(body.into_target())),
+        "context" => convert_value(object, |pairs| {
+            Ok(DiscoverBody {
+                target: None,
+                context: Some(pairs),
+            }
+            .into_target())
+        }),
+        "order_by" => convert_value(object, |Wire(order)| Ok(QueryTarget::FieldOrder(order))),
+        "sample" => convert_value(object, |SampleName::Random| Ok(QueryTarget::RandomOrder)),
+        "fusion" => convert_value(object, |name| match name {
+            FusionName::Rrf => Ok(build_rank_fusion(None, Vec::new())),
+            FusionName::Dbsf => Ok(build_score_fusion(Vec::new())),
+        }),
+        "rrf" => convert_value(object, |body: FusionBody| {
+            Ok(build_rank_fusion(body.k, body.weights.unwrap_or_default()))
+        }),
+        "dbsf" => convert_value(object, |body: FusionBody| {
+            Ok(build_score_fusion(body.weights.unwrap_or_default()))
+        }),
+        "formula" => convert_value(object, |Wire(expression)| {
+            build_formula(expression, JsonObject::new())
+        }),
+        _ if object.next_value::<Option<IgnoredAny>>()?.is_none() => Ok(None),
+        _ if UNSUPPORTED_QUERY_KINDS.contains(&key) => {
+            let error = build_unsupported_error(format_args!("`{key}` queries"));
+            Err(Error::custom(error))
+        }
+        _ => reject_vector_object_key(key).map(|()| None),
+    }
+}
+
+fn convert_value<'de, A: MapAccess<'de>, T: Deserialize<'de>>(
+    object: &mut A,
+    convert: fn(T) -> liveshard_model::Result<QueryTarget>,
+) -> Result<Option<QueryTarget>, A::Error> {
+    let value = object.next_value::<Option<T>>()?;
+    value.map(convert).transpose().map_err(Error::custom)
 }
 
 impl<'de> Deserialize<'de> for Wire<OrderBy> {

@@ -16,11 +16,15 @@ use super::{
     call::{bind_handler, encode_error},
     cluster, collections, monitoring, operator,
     points::{self, Operation::*, apply_operation},
-    queries, snapshots,
+    queries::{
+        self, decode_discovery, decode_query, decode_recommendation, decode_search, run_batch,
+        run_groups, run_query,
+    },
+    reads, snapshots,
 };
 use crate::{
     PROTOCOL_VERSION, SERVER_TITLE, Server,
-    errors::{LEGACY_GROUPS, LEGACY_RECOMMEND, SHARD_KEYS, build_unsupported_error},
+    errors::{SHARD_KEYS, build_unsupported_error},
 };
 
 /// Each path, and every path below it, reports its feature as unsupported.
@@ -34,13 +38,10 @@ const UNSUPPORTED_PATHS: &[(&str, &str)] = &[
     ("/cluster/recover", "manual consensus recovery"),
     ("/collections/{name}/optimizations", "optimization reports"),
     ("/collections/{name}/vectors", "vector schema changes"),
-    ("/collections/{name}/points/search/groups", LEGACY_GROUPS),
     (
         "/collections/{name}/points/search/matrix",
         "distance matrices",
     ),
-    ("/collections/{name}/points/recommend", LEGACY_RECOMMEND),
-    ("/collections/{name}/points/discover", "`discover` queries"),
     ("/collections/{name}/shards/delete", SHARD_KEYS),
     (
         "/collections/{name}/shards/{id}/snapshot",
@@ -93,16 +94,27 @@ pub fn build_router(server: Arc<Server>) -> Router<Arc<dyn Service>> {
             => |call| apply_operation(call, DeleteVectors);
         POST "/collections/{name}/points/batch" => points::apply_batch;
 
-        GET "/collections/{name}/points/{id}" => queries::get_point;
-        POST "/collections/{name}/points" => queries::retrieve_points;
-        POST "/collections/{name}/points/scroll" => queries::scroll_points;
-        POST "/collections/{name}/points/count" => queries::count_points;
+        GET "/collections/{name}/points/{id}" => reads::get_point;
+        POST "/collections/{name}/points" => reads::retrieve_points;
+        POST "/collections/{name}/points/scroll" => reads::scroll_points;
+        POST "/collections/{name}/points/count" => reads::count_points;
+        POST "/collections/{name}/facet" => reads::count_facets;
+
         POST "/collections/{name}/points/query" => queries::query_points;
         POST "/collections/{name}/points/query/batch" => queries::query_batch;
-        POST "/collections/{name}/points/search" => queries::search_points;
-        POST "/collections/{name}/points/search/batch" => queries::search_batch;
-        POST "/collections/{name}/points/query/groups" => queries::query_groups;
-        POST "/collections/{name}/facet" => queries::count_facets;
+        POST "/collections/{name}/points/query/groups" => |call| run_groups(call, decode_query);
+        POST "/collections/{name}/points/search" => |call| run_query(call, decode_search);
+        POST "/collections/{name}/points/search/batch" => |call| run_batch(call, decode_search);
+        POST "/collections/{name}/points/search/groups" => |call| run_groups(call, decode_search);
+        POST "/collections/{name}/points/recommend"
+            => |call| run_query(call, decode_recommendation);
+        POST "/collections/{name}/points/recommend/batch"
+            => |call| run_batch(call, decode_recommendation);
+        POST "/collections/{name}/points/recommend/groups"
+            => |call| run_groups(call, decode_recommendation);
+        POST "/collections/{name}/points/discover" => |call| run_query(call, decode_discovery);
+        POST "/collections/{name}/points/discover/batch"
+            => |call| run_batch(call, decode_discovery);
     };
 
     let reject_request = |feature: &'static str| {
@@ -120,7 +132,7 @@ pub fn build_router(server: Arc<Server>) -> Router<Arc<dyn Service>> {
         .route("/collections/{name}/shards", reject_request(SHARD_KEYS))
         .route("/", get(get_version))
         .route("/healthz", get("healthz check passed"))
-        .route("/livez", get("livez check passed"))
+        .route("/livez", get("healthz check passed"))
         .route("/readyz", get(check_readiness))
 }
 

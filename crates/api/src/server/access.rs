@@ -46,6 +46,8 @@ pub(super) fn get_rest_access(method: &Method, route: &str) -> Access {
                 "/facet"
                 | "/points"
                 | "/points/count"
+                | "/points/discover"
+                | "/points/discover/batch"
                 | "/points/query"
                 | "/points/query/batch"
                 | "/points/query/groups"
@@ -79,9 +81,9 @@ pub(super) fn get_grpc_access(path: &str) -> Access {
         )
         | (
             "/qdrant.Points",
-            "Count" | "Facet" | "Get" | "Query" | "QueryBatch" | "QueryGroups" | "Recommend"
-            | "RecommendBatch" | "RecommendGroups" | "Scroll" | "Search" | "SearchBatch"
-            | "SearchGroups",
+            "Count" | "Discover" | "DiscoverBatch" | "Facet" | "Get" | "Query" | "QueryBatch"
+            | "QueryGroups" | "Recommend" | "RecommendBatch" | "RecommendGroups" | "Scroll"
+            | "Search" | "SearchBatch" | "SearchGroups",
         )
         | ("/qdrant.Snapshots", "List") => Access::ReadOnly,
         _ => Access::ReadWrite,

@@ -77,7 +77,6 @@ async fn rest_names_unsupported_features() {
         PUT C | {"vectors":{"size":1,"distance":"Dot","datatype":"uint8"}} | a `datatype`
         PUT C | {"vectors":{"size":1,"distance":"Dot","multivector_config":{}}} | multi-vectors
         PATCH C | {"strict_mode_config":{"enabled":true}} | strict mode
-        PUT C/index | {"field_name":"a","field_schema":"geo"} | geo indexes
         PUT C/index | {"field_name":"a","field_schema":{"type":"text","stemmer":{}}} | `stemmer`
         PUT C/index | {"field_name":"a","field_schema":{"type":"bool","nested":"b"}} | `nested`
         PUT C/points | {"points":[{"id":1,"vector":[[1]]}]} | multi-vectors
@@ -85,13 +84,10 @@ async fn rest_names_unsupported_features() {
         PUT C/points | {"points":[{"id":1,"vector":{"text":"a","model":"m"}}]} | server-side
         POST C/points/delete | {"filter":{},"shard_key":"a"} | shard keys
         PUT C/points/payload | {"points":[1],"payload":{},"key":"a"} | `key`
-        POST C/points/query | {"prefetch":{}} | `prefetch`
-        POST C/points/query | {"query":{"recommend":{"strategy":"best_score"}}} | a `recommend`
-        POST C/points/query | {"query":{"fusion":"rrf"}} | `fusion`
+        POST C/points/query | {"with_prefetch_scores":true} | `with_prefetch_scores`
+        POST C/points/query | {"prefetch":{"query":{"text":"a"}}} | `text`
         POST C/points/query | {"query":{"indices":[1],"values":[1]}} | sparse vectors
         POST C/points/query/batch | {"searches":[],"on_error":"fail_query"} | an `on_error`
-        POST C/points/search/groups | {} | groups
-        POST C/points/recommend/batch | {} | `recommend`
         POST C/cluster | {"start_resharding":{}} | resharding
         POST /snapshots | {} | whole-node snapshots
         GET C/shards/0/snapshot | {} | unnamed shard snapshots
@@ -110,11 +106,6 @@ async fn grpc_names_unsupported_features() {
     let mut harness = Harness::new().await;
     let build_query = || proto::QueryPointsBuilder::new("c");
     for (query, feature) in [
-        (
-            build_query().add_prefetch(proto::PrefetchQuery::default()),
-            "prefetch",
-        ),
-        (build_query().query(proto::Fusion::Rrf), "fusion"),
         (build_query().query(vec![(1, 1.0)]), "sparse vectors"),
         (build_query().query(vec![vec![1.0]]), "multi-vectors"),
         (

@@ -1,4 +1,6 @@
-use liveshard_model::{Condition, Filter, MatchValue, MinShould, PointId, Predicate, Range};
+use liveshard_model::{
+    Condition, Filter, MatchValue, MinShould, PointId, Predicate, Range, TextMode,
+};
 use qdrant_client::qdrant as proto;
 use serde_json::json;
 use tonic::Code;
@@ -52,10 +54,7 @@ async fn conditions_convert_identically_in_both_protocols() {
         (
             json!({"key": "a", "match": {"text": "x y"}}),
             proto::Condition::matches_text("a", "x y"),
-            build_field(Predicate::MatchText {
-                text: "x y".into(),
-                params: None,
-            }),
+            build_field(Predicate::from_text("x y".into(), TextMode::AllTokens)),
         ),
         (
             json!({"key": "a", "range": {"gt": -1, "gte": 2, "lt": 3.5, "lte": null}}),
@@ -194,8 +193,11 @@ async fn malformed_rest_conditions_never_reach_a_delete() {
         (r#"{"has_id":[1],"has_id":[2]}"#, "duplicate"),
         (r#"{"has_id":[1],"has_vector":""}"#, "several kinds"),
         (r#"{"has_id":[1],"must_not":[{}]}"#, "several kinds"),
-        (r#"{"key":"a","geo_radius":{}}"#, "geo conditions"),
-        (r#"{"key":"a","match":{"phrase":"x"}}"#, "`match.phrase`"),
+        (r#"{"key":"a","geo_radius":{}}"#, "`center`"),
+        (
+            r#"{"key":"a","match":{"phrase":"x","text":"x"}}"#,
+            "exactly one",
+        ),
         (r#"{"slice":{"total":2,"index":0}}"#, "`slice`"),
         ("[]", "expected a condition"),
         ("null", "expected a condition"),

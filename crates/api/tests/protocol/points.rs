@@ -19,6 +19,7 @@ fn build_grpc_payload(json: &Value) -> qdrant_client::Payload {
 fn build_query(target: QueryTarget) -> QueryRequest {
     QueryRequest {
         target,
+        prefetches: Vec::new(),
         vector_name: String::new(),
         filter: Filter::default(),
         limit: 10,
@@ -442,7 +443,7 @@ async fn parse_errors_name_the_field() {
         (
             "PUT C/points",
             r#"{"batch":{"ids":[1,2],"vectors":[[1]]}}"#,
-            "`batch.vectors` has 1",
+            "ids and vectors, got 2 and 1",
         ),
         ("POST C/points/search", r#"{"vector":[1]}"#, "`limit`"),
         ("POST C/points/query", "{} x", "trailing characters"),

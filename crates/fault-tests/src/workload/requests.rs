@@ -168,6 +168,7 @@ impl Workload {
         let key = self.choose_key();
         QueryRequest {
             target: QueryTarget::from_vector(create_vector(key, self.get_last_upsert_id(key))),
+            prefetches: Vec::new(),
             vector_name: VectorName::new(),
             filter: Filter::default(),
             limit,

@@ -7,12 +7,15 @@ use std::{
 };
 
 use liveshard_model::{
-    Condition, GroupRequest, JsonPath, MatchValue, PayloadSelector, PointGroup, PointId, Predicate,
-    QueryRequest, QueryTarget, Result, ScoredRecord, flatten_values, limits,
+    Condition, Distance, GroupRequest, JsonPath, MatchValue, PayloadSelector, PointGroup, PointId,
+    Predicate, QueryRequest, QueryTarget, Result, ScoredRecord, flatten_values, limits,
 };
 use liveshard_query::{compare_ordered_records, compare_ranks};
 
-use super::queries::{execute_queries, resolve_inputs};
+use super::{
+    prefetch::execute_prefetches,
+    queries::{execute_queries, resolve_inputs},
+};
 use crate::{
     context::Context,
     target::{Target, TargetResult},
@@ -28,24 +31,17 @@ pub(crate) async fn query_groups(
 ) -> TargetResult<Vec<PointGroup>> {
     target.collection.config.prepare_groups(&mut request)?;
     resolve_inputs(context, &target, &mut request.query).await?;
+    let mut ranking = None;
+    if !request.query.prefetches.is_empty() {
+        let selector =
+            std::mem::replace(&mut request.query.projection.payload, PayloadSelector::All);
+        ranking = execute_prefetches(context, &target, &mut request.query).await?;
+        request.query.projection.payload = selector;
+    }
     let mut grouping = Grouping::default();
-    let mut hit_count = request.query.limit * request.group_size;
-    // The first hit of a round joins a group or is counted as ungroupable, and both are bounded.
-    while let Some(query) = grouping.plan_round(&request, hit_count) {
-        let hits = execute_queries(context, &target, vec![query])
-            .await?
-            .remove(0);
-        let is_exhausted = hits.len() < hit_count;
-        for hit in hits {
-            grouping.add_hit(&request, hit)?;
-            tokio::task::coop::consume_budget().await;
-        }
-        if is_exhausted {
-            break;
-        }
-        if hit_count < MAX_DOUBLED_HIT_COUNT {
-            hit_count *= 2;
-        }
+    match ranking {
+        Some(hits) => grouping.add_hits(&request, hits).await?,
+        None => grouping.run_rounds(context, &target, &request).await?,
     }
     Ok(grouping.into_groups(|left, right| compare_hits(&target, &request.query, left, right)))
 }
@@ -56,17 +52,24 @@ fn compare_hits(
     left: &ScoredRecord,
     right: &ScoredRecord,
 ) -> Ordering {
-    match &query.target {
-        QueryTarget::IdOrder => left.record.id.cmp(&right.record.id),
+    let distance = match &query.target {
+        QueryTarget::IdOrder => return left.record.id.cmp(&right.record.id),
         QueryTarget::FieldOrder(order_by) => {
-            compare_ordered_records(order_by, &left.record, &right.record)
+            return compare_ordered_records(order_by, &left.record, &right.record);
         }
-        _ => compare_ranks(
-            target.collection.config.vectors[&query.vector_name].distance,
-            (left.score, left.record.id),
-            (right.score, right.record.id),
-        ),
-    }
+        QueryTarget::RandomOrder => return Ordering::Equal,
+        QueryTarget::Examples(_) | QueryTarget::Fusion(_) | QueryTarget::Formula(_) => {
+            Distance::Dot
+        }
+        QueryTarget::Nearest(_) | QueryTarget::Recommend { .. } | QueryTarget::Mmr { .. } => {
+            target.collection.config.vectors[&query.vector_name].distance
+        }
+    };
+    compare_ranks(
+        distance,
+        (left.score, left.record.id),
+        (right.score, right.record.id),
+    )
 }
 
 #[derive(Default)]
@@ -78,6 +81,38 @@ struct Grouping {
 }
 
 impl Grouping {
+    async fn run_rounds(
+        &mut self,
+        context: &Context,
+        target: &Target,
+        request: &GroupRequest,
+    ) -> TargetResult<()> {
+        let mut hit_count = request.query.limit * request.group_size;
+        // The first hit of a round joins a group or is counted as ungroupable, and both are bounded.
+        while let Some(query) = self.plan_round(request, hit_count) {
+            let hits = execute_queries(context, target, vec![query])
+                .await?
+                .remove(0);
+            let is_exhausted = hits.len() < hit_count;
+            self.add_hits(request, hits).await?;
+            if is_exhausted {
+                break;
+            }
+            if hit_count < MAX_DOUBLED_HIT_COUNT {
+                hit_count *= 2;
+            }
+        }
+        Ok(())
+    }
+
+    async fn add_hits(&mut self, request: &GroupRequest, hits: Vec<ScoredRecord>) -> Result<()> {
+        for hit in hits {
+            self.add_hit(request, hit)?;
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+
     /// Returns `None` once the result has all its groups and each is full.
     fn plan_round(&self, request: &GroupRequest, hit_count: usize) -> Option<QueryRequest> {
         let (full_values, open_values): (BTreeSet<_>, BTreeSet<_>) = (self.groups.keys().cloned())
@@ -96,10 +131,7 @@ impl Grouping {
         };
         query.limit = hit_count;
         query.filter.must.push(Condition::Field { key, predicate });
-        query
-            .filter
-            .must_not
-            .push(Condition::HasId(self.excluded_ids.clone()));
+        query.filter.exclude_ids(self.excluded_ids.clone());
         query.projection.payload = match query.projection.payload {
             PayloadSelector::None => PayloadSelector::Include(vec![top_level_key]),
             _ => PayloadSelector::All,

@@ -4,6 +4,7 @@ mod coalescing;
 mod fan_out;
 mod groups;
 mod operations;
+mod prefetch;
 mod queries;
 mod requests;
 mod router;
@@ -30,6 +31,8 @@ pub(crate) fn register_handlers(context: &Arc<Context>) {
     context.register_handler(serve_read::<operations::Count>);
     context.register_handler(serve_read::<operations::OrderPoints>);
     context.register_handler(serve_read::<operations::CountFacets>);
+    context.register_handler(serve_read::<operations::Sample>);
+    context.register_handler(serve_read::<operations::SearchByExamples>);
     context.register_handler(serve_read::<FindIds>);
     context.register_handler(serve_read::<CollectStatistics>);
 }

@@ -4,9 +4,12 @@ use std::ops::Bound;
 
 use liveshard_model::{
     Condition, FieldType, Filter, JsonPath, PointId, Predicate, Projection, Record, Result,
-    ScrollRequest, Statistics, limits::ResultSize,
+    ScoredRecord, ScrollRequest, Statistics, limits::ResultSize,
 };
-use liveshard_query::{self as query, FacetCounts, OrderRequest, PartialPage, Views};
+use liveshard_query::{
+    self as query, ExampleRequest, FacetCounts, OrderRequest, PartialPage, PartialSample,
+    SampleRequest, Views,
+};
 use liveshard_runtime::Runtime;
 use liveshard_transport::TrafficClass;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -115,6 +118,38 @@ impl ReadOperation for CountFacets {
 
     async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
         query::count_facet_values(runtime, views, &self.filter, &self.key, self.field_type).await
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Sample(pub SampleRequest);
+
+impl ReadOperation for Sample {
+    const NAME: &'static str = "node.sample_points";
+    type Output = PartialSample;
+
+    fn measure_output(output: &Self::Output, size: &ResultSize) -> Result<()> {
+        size.add_records(&output.records)
+    }
+
+    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+        query::sample_points(runtime, views, &self.0).await
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SearchByExamples(pub ExampleRequest);
+
+impl ReadOperation for SearchByExamples {
+    const NAME: &'static str = "node.search_by_examples";
+    type Output = Vec<ScoredRecord>;
+
+    fn measure_output(output: &Self::Output, size: &ResultSize) -> Result<()> {
+        size.add_scored_records(output)
+    }
+
+    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+        query::search_by_examples(runtime, views, &self.0).await
     }
 }
 

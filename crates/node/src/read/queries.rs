@@ -1,19 +1,25 @@
 //! Reduces each kind of query to a vector search or an ordered read on every shard.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use liveshard_index::SearchScope;
 use liveshard_model::{
-    Condition, Distance, OrderBy, Projection, QueryRequest, QueryTarget, Record, ScoredRecord,
-    ScrollRequest, SearchEffort, Vector, VectorInput, VectorName, VectorSelector,
-    limits::ResultSize,
+    Distance, Examples, Projection, QueryRequest, QueryTarget, ScoredRecord, ScrollRequest,
+    SearchEffort, Vector, VectorInput, VectorName, VectorSelector, limits::ResultSize,
 };
-use liveshard_query::{OrderRequest, SearchRequest, merge_ordered_records, select_diverse_hits};
+use liveshard_query::{
+    ExampleRequest, OrderRequest, SampleRequest, SearchRequest, merge_ordered_records,
+    merge_samples, merge_search_results, select_diverse_hits, sum_weighted_vectors,
+};
 use liveshard_runtime::Pool;
 use liveshard_shard_map::Shard;
 
 use super::{
-    coalescing::run_searches, operations::OrderPoints, read_all_shards, requests::read_page,
+    coalescing::run_searches,
+    operations::{OrderPoints, Sample, SearchByExamples},
+    prefetch::execute_prefetches,
+    read_all_shards,
+    requests::read_page,
     retrieve_points,
 };
 use crate::{
@@ -36,28 +42,25 @@ pub(crate) async fn query_points(
     execute_queries(context, &target, requests).await
 }
 
-/// Replaces the stored points among the inputs with their vectors, and excludes those points.
+/// Replaces the stored points among the inputs of all stages with their vectors, and excludes those
+/// points from all stages.
 pub(super) async fn resolve_inputs(
     context: &Context,
     target: &Target,
     request: &mut QueryRequest,
 ) -> TargetResult<()> {
-    let ids = request.target.list_input_ids();
-    if ids.is_empty() {
-        return Ok(());
+    let mut input_ids = BTreeSet::new();
+    for (stage_target, vector_name) in request.iterate_targets_mut() {
+        let ids = stage_target.list_input_ids();
+        if !ids.is_empty() {
+            let projection = Projection::from_vector_name(vector_name);
+            let records = retrieve_points(context, target.clone(), &ids, &projection).await?;
+            stage_target.resolve_inputs(&records, vector_name)?;
+            input_ids.extend(ids);
+        }
     }
-    let projection = Projection {
-        vectors: VectorSelector::Include(vec![request.vector_name.clone()]),
-        ..Projection::default()
-    };
-    let records = retrieve_points(context, target.clone(), &ids, &projection).await?;
-    request
-        .filter
-        .must_not
-        .push(Condition::HasId(ids.into_iter().collect()));
-    Ok(request
-        .target
-        .resolve_inputs(&records, &request.vector_name)?)
+    request.filter.exclude_ids(input_ids);
+    Ok(())
 }
 
 /// Executes prepared requests with resolved inputs. Their vector searches share one call per node.
@@ -67,9 +70,16 @@ pub(super) async fn execute_queries(
     requests: Vec<QueryRequest>,
 ) -> TargetResult<Vec<Vec<ScoredRecord>>> {
     let mut results = vec![Vec::new(); requests.len()];
-    let ordered_result_size = ResultSize::default();
+    let result_size = ResultSize::default();
     let (mut searches, mut merges) = (Vec::new(), Vec::new());
     for (index, mut request) in requests.into_iter().enumerate() {
+        if !request.prefetches.is_empty()
+            && let Some(hits) = execute_prefetches(context, target, &mut request).await?
+        {
+            results[index].extend(hits.into_iter().skip(request.offset).take(request.limit));
+            result_size.add_scored_records(&results[index])?;
+            continue;
+        }
         let vector = match &request.target {
             QueryTarget::Mmr {
                 candidate_count: Some(0),
@@ -88,14 +98,15 @@ pub(super) async fn execute_queries(
                 )?;
                 vector
             }
-            QueryTarget::IdOrder => {
-                results[index] = query_in_id_order(context, target, request).await?;
-                ordered_result_size.add_scored_records(&results[index])?;
+            QueryTarget::Examples(examples) => {
+                results[index] =
+                    Box::pin(query_by_examples(context, target, &request, examples)).await?;
+                result_size.add_scored_records(&results[index])?;
                 continue;
             }
-            QueryTarget::FieldOrder(order_by) => {
-                results[index] = query_in_field_order(context, target, &request, order_by).await?;
-                ordered_result_size.add_scored_records(&results[index])?;
+            _ => {
+                results[index] = Box::pin(query_without_vector(context, target, request)).await?;
+                result_size.add_scored_records(&results[index])?;
                 continue;
             }
         };
@@ -131,16 +142,12 @@ fn get_vector(input: &VectorInput) -> &Vector {
 }
 
 fn combine_examples(positive: &[VectorInput], negative: &[VectorInput]) -> Vector {
-    let mut sums = vec![0.0; get_vector(&positive[0]).len()];
     let positive_weight = if negative.is_empty() { 1.0 } else { 2.0 };
-    for (examples, weight) in [(positive, positive_weight), (negative, -1.0)] {
-        for example in examples {
-            for (sum, &component) in sums.iter_mut().zip(get_vector(example).iter()) {
-                *sum += weight / examples.len() as f64 * f64::from(component);
-            }
-        }
-    }
-    sums.into_iter().map(|sum| sum as f32).collect()
+    let groups = [(positive, positive_weight), (negative, -1.0)];
+    sum_weighted_vectors(groups.into_iter().flat_map(|(examples, weight)| {
+        let weights = std::iter::repeat(weight / examples.len() as f64);
+        examples.iter().map(get_vector).zip(weights)
+    }))
 }
 
 /// The part of an `mmr` query that runs on the merged candidates of all shards, so that its result
@@ -192,13 +199,8 @@ impl MmrReranking {
         );
         hits.drain(..self.offset.min(hits.len()));
         for hit in &mut hits {
-            match (&self.selected_vectors, &mut hit.record.vectors) {
-                (VectorSelector::None, vectors) => *vectors = None,
-                (VectorSelector::Include(names), Some(vectors)) => {
-                    vectors.retain(|name, _| names.contains(name))
-                }
-                _ => {}
-            }
+            self.selected_vectors
+                .remove_unselected_vectors(&mut hit.record);
         }
         hits
     }
@@ -249,45 +251,89 @@ fn plan_search(
     })
 }
 
-async fn query_in_id_order(
+async fn query_by_examples(
+    context: &Context,
+    target: &Target,
+    request: &QueryRequest,
+    examples: &Examples<VectorInput>,
+) -> TargetResult<Vec<ScoredRecord>> {
+    let params = target
+        .collection
+        .config
+        .get_vector_params(&request.vector_name)?;
+    let operation = SearchByExamples(ExampleRequest {
+        examples: Examples {
+            scoring: examples.scoring,
+            target: examples.target.as_ref().map(get_vector).cloned(),
+            positive: examples.positive.iter().map(get_vector).cloned().collect(),
+            negative: examples.negative.iter().map(get_vector).cloned().collect(),
+        },
+        vector_name: request.vector_name.clone(),
+        distance: params.distance,
+        filter: request.filter.clone(),
+        limit: request.offset + request.limit,
+        score_threshold: request.score_threshold,
+        effort: request.effort,
+        projection: request.projection.clone(),
+    });
+    let outputs = read_all_shards(context, target, operation).await?;
+    Ok(merge_search_results(
+        outputs,
+        Distance::Dot,
+        request.offset,
+        request.limit,
+    ))
+}
+
+async fn query_without_vector(
     context: &Context,
     target: &Target,
     request: QueryRequest,
 ) -> TargetResult<Vec<ScoredRecord>> {
-    let scroll = ScrollRequest {
-        filter: request.filter,
-        start_id: None,
-        limit: request.offset + request.limit,
-        projection: request.projection,
-    };
-    let page = read_page(context, target, scroll).await?;
-    Ok(convert_to_hits(page.records, request.offset))
-}
-
-async fn query_in_field_order(
-    context: &Context,
-    target: &Target,
-    request: &QueryRequest,
-    order_by: &OrderBy,
-) -> TargetResult<Vec<ScoredRecord>> {
     let limit = request.offset + request.limit;
-    let operation = OrderPoints(OrderRequest {
-        order_by: order_by.clone(),
-        field_type: target.collection.config.get_order_type(order_by)?,
-        filter: request.filter.clone(),
-        limit,
-        projection: request.projection.clone(),
-    });
-    let outputs = read_all_shards(context, target, operation).await?;
-    let records = merge_ordered_records(outputs, order_by, limit);
-    Ok(convert_to_hits(records, request.offset))
-}
-
-fn convert_to_hits(records: Vec<Record>, offset: usize) -> Vec<ScoredRecord> {
+    let (records, offset) = match &request.target {
+        QueryTarget::IdOrder => {
+            let scroll = ScrollRequest {
+                filter: request.filter,
+                start_id: None,
+                limit,
+                projection: request.projection,
+            };
+            (
+                read_page(context, target, scroll).await?.records,
+                request.offset,
+            )
+        }
+        QueryTarget::FieldOrder(order_by) => {
+            let operation = OrderPoints(OrderRequest {
+                order_by: order_by.clone(),
+                field_type: target.collection.config.get_order_type(order_by)?,
+                filter: request.filter,
+                limit,
+                projection: request.projection,
+            });
+            let outputs = read_all_shards(context, target, operation).await?;
+            (
+                merge_ordered_records(outputs, order_by, limit),
+                request.offset,
+            )
+        }
+        // An offset has no meaning, because every request has its own order.
+        QueryTarget::RandomOrder => {
+            let operation = Sample(SampleRequest {
+                filter: request.filter,
+                limit: request.limit,
+                projection: request.projection,
+            });
+            let samples = read_all_shards(context, target, operation).await?;
+            (merge_samples(&context.runtime, samples, request.limit), 0)
+        }
+        other => unreachable!("{other:?} needs a vector or prefetches"),
+    };
     let score = CONSTANT_SCORE;
-    records
+    Ok(records
         .into_iter()
         .skip(offset)
         .map(|record| ScoredRecord { score, record })
-        .collect()
+        .collect())
 }

@@ -41,10 +41,7 @@ fn create_filters() -> Vec<Filter> {
     // No index decides a text match on a keyword field, and its matches are far from most queries.
     let category_text = Condition::Field {
         key: "category".parse().unwrap(),
-        predicate: Predicate::MatchText {
-            text: "-1".into(),
-            params: None,
-        },
+        predicate: Predicate::from_text("-1".into(), TextMode::AllTokens),
     };
     let ids = Condition::HasId((0..30).map(|number| create_id(number * 131)).collect());
     vec![

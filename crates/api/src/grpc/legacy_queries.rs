@@ -1,0 +1,208 @@
+//! The `Search*`, `Recommend*` and `Discover*` methods, as their `Query*` equivalents.
+
+use liveshard_model::{Result, Service};
+use qdrant_client::qdrant::{self as proto, target_vector::Target, vector_example::Example};
+
+use super::{queries, values::decode_vector};
+use crate::errors::{SPARSE_VECTORS, reject_feature, require_field};
+
+/// Builds a `$message` from the listed fields and those that all legacy requests share.
+macro_rules! convert_request {
+    ($request:ident, $message:ident { $($fields:tt)* }) => {
+        proto::$message {
+            $($fields)*,
+            collection_name: $request.collection_name,
+            filter: $request.filter,
+            params: $request.params,
+            limit: Some($request.limit.into()),
+            with_payload: $request.with_payload,
+            with_vectors: $request.with_vectors,
+            shard_key_selector: $request.shard_key_selector,
+            ..Default::default()
+        }
+    };
+}
+
+/// Defines handlers that convert the request, run a query handler, and return its `result`.
+macro_rules! define_handlers {
+    ($($name:ident($request:ident) -> $response:ident = $handler:ident($convert:ident);)*) => {$(
+        pub async fn $name(
+            service: &dyn Service,
+            request: proto::$request,
+        ) -> Result<proto::$response> {
+            let result = queries::$handler(service, $convert(request)?).await?.result;
+            Ok(proto::$response { result, ..Default::default() })
+        }
+    )*};
+}
+
+define_handlers! {
+    search_points(SearchPoints) -> SearchResponse = query_points(convert_search);
+    search_batch(SearchBatchPoints) -> SearchBatchResponse = query_batch(convert_search_batch);
+    search_groups(SearchPointGroups) -> SearchGroupsResponse = query_groups(convert_search_groups);
+    recommend_points(RecommendPoints) -> RecommendResponse = query_points(convert_recommendation);
+    recommend_batch(RecommendBatchPoints) -> RecommendBatchResponse
+        = query_batch(convert_recommendation_batch);
+    recommend_groups(RecommendPointGroups) -> RecommendGroupsResponse
+        = query_groups(convert_recommendation_groups);
+    discover_points(DiscoverPoints) -> DiscoverResponse = query_points(convert_discovery);
+    discover_batch(DiscoverBatchPoints) -> DiscoverBatchResponse
+        = query_batch(convert_discovery_batch);
+}
+
+fn convert_search(request: proto::SearchPoints) -> Result<proto::QueryPoints> {
+    reject_feature(request.sparse_indices.is_some(), SPARSE_VECTORS)?;
+    Ok(convert_request!(
+        request,
+        QueryPoints {
+            query: Some(request.vector.into()),
+            using: request.vector_name,
+            score_threshold: request.score_threshold,
+            offset: request.offset
+        }
+    ))
+}
+
+fn convert_search_batch(request: proto::SearchBatchPoints) -> Result<proto::QueryBatchPoints> {
+    convert_batch(
+        request.collection_name,
+        request.search_points,
+        convert_search,
+    )
+}
+
+fn convert_search_groups(request: proto::SearchPointGroups) -> Result<proto::QueryPointGroups> {
+    reject_feature(request.sparse_indices.is_some(), SPARSE_VECTORS)?;
+    Ok(convert_request!(
+        request,
+        QueryPointGroups {
+            query: Some(request.vector.into()),
+            using: request.vector_name,
+            score_threshold: request.score_threshold,
+            group_by: request.group_by,
+            group_size: Some(request.group_size.into()),
+            with_lookup: request.with_lookup
+        }
+    ))
+}
+
+fn convert_recommendation(request: proto::RecommendPoints) -> Result<proto::QueryPoints> {
+    let input = proto::RecommendInput {
+        positive: convert_examples(request.positive, request.positive_vectors)?,
+        negative: convert_examples(request.negative, request.negative_vectors)?,
+        strategy: request.strategy,
+    };
+    Ok(convert_request!(
+        request,
+        QueryPoints {
+            query: Some(input.into()),
+            using: request.using,
+            score_threshold: request.score_threshold,
+            lookup_from: request.lookup_from,
+            offset: request.offset
+        }
+    ))
+}
+
+fn convert_recommendation_batch(
+    request: proto::RecommendBatchPoints,
+) -> Result<proto::QueryBatchPoints> {
+    convert_batch(
+        request.collection_name,
+        request.recommend_points,
+        convert_recommendation,
+    )
+}
+
+fn convert_recommendation_groups(
+    request: proto::RecommendPointGroups,
+) -> Result<proto::QueryPointGroups> {
+    let input = proto::RecommendInput {
+        positive: convert_examples(request.positive, request.positive_vectors)?,
+        negative: convert_examples(request.negative, request.negative_vectors)?,
+        strategy: request.strategy,
+    };
+    Ok(convert_request!(
+        request,
+        QueryPointGroups {
+            query: Some(input.into()),
+            using: request.using,
+            score_threshold: request.score_threshold,
+            lookup_from: request.lookup_from,
+            group_by: request.group_by,
+            group_size: Some(request.group_size.into()),
+            with_lookup: request.with_lookup
+        }
+    ))
+}
+
+fn convert_discovery(request: proto::DiscoverPoints) -> Result<proto::QueryPoints> {
+    let convert_input = |input: Option<proto::VectorExample>| {
+        input
+            .map(|input| convert_example(require_field(input.example, "example")?))
+            .transpose()
+    };
+    let mut context = proto::ContextInput::default();
+    for pair in request.context {
+        context.pairs.push(proto::ContextInputPair {
+            positive: convert_input(pair.positive)?,
+            negative: convert_input(pair.negative)?,
+        });
+    }
+    let target = request.target.and_then(|target| target.target);
+    let query = match convert_input(target.map(|Target::Single(input)| input))? {
+        None => context.into(),
+        target => proto::DiscoverInput {
+            target,
+            context: Some(context),
+        }
+        .into(),
+    };
+    Ok(convert_request!(
+        request,
+        QueryPoints {
+            query: Some(query),
+            using: request.using,
+            lookup_from: request.lookup_from,
+            offset: request.offset
+        }
+    ))
+}
+
+fn convert_discovery_batch(request: proto::DiscoverBatchPoints) -> Result<proto::QueryBatchPoints> {
+    convert_batch(
+        request.collection_name,
+        request.discover_points,
+        convert_discovery,
+    )
+}
+
+fn convert_batch<T>(
+    collection_name: String,
+    requests: Vec<T>,
+    convert: fn(T) -> Result<proto::QueryPoints>,
+) -> Result<proto::QueryBatchPoints> {
+    Ok(proto::QueryBatchPoints {
+        collection_name,
+        query_points: requests.into_iter().map(convert).collect::<Result<_>>()?,
+        ..Default::default()
+    })
+}
+
+fn convert_examples(
+    ids: Vec<proto::PointId>,
+    vectors: Vec<proto::Vector>,
+) -> Result<Vec<proto::VectorInput>> {
+    let examples = ids
+        .into_iter()
+        .map(Example::Id)
+        .chain(vectors.into_iter().map(Example::Vector));
+    examples.map(convert_example).collect()
+}
+
+fn convert_example(example: Example) -> Result<proto::VectorInput> {
+    Ok(match example {
+        Example::Id(id) => id.into(),
+        Example::Vector(vector) => decode_vector(vector)?.to_vec().into(),
+    })
+}

@@ -1,0 +1,55 @@
+//! Validation of filters.
+
+use crate::{
+    CollectionConfig, Condition, Error, Filter, MinShould, Predicate, Range, Result, limits,
+};
+
+impl CollectionConfig {
+    /// Validates `filter` and binds its text parameters.
+    pub fn prepare_filter(&self, filter: &mut Filter) -> Result<()> {
+        validate_filter(filter, 1, &mut 0)?;
+        limits::FILTER_TERM_COUNT.check_value(filter.count_terms())?;
+        filter.bind_text_params(&self.payload_schema);
+        Ok(())
+    }
+}
+
+fn validate_filter(filter: &Filter, depth: usize, condition_count: &mut usize) -> Result<()> {
+    limits::FILTER_DEPTH.check_value(depth)?;
+    if let Some(MinShould { min_count: 0, .. }) = filter.min_should {
+        return Err(Error::OutOfRange(
+            "min_count must be 1 or larger, got 0".into(),
+        ));
+    }
+    for condition in filter.iterate_conditions() {
+        *condition_count += 1;
+        match condition {
+            Condition::Field { key, predicate } => {
+                key.validate()?;
+                match predicate {
+                    Predicate::MatchText { text, .. } => {
+                        limits::MATCH_TEXT_BYTE_COUNT.check_value(text.len())?
+                    }
+                    Predicate::Geo(area) => area.validate()?,
+                    Predicate::Range(Range { gt, gte, lt, lte })
+                        if [gt, gte, lt, lte]
+                            .iter()
+                            .any(|bound| bound.is_some_and(f64::is_nan)) =>
+                    {
+                        return Err(Error::InvalidInput(format!(
+                            "a range bound of `{key}` must be a number, got NaN"
+                        )));
+                    }
+                    _ => {}
+                }
+            }
+            Condition::HasId(_) | Condition::HasVector(_) => {}
+            Condition::Nested { key, filter } => {
+                key.validate()?;
+                validate_filter(filter, depth + 1, condition_count)?;
+            }
+            Condition::Filter(filter) => validate_filter(filter, depth + 1, condition_count)?,
+        }
+    }
+    limits::FILTER_CONDITION_COUNT.check_value(*condition_count)
+}

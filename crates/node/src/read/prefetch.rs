@@ -1,0 +1,84 @@
+//! Queries with prefetches. Each stage ranks the merged hits of all shards, so the result does not
+//! depend on the sharding. See `journal/application-features.md`.
+
+use futures::future::BoxFuture;
+use liveshard_model::{
+    Condition, PayloadSelector, Projection, QueryRequest, QueryTarget, ScoredRecord, SearchEffort,
+    VectorSelector,
+};
+use liveshard_query::{fuse_rankings, rank_by_formula};
+use liveshard_runtime::Pool;
+
+use super::queries::execute_queries;
+use crate::{
+    context::Context,
+    target::{Target, TargetResult},
+};
+
+/// Executes and removes the prefetches of `request`. For a fusion or a formula, returns all hits
+/// that meet the score threshold, best first. Otherwise restricts `request` to the prefetched points.
+pub(super) fn execute_prefetches<'a>(
+    context: &'a Context,
+    target: &'a Target,
+    request: &'a mut QueryRequest,
+) -> BoxFuture<'a, TargetResult<Option<Vec<ScoredRecord>>>> {
+    Box::pin(async move {
+        let rankings = execute_queries(context, target, take_prefetches(request)).await?;
+        let mut hits = match request.target.clone() {
+            QueryTarget::Fusion(fusion) => {
+                let job = move || fuse_rankings(rankings, &fusion);
+                context.runtime.run_blocking(Pool::Query, job).await?
+            }
+            QueryTarget::Formula(formula) => {
+                let projection = request.projection.clone();
+                let job = move || {
+                    rank_by_formula(rankings, &formula).map(|mut hits| {
+                        for hit in &mut hits {
+                            projection.project_record(&mut hit.record);
+                        }
+                        hits
+                    })
+                };
+                context.runtime.run_blocking(Pool::Query, job).await?
+            }
+            _ => {
+                let ids = rankings.iter().flatten().map(|hit| hit.record.id);
+                request.filter.must.push(Condition::HasId(ids.collect()));
+                request.effort = SearchEffort::Exact;
+                return Ok(None);
+            }
+        };
+        if let Some(threshold) = request.score_threshold {
+            hits.retain(|hit| hit.score >= threshold);
+        }
+        Ok(Some(hits))
+    })
+}
+
+/// The prefetches of a fusion or a formula read the parts of the points that the result needs,
+/// which saves a round trip.
+fn take_prefetches(request: &mut QueryRequest) -> Vec<QueryRequest> {
+    let projection = match &request.target {
+        QueryTarget::Fusion(_) => request.projection.clone(),
+        QueryTarget::Formula(formula) => Projection {
+            payload: PayloadSelector::All,
+            vectors: if formula.expression.has_vector_condition() {
+                VectorSelector::All
+            } else {
+                request.projection.vectors.clone()
+            },
+        },
+        _ => Projection::default(),
+    };
+    let mut prefetches = std::mem::take(&mut request.prefetches);
+    for prefetch in &mut prefetches {
+        prefetch.projection = projection.clone();
+        if !request.filter.is_empty() {
+            prefetch
+                .filter
+                .must
+                .push(Condition::Filter(request.filter.clone()));
+        }
+    }
+    prefetches
+}

@@ -1,0 +1,90 @@
+//! Combination of the rankings of several prefetches into one, by fusion or by a formula.
+
+use std::collections::BTreeMap;
+
+use liveshard_model::{
+    Distance, Formula, Fusion, FusionMethod, PointId, Record, Result, ScoredRecord,
+};
+
+use crate::compare_ranks;
+
+/// Each of `rankings` must be best first. So is the result, which has each point once.
+pub fn fuse_rankings(
+    mut rankings: Vec<Vec<ScoredRecord>>,
+    fusion: &Fusion,
+) -> Result<Vec<ScoredRecord>> {
+    for (index, hits) in rankings.iter_mut().enumerate() {
+        let weight = fusion.weights.get(index).copied().unwrap_or(1.0);
+        match fusion.method {
+            FusionMethod::ReciprocalRank { k } => {
+                for (hit, rank) in hits.iter_mut().zip(1u32..) {
+                    hit.score = (rank as f32 / weight + (k - 1) as f32).recip();
+                }
+            }
+            FusionMethod::ScoreDistribution => normalize_scores(hits, weight),
+        }
+    }
+    rank_union(rankings, |_, scores| Ok(scores.iter().flatten().sum()))
+}
+
+/// Like [`fuse_rankings`]. The records must be as [`Formula::compute_score`] requires.
+pub fn rank_by_formula(
+    rankings: Vec<Vec<ScoredRecord>>,
+    formula: &Formula,
+) -> Result<Vec<ScoredRecord>> {
+    rank_union(rankings, |record, scores| {
+        formula.compute_score(record, scores)
+    })
+}
+
+/// The best hit gets the highest score, also if the scores are distances.
+fn normalize_scores(hits: &mut [ScoredRecord], weight: f32) {
+    let scores = Vec::from_iter(hits.iter().map(|hit| f64::from(hit.score)));
+    let direction = scores
+        .first()
+        .partial_cmp(&scores.last())
+        .map_or(0, |ordering| ordering as i8);
+    let mean = scores.iter().sum::<f64>() / scores.len() as f64;
+    let squared_errors = scores.iter().map(|score| (score - mean).powi(2));
+    let deviation = (squared_errors.sum::<f64>() / (scores.len() as f64 - 1.0)).sqrt();
+    let scale = match direction {
+        0 => 0.0,
+        _ => f64::from(direction) / (6.0 * deviation),
+    };
+    for (hit, score) in hits.iter_mut().zip(scores) {
+        hit.score = weight * (0.5 + (score - mean) * scale) as f32;
+    }
+}
+
+/// `compute_score` receives each point with its score in each ranking.
+fn rank_union(
+    rankings: Vec<Vec<ScoredRecord>>,
+    compute_score: impl Fn(&Record, &[Option<f32>]) -> Result<f32>,
+) -> Result<Vec<ScoredRecord>> {
+    let ranking_count = rankings.len();
+    let mut points = BTreeMap::<PointId, (Record, Vec<Option<f32>>)>::new();
+    for (index, hits) in rankings.into_iter().enumerate() {
+        for ScoredRecord { score, record } in hits {
+            // The prefetches are separate reads, so a concurrent write can give them other versions.
+            let (record, mut scores) = match points.remove(&record.id) {
+                Some((other, scores)) => (
+                    std::cmp::max_by_key(record, other, |record| record.version),
+                    scores,
+                ),
+                None => (record, vec![None; ranking_count]),
+            };
+            scores[index] = Some(score);
+            points.insert(record.id, (record, scores));
+        }
+    }
+    let mut hits = Vec::with_capacity(points.len());
+    for (record, scores) in points.into_values() {
+        let score = compute_score(&record, &scores)?;
+        hits.push(ScoredRecord { score, record });
+    }
+    let get_rank = |hit: &ScoredRecord| (hit.score, hit.record.id);
+    hits.sort_unstable_by(|left, right| {
+        compare_ranks(Distance::Dot, get_rank(left), get_rank(right))
+    });
+    Ok(hits)
+}

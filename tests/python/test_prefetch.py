@@ -1,0 +1,126 @@
+"""Queries of several stages, fusion, formulas and random samples."""
+
+import collections
+
+from qdrant_client import QdrantClient, models
+from reference import (
+    POINT_COUNT,
+    MirroredCollection,
+    assert_points_equal,
+    build_match_filter,
+    expect_error,
+    generate_vector,
+)
+
+IS_ON_SALE = build_match_filter("on_sale", True)
+RANK_FUSION = models.FusionQuery(fusion="rrf")
+RANDOM_SAMPLE = models.SampleQuery(sample="random")
+BOOSTS = [
+    {"mult": [0.5, {"key": "on_sale", "match": {"value": True}}, {"has_vector": "Dot"}]},
+    {"div": {"left": "$score[1]", "right": "stock", "by_zero_default": 0.25}},
+    {"max": [{"neg": {"abs": "$score[1]"}}, {"min": [{"log10": "price"}, "discount"]}]},
+    {"pow": {"base": {"sqrt": "stock"}, "exponent": {"exp": -1}}},
+    {"ln": {"acosh": "price"}},
+    {"lin_decay": {"x": "price", "target": 40, "scale": 10, "midpoint": 0.25}},
+    {
+        "exp_decay": {
+            "x": {"datetime_key": "released"},
+            "target": {"datetime": "2024-06-01T00:00:00Z"},
+            "scale": 5e6,
+        }
+    },
+    {
+        "gauss_decay": {
+            "x": {"geo_distance": {"origin": {"lon": 10, "lat": 50}, "to": "location"}},
+            "scale": 1e5,
+        }
+    },
+]
+
+
+def build_prefetches(collection: MirroredCollection, limit: int = 30) -> list[models.Prefetch]:
+    return [
+        models.Prefetch(query=generate_vector(collection.generator), using=using, limit=limit)
+        for using in ("Cosine", "Dot")
+    ]
+
+
+def test_rescoring_and_fusion_match_reference(client: QdrantClient, name: str) -> None:
+    collection = MirroredCollection(client, name)
+    prefetches = build_prefetches(collection)
+    prefetches[0] = models.Prefetch(prefetch=prefetches[0], query=7, using="Dot", limit=15)
+    for options in [
+        {"query": generate_vector(collection.generator), "using": "Euclid"},
+        # The weights prevent ties, whose order differs.
+        {"query": models.RrfQuery(rrf={"k": 60, "weights": [1.003, 2]})},
+        {"query": models.FusionQuery(fusion="dbsf"), "score_threshold": 0.6},
+        {"query": models.DbsfQuery(dbsf={"weights": [3, 1]}), "with_vectors": ["Dot"]},
+    ]:
+        for point_filter in (None, IS_ON_SALE):
+            assert collection.assert_query_equal(
+                prefetch=prefetches, query_filter=point_filter, offset=2, **options
+            )
+
+
+def test_score_fusion_prefers_short_distances(client: QdrantClient, name: str) -> None:
+    collection = MirroredCollection(client, name)
+    query = {"query": generate_vector(collection.generator), "using": "Euclid"}
+    fused = client.query_points(
+        name, models.FusionQuery(fusion="dbsf"), prefetch=models.Prefetch(**query)
+    )
+    expected_points = collection.assert_query_equal(**query)
+    assert [point.id for point in fused.points] == [point.id for point in expected_points]
+
+
+def test_formulas_match_reference(client: QdrantClient, name: str) -> None:
+    collection = MirroredCollection(client, name)
+    prefetches = build_prefetches(collection)
+    for boost in BOOSTS:
+        formula = {"sum": ["$score", {"mult": [0.001, "price"]}, boost]}
+        query = models.FormulaQuery(formula=formula, defaults={"discount": 1.5, "$score[1]": -1})
+        collection.assert_query_equal(prefetch=prefetches, query=query, with_payload=["brand"])
+
+
+def test_fused_hits_are_grouped_in_order(client: QdrantClient, name: str) -> None:
+    collection = MirroredCollection(client, name)
+    prefetches = build_prefetches(collection, limit=10)
+    groups = client.query_points_groups(
+        name, "brand", RANK_FUSION, prefetch=prefetches, limit=3, group_size=2
+    ).groups
+    for prefetch in prefetches:
+        prefetch.limit = 20
+    expected_ids = collections.defaultdict(list)
+    for point in client.query_points(name, RANK_FUSION, prefetch=prefetches, limit=40).points:
+        expected_ids[point.payload["brand"]].append(point.id)
+    assert [(group.id, [hit.id for hit in group.hits]) for group in groups] == [
+        (brand, ids[:2]) for brand, ids in list(expected_ids.items())[:3]
+    ]
+
+
+def test_samples_vary_and_cover_all_matches(client: QdrantClient, name: str) -> None:
+    collection = MirroredCollection(client, name)
+    expected, _ = collection.reference.scroll(name, IS_ON_SALE, limit=POINT_COUNT)
+    sampled_points = {}
+    # A given point is in none of the samples with a probability below 1e-12.
+    for _ in range(45):
+        points = client.query_points(
+            name, RANDOM_SAMPLE, query_filter=IS_ON_SALE, limit=len(expected) // 2
+        ).points
+        assert len({point.id for point in points}) == len(expected) // 2
+        sampled_points |= {point.id: point for point in points}
+    assert_points_equal([sampled_points.pop(point.id) for point in expected], expected)
+    assert sampled_points == {}
+
+
+def test_invalid_stages_name_their_cause(client: QdrantClient, name: str) -> None:
+    prefetches = build_prefetches(MirroredCollection(client, name))
+    for status, text, query, prefetch in [
+        (400, "needs a `query`", None, prefetches),
+        (400, "at least 1 `prefetch`", RANK_FUSION, []),
+        (400, "fusion weights", models.RrfQuery(rrf={"weights": [1]}), prefetches),
+        (400, "`discount`", models.FormulaQuery(formula="discount"), prefetches),
+        (400, "non-finite", models.FormulaQuery(formula={"ln": 0}), prefetches),
+        (422, "prefetches in a query must be 64 or smaller", RANK_FUSION, prefetches * 33),
+    ]:
+        with expect_error(status, text):
+            client.query_points(name, query, prefetch=prefetch)
