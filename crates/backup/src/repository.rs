@@ -9,6 +9,7 @@ use std::{
 };
 
 use async_trait::async_trait;
+use backon::{ConstantBuilder, Retryable};
 use bytes::Bytes;
 use liveshard_cluster::Cluster;
 use liveshard_model::{
@@ -20,7 +21,7 @@ use liveshard_storage::{Checkpoint, FileDescriptor};
 use liveshard_transfer::{ChunkSource, ShardSnapshot, SnapshotSources};
 use liveshard_transport::{Rpc, Transport};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::{
     BackupOptions, BackupStore, SnapshotIndex, SnapshotReader,
@@ -30,9 +31,10 @@ use crate::{
 const MANIFEST_CHUNK_BYTES: u32 = 1 << 20;
 /// A failed node ends a call much sooner. This allows for the largest file on a throttled disk.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
-/// Together, these outlast the restart of a holder.
-const MAX_RETRY_COUNT: u32 = 30;
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Outlasts the restart of a holder.
+const RETRY_POLICY: ConstantBuilder = ConstantBuilder::new()
+    .with_delay(Duration::from_millis(500))
+    .with_max_times(30);
 
 /// Clones are cheap and share all state.
 #[derive(Clone)]
@@ -242,14 +244,10 @@ impl Repository {
         holder_id: NodeId,
         request: &impl Rpc<Response = Result<T>>,
     ) -> Result<T> {
-        for _ in 0..MAX_RETRY_COUNT {
-            match self.call_holder(holder_id, request).await {
-                Err(Error::Unavailable(_)) => {}
-                result => return result?,
-            }
-            sleep(RETRY_DELAY).await;
-        }
-        self.call_holder(holder_id, request).await?
+        (|| self.call_holder(holder_id, request))
+            .retry(RETRY_POLICY)
+            .when(|error| matches!(error, Error::Unavailable(_)))
+            .await?
     }
 
     async fn find_latest_backup(&self, shard_key: ShardKey) -> Result<Option<SnapshotContents>> {

@@ -9,6 +9,7 @@ mod dev;
 mod logging;
 mod migrate;
 mod operator;
+mod progress;
 mod recover;
 mod rest_client;
 mod security;

@@ -3,21 +3,21 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
+use backon::{ExponentialBuilder, Retryable};
 use reqwest::{
     Certificate, Client, Method, RequestBuilder, StatusCode, Url, header::AUTHORIZATION,
 };
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
-use tokio::time::sleep;
 
 use crate::terminal::escape_text;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the server's own timeouts, whose errors name the cause.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
-const MAX_RETRY_COUNT: u32 = 4;
-/// Doubles with each retry.
-const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(250);
+const RETRY_POLICY: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(250))
+    .with_max_times(4);
 
 /// The options that every operator command shares.
 #[derive(clap::Args)]
@@ -122,16 +122,11 @@ impl RestClient {
         &self,
         request: RequestBuilder,
     ) -> Result<T> {
-        for retry_index in 0..MAX_RETRY_COUNT {
+        let send_attempt = || async {
             let attempt = request.try_clone().context("cannot build the request")?;
-            match self.send_request(attempt).await {
-                Err(error) if is_temporary(&error) => {
-                    sleep(INITIAL_RETRY_DELAY * (1 << retry_index)).await
-                }
-                result => return result,
-            }
-        }
-        self.send_request(request).await
+            self.send_request(attempt).await
+        };
+        send_attempt.retry(RETRY_POLICY).when(is_temporary).await
     }
 
     pub async fn fetch_resource<T: DeserializeOwned>(&self, path_segments: &[&str]) -> Result<T> {

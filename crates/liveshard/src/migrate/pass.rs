@@ -10,7 +10,7 @@ use super::{
     collection::RemoteCollection, comparison::Comparator, points::Synchronizer, schema,
     state::PassState, summary::Summary,
 };
-use crate::terminal::{Progress, Unit};
+use crate::progress::{Progress, Unit};
 
 #[derive(clap::Args)]
 pub struct PassOptions {

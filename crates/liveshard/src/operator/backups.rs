@@ -10,7 +10,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::{Session, transfers::POLL_INTERVAL};
-use crate::terminal::{Progress, Unit, escape_text, format_bytes, format_table};
+use crate::{
+    progress::{Progress, Unit},
+    terminal::{escape_text, format_bytes, format_table},
+};
 
 /// For a request that reads or writes a whole backup.
 const BACKUP_TIMEOUT: Duration = Duration::from_hours(24);

@@ -10,7 +10,10 @@ use super::{
     backups::{fetch_backups, format_backups},
     transfers::{MoveOptions, POLL_INTERVAL},
 };
-use crate::terminal::{Progress, Unit, escape_text};
+use crate::{
+    progress::{Progress, Unit},
+    terminal::escape_text,
+};
 
 #[derive(clap::Args)]
 pub struct RestoreArguments {

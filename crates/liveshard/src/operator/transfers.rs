@@ -14,7 +14,10 @@ use super::{
     Session,
     tables::{format_plan, format_problems, format_transfers},
 };
-use crate::terminal::{Progress, Unit, format_bytes};
+use crate::{
+    progress::{Progress, Unit},
+    terminal::format_bytes,
+};
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The most transfers, and the most placement problems, below a progress bar.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::TryFutureExt;
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use liveshard_backup::stream_archive;
 use liveshard_model::*;
 use liveshard_runtime::Executor;
@@ -74,7 +74,11 @@ impl SnapshotService for Node {
         self.run_bulk_request(|context| async move {
             let (_, snapshot) = catalog::find_snapshot(&context, scope, &name).await?;
             let reader = context.repository.open_contents(&snapshot.contents).await?;
-            Ok((snapshot.info, stream_archive(reader).await?))
+            // The client has the status by then, and sees only a truncated body.
+            let archive = stream_archive(reader).await?.inspect_err(move |error| {
+                tracing::error!(name, %error, "the snapshot download failed");
+            });
+            Ok((snapshot.info, archive.boxed()))
         })
         .await
     }
