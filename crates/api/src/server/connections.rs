@@ -1,11 +1,13 @@
 //! Accepts client connections and serves HTTP/1 and HTTP/2 on them.
 
 use std::{
+    future::poll_fn,
     pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    task::Poll,
     time::Duration,
 };
 
@@ -23,7 +25,7 @@ use tokio::{
 };
 use tokio_util::{either::Either, sync::CancellationToken, task::TaskTracker};
 
-use super::{Protocol, Server, guard::Refusal};
+use super::{Protocol, Server, corking::CorkedStream, guard::Refusal};
 
 /// This many connections above the limit stay open briefly, to receive an error that names the
 /// limit. Further ones are closed at once.
@@ -127,17 +129,27 @@ async fn serve_connection(
         has_request.store(true, Relaxed);
         router.call(request)
     });
-    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    let stream = CorkedStream::new(stream);
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream.clone()), service));
     // hyper's own timeouts start only when the first bytes have identified the HTTP version.
     let is_unused = async {
         sleep(header_timeout).await;
         !has_request.load(Relaxed)
     };
-    tokio::select! {
-        _ = &mut connection => return,
-        true = is_unused => {}
-        () = close.cancelled() => {}
-    }
-    connection.as_mut().graceful_shutdown();
-    let _ = connection.await;
+    let mut serve = pin!(async {
+        tokio::select! {
+            _ = &mut connection => return,
+            true = is_unused => {}
+            () = close.cancelled() => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        let _ = connection.await;
+    });
+    poll_fn(
+        |context| match (serve.as_mut().poll(context), stream.poll_uncork(context)) {
+            (_, Poll::Ready(Err(_))) => Poll::Ready(()),
+            (status, _) => status,
+        },
+    )
+    .await
 }

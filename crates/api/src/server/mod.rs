@@ -4,6 +4,7 @@ mod access;
 mod body;
 mod browser;
 mod connections;
+mod corking;
 mod guard;
 mod tls;
 
