@@ -1,30 +1,18 @@
-//! The wire format and the send queue of a connection.
+//! The wire format.
 //!
 //! A frame is a big-endian `u32` length, then a [`Header`] and a body, both in postcard.
 
-use std::{
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-};
+use std::io;
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures::StreamExt;
-use liveshard_runtime::{ReadHalf, WriteHalf};
+use liveshard_runtime::ReadHalf;
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::{
-    io::{AsyncWriteExt, BufWriter},
-    sync::mpsc,
-};
 use tokio_util::codec::{Decoder, FramedRead};
 
-use crate::{MAX_FRAME_BYTES, RpcError, TrafficClass};
+use crate::{MAX_FRAME_BYTES, Message, RpcError, TrafficClass, protocol::compute_method_id};
 
-/// A send queue that holds this much refuses further frames.
-const MAX_QUEUED_BYTES: usize = 256 << 20;
 /// A length prefix alone allocates at most this much; the rest follows as the frame arrives.
 const MAX_RESERVED_BYTES: usize = 16 << 20;
 
@@ -56,6 +44,11 @@ pub(crate) fn encode_frame(content: &impl Serialize) -> Result<Vec<u8>, RpcError
     let mut frame = Vec::with_capacity(size_of::<u32>() + byte_count);
     frame.extend((byte_count as u32).to_be_bytes());
     Ok(postcard::to_io(content, frame)?)
+}
+
+pub(crate) fn encode_message<M: Message>(message: &M) -> Result<Vec<u8>, RpcError> {
+    let method_id = compute_method_id(M::NAME);
+    encode_frame(&(Header::Message { method_id }, message))
 }
 
 pub(crate) fn encode_response(call_id: u64, response: &impl Serialize) -> Vec<u8> {
@@ -141,63 +134,5 @@ impl FrameReader {
     pub(crate) async fn read_frame(&mut self) -> io::Result<(Header, Bytes)> {
         let content = self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
         split_frame(&content.freeze()).map_err(io::Error::other)
-    }
-}
-
-pub(crate) fn create_send_queue() -> (FrameSender, FrameWriter) {
-    let (sender, receiver) = mpsc::unbounded_channel();
-    let queued_byte_count = Arc::<AtomicUsize>::default();
-    (
-        FrameSender {
-            sender,
-            queued_byte_count: queued_byte_count.clone(),
-        },
-        FrameWriter {
-            receiver,
-            queued_byte_count,
-        },
-    )
-}
-
-#[derive(Clone)]
-pub(crate) struct FrameSender {
-    sender: mpsc::UnboundedSender<Vec<u8>>,
-    queued_byte_count: Arc<AtomicUsize>,
-}
-
-impl FrameSender {
-    pub(crate) fn is_full(&self) -> bool {
-        self.queued_byte_count.load(Relaxed) >= MAX_QUEUED_BYTES
-    }
-
-    /// Queues `frame` even if the queue is full: callers check `is_full` before they admit work.
-    pub(crate) fn queue_frame(&self, frame: Vec<u8>) {
-        self.queued_byte_count.fetch_add(frame.len(), Relaxed);
-        // The receiver is gone only if the connection has closed, which its owner handles.
-        let _ = self.sender.send(frame);
-    }
-}
-
-pub(crate) struct FrameWriter {
-    receiver: mpsc::UnboundedReceiver<Vec<u8>>,
-    queued_byte_count: Arc<AtomicUsize>,
-}
-
-impl FrameWriter {
-    /// Writes frames until the socket fails. Frames that are queued together share a system call.
-    pub(crate) async fn write_frames(
-        mut self,
-        write_half: WriteHalf,
-        class: TrafficClass,
-    ) -> io::Result<()> {
-        let mut socket = BufWriter::with_capacity(class.get_buffer_bytes(), write_half);
-        while let Some(frame) = self.receiver.recv().await {
-            socket.write_all(&frame).await?;
-            self.queued_byte_count.fetch_sub(frame.len(), Relaxed);
-            if self.receiver.is_empty() {
-                socket.flush().await?;
-            }
-        }
-        Ok(())
     }
 }

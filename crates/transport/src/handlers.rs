@@ -1,6 +1,6 @@
 //! The table from method ids to type-erased handlers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use arc_swap::ArcSwap;
 use futures::{FutureExt, future::BoxFuture};
@@ -10,6 +10,7 @@ use crate::{
     Rpc, RpcError,
     frame::{decode_body, encode_response},
     protocol::compute_method_id,
+    send_queue::FrameSender,
 };
 
 /// Resolves to the response frame.
@@ -17,7 +18,8 @@ pub(crate) type ResponseFuture = BoxFuture<'static, Vec<u8>>;
 /// Takes the caller, the call id and the request body.
 type RequestHandler<Caller> =
     dyn Fn(Caller, u64, &[u8]) -> Result<ResponseFuture, RpcError> + Send + Sync;
-type MessageHandler = dyn Fn(NodeId, &[u8]) -> Result<(), RpcError> + Send + Sync;
+/// Takes the sender and the body. Returns the frame of the reply, if the message has one.
+type MessageHandler = dyn Fn(NodeId, &[u8]) -> Result<Option<Vec<u8>>, RpcError> + Send + Sync;
 
 #[derive(Default)]
 pub(crate) struct Handlers {
@@ -27,6 +29,25 @@ pub(crate) struct Handlers {
 }
 
 impl Handlers {
+    /// After an error the caller closes the connection, which tells the peer that a message was lost.
+    pub(crate) fn handle_message(
+        &self,
+        from: NodeId,
+        method_id: u32,
+        body: &[u8],
+        reply_sender: &FrameSender,
+    ) -> io::Result<()> {
+        let handler = self.messages.get_handler(method_id);
+        let reply = handler.and_then(|handler| handler(from, body));
+        if let Some(frame) = reply.map_err(io::Error::other)? {
+            if reply_sender.is_full() {
+                return Err(io::Error::other(RpcError::Overloaded));
+            }
+            reply_sender.send_frame(frame);
+        }
+        Ok(())
+    }
+
     /// Handlers own the components that own the transport; this breaks those reference cycles.
     pub(crate) fn remove_all(&self) {
         self.requests.0.store(Arc::default());

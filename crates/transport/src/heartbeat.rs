@@ -4,7 +4,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use liveshard_model::MapVersion;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{Rpc, TrafficClass, outbound::OutboundConnection, peer::Peer, transport::Shared};
 
@@ -63,13 +63,23 @@ pub(crate) async fn monitor_peer(shared: Arc<Shared>, peer: Arc<Peer>) {
     }
 }
 
+/// All peers are checked at the same ticks, so the thread wakes once per `HEARTBEAT_INTERVAL`.
 async fn wait_until_heartbeat_due(shared: &Shared, peer: &Peer, connection: &OutboundConnection) {
-    let idle_interval = IDLE_INTERVAL_PER_PEER * shared.get_peer_count() as u32;
-    let due_time = Instant::now() + idle_interval.min(MAX_IDLE_INTERVAL);
-    while (timeout(HEARTBEAT_INTERVAL, connection.closed.cancelled()).await).is_err()
-        && !peer.take_unconfirmed_traffic()
-        && Instant::now() < due_time
-    {}
+    let tick_ms = HEARTBEAT_INTERVAL.as_millis() as u64;
+    let idle_interval = IDLE_INTERVAL_PER_PEER * shared.get_peer_count().max(1) as u32;
+    let idle_tick_count =
+        (idle_interval.min(MAX_IDLE_INTERVAL).as_millis() as u64).div_ceil(tick_ms);
+    for _ in 0..idle_tick_count {
+        let tick_number = shared.start_time.elapsed().as_millis() as u64 / tick_ms + 1;
+        let tick_time = shared.start_time + Duration::from_millis(tick_number * tick_ms);
+        if (timeout_at(tick_time, connection.closed.cancelled()).await).is_ok()
+            || peer.take_unconfirmed_traffic()
+            // Spreads the idle peers over the ticks.
+            || tick_number % idle_tick_count == peer.node_id.0 % idle_tick_count
+        {
+            return;
+        }
+    }
 }
 
 async fn exchange_heartbeat(

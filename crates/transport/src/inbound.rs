@@ -12,10 +12,11 @@ use tokio::{
 
 use crate::{
     RpcError, TrafficClass,
-    frame::{FrameReader, FrameSender, Header, create_send_queue, encode_error_response},
+    frame::{FrameReader, Header, encode_error_response},
     handshake::{
         HANDSHAKE_TIMEOUT, Hello, HelloReply, read_handshake, report_mismatch, write_handshake,
     },
+    send_queue::{FrameSender, create_send_queue},
     transport::Shared,
 };
 
@@ -135,10 +136,10 @@ async fn serve_member(
 ) {
     let result = async {
         let (read_half, write_half) = connection.into_halves()?;
-        let (sender, writer) = create_send_queue();
+        let (sender, writer) = create_send_queue(class);
         tokio::select! {
             biased;
-            result = writer.write_frames(write_half, class) => result,
+            result = writer.write_frames(write_half) => result,
             result = dispatch_frames(&shared, FrameReader::new(read_half, class), sender, from, class) => result,
         }
     }
@@ -159,11 +160,7 @@ async fn dispatch_frames(
         let (header, body) = reader.read_frame().await?;
         match header {
             Header::Message { method_id } => {
-                // Closing the connection tells the sender that a message was lost.
-                let handler = shared.handlers.messages.get_handler(method_id);
-                handler
-                    .and_then(|handler| handler(from, &body))
-                    .map_err(io::Error::other)?;
+                (shared.handlers).handle_message(from, method_id, &body, &sender)?
             }
             Header::Request { method_id, call_id } => {
                 let handler = if sender.is_full() || running.lock().len() >= MAX_RUNNING_REQUESTS {
@@ -174,7 +171,7 @@ async fn dispatch_frames(
                 let response = match handler.and_then(|handler| handler(from, call_id, &body)) {
                     Ok(response) => response,
                     Err(error) => {
-                        sender.queue_frame(encode_error_response(call_id, error));
+                        sender.send_frame(encode_error_response(call_id, error));
                         continue;
                     }
                 };
@@ -184,7 +181,7 @@ async fn dispatch_frames(
                 let task = shared
                     .runtime
                     .spawn_task_on(class.get_executor(), async move {
-                        sender.queue_frame(response.await);
+                        sender.send_frame(response.await);
                         let task = weak_running
                             .upgrade()
                             .and_then(|running| running.lock().remove(&call_id));

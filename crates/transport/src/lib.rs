@@ -13,6 +13,7 @@ mod inbound;
 mod outbound;
 mod peer;
 mod protocol;
+mod send_queue;
 mod transport;
 
 pub use heartbeat::{Gauges, HEARTBEAT_INTERVAL};

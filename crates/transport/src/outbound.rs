@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use bytes::Bytes;
+use liveshard_model::NodeId;
 use liveshard_runtime::Connection;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -10,14 +11,16 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Message, Rpc, RpcError, TrafficClass,
-    frame::{
-        FrameReader, FrameSender, FrameWriter, Header, create_send_queue, decode_body, encode_frame,
-    },
+    frame::{FrameReader, Header, decode_body, encode_frame, encode_message},
+    handlers::Handlers,
     protocol::compute_method_id,
+    send_queue::{FrameSender, FrameWriter, create_send_queue},
 };
 
 /// Accepts frames from its creation on; they are sent once the socket is connected.
 pub(crate) struct OutboundConnection {
+    node_id: NodeId,
+    class: TrafficClass,
     sender: FrameSender,
     calls: Mutex<Calls>,
     pub closed: CancellationToken,
@@ -34,9 +37,11 @@ struct Calls {
 }
 
 impl OutboundConnection {
-    pub(crate) fn new() -> (Arc<Self>, FrameWriter) {
-        let (sender, writer) = create_send_queue();
+    pub(crate) fn new(node_id: NodeId, class: TrafficClass) -> (Arc<Self>, FrameWriter) {
+        let (sender, writer) = create_send_queue(class);
         let connection = Self {
+            node_id,
+            class,
             sender,
             calls: Mutex::default(),
             closed: CancellationToken::new(),
@@ -51,9 +56,7 @@ impl OutboundConnection {
         if M::CLASS != TrafficClass::Control {
             self.calls.lock().has_unconfirmed_traffic = true;
         }
-        let method_id = compute_method_id(M::NAME);
-        self.sender
-            .queue_frame(encode_frame(&(Header::Message { method_id }, message))?);
+        self.sender.send_frame(encode_message(message)?);
         Ok(())
     }
 
@@ -77,7 +80,7 @@ impl OutboundConnection {
             call_id,
         };
         let method_id = compute_method_id(R::NAME);
-        self.sender.queue_frame(encode_frame(&(
+        self.sender.send_frame(encode_frame(&(
             Header::Request { method_id, call_id },
             request,
         ))?);
@@ -98,27 +101,37 @@ impl OutboundConnection {
         &self,
         socket: Box<dyn Connection>,
         writer: FrameWriter,
-        class: TrafficClass,
+        handlers: &Handlers,
     ) -> io::Result<()> {
         let (read_half, write_half) = socket.into_halves()?;
         tokio::select! {
             biased;
-            result = writer.write_frames(write_half, class) => result,
-            result = self.deliver_responses(FrameReader::new(read_half, class)) => result,
+            result = writer.write_frames(write_half) => result,
+            result = self.deliver_responses(FrameReader::new(read_half, self.class), handlers) => result,
         }
     }
 
-    async fn deliver_responses(&self, mut reader: FrameReader) -> io::Result<()> {
+    async fn deliver_responses(
+        &self,
+        mut reader: FrameReader,
+        handlers: &Handlers,
+    ) -> io::Result<()> {
         loop {
-            let (header, body) = reader.read_frame().await?;
-            let Header::Response { call_id, status } = header else {
-                return Err(io::Error::other(format!(
-                    "expected a response, received {header:?}"
-                )));
-            };
-            let caller = self.calls.lock().pending.remove(&call_id);
-            if let Some(caller) = caller {
-                let _ = caller.send(status.map(|()| body));
+            match reader.read_frame().await? {
+                (Header::Response { call_id, status }, body) => {
+                    let caller = self.calls.lock().pending.remove(&call_id);
+                    if let Some(caller) = caller {
+                        let _ = caller.send(status.map(|()| body));
+                    }
+                }
+                (Header::Message { method_id }, body) => {
+                    handlers.handle_message(self.node_id, method_id, &body, &self.sender)?
+                }
+                (header, _) => {
+                    return Err(io::Error::other(format!(
+                        "expected a response or a message, received {header:?}"
+                    )));
+                }
             }
         }
     }

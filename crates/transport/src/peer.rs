@@ -92,7 +92,7 @@ impl Peer {
         {
             return connection.clone();
         }
-        let (connection, writer) = OutboundConnection::new();
+        let (connection, writer) = OutboundConnection::new(self.node_id, class);
         state.connections.insert(class, connection.clone());
         let identity = shared.get_identity();
         let hello = Hello::Member {
@@ -113,7 +113,9 @@ impl Peer {
             async move {
                 let drive = async {
                     let socket = open_connection(&shared, &address, hello).await?;
-                    connection.drive_socket(socket, writer, class).await
+                    connection
+                        .drive_socket(socket, writer, &shared.handlers)
+                        .await
                 };
                 let result = connection.closed.run_until_cancelled(drive).await;
                 tracing::debug!(peer = %peer.node_id, ?class, ?result, "outbound peer connection closed");

@@ -15,7 +15,10 @@ use tokio::{io::AsyncWriteExt, sync::watch, time::Instant};
 
 use crate::{
     Gauges, Message, PeerStatus, Rpc, RpcError, TrafficClass,
-    frame::{FrameReader, Header, decode_body, decode_response, encode_frame, split_frame},
+    frame::{
+        FrameReader, Header, decode_body, decode_response, encode_frame, encode_message,
+        split_frame,
+    },
     handlers::{Handlers, erase_request_handler},
     handshake::{Hello, Identity, open_connection},
     heartbeat::{Heartbeat, monitor_peer},
@@ -31,6 +34,8 @@ pub struct Transport(Arc<Shared>);
 
 pub(crate) struct Shared {
     pub runtime: Runtime,
+    /// The origin of the heartbeat ticks.
+    pub start_time: Instant,
     pub identity: OnceLock<Identity>,
     pub handlers: Handlers,
     pub gauges: Mutex<Gauges>,
@@ -75,6 +80,7 @@ impl Transport {
         let listener = runtime.spawn_task_on(Executor::Control, listen).await?;
         let shared = Arc::new(Shared {
             runtime: runtime.clone(),
+            start_time: Instant::now(),
             identity: OnceLock::new(),
             handlers: Handlers::default(),
             gauges: Mutex::default(),
@@ -190,12 +196,21 @@ impl Transport {
         &self,
         handler: impl Fn(NodeId, M) + Send + Sync + 'static,
     ) {
-        let handler =
-            move |from, body: &[u8]| decode_body(body).map(|message| handler(from, message));
-        self.0
-            .handlers
-            .messages
-            .insert_handler(M::NAME, Arc::new(handler));
+        let handler = move |from, body: &[u8]| {
+            handler(from, decode_body(body)?);
+            Ok(None)
+        };
+        (self.0.handlers.messages).insert_handler(M::NAME, Arc::new(handler));
+    }
+
+    /// Like `register_message_handler`, but sends the result of `handler` back as a message. It
+    /// uses the connection of `M`, so that its packet also carries the TCP acknowledgement.
+    pub fn register_replying_handler<M: Message, Reply: Message>(
+        &self,
+        handler: impl Fn(M) -> Reply + Send + Sync + 'static,
+    ) {
+        let handler = move |_, body: &[u8]| encode_message(&handler(decode_body(body)?)).map(Some);
+        (self.0.handlers.messages).insert_handler(M::NAME, Arc::new(handler));
     }
 
     /// Calls the handler on `node_id`, which may be this node. The call has no deadline, but fails

@@ -31,6 +31,14 @@ impl Message for Sequence {
     const CLASS: TrafficClass = TrafficClass::Replication;
 }
 
+#[derive(Serialize, Deserialize)]
+struct Block(u32, Vec<u8>);
+
+impl Message for Block {
+    const NAME: &'static str = "test.block";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+}
+
 struct Endpoint {
     node: SimulatedNode,
     transport: Transport,
@@ -104,6 +112,32 @@ fn messages_arrive_in_order() {
         }
         sleep(ONE_SECOND).await;
         assert_eq!(*received.lock(), Vec::from_iter(0..1000));
+    });
+}
+
+/// The blocks fill the socket's window, so direct, partial and queued writes alternate.
+#[test]
+fn replies_to_messages_of_all_sizes_arrive_in_order() {
+    run_with_endpoints(async |simulation, caller, callee| {
+        let (sender, mut replies) = tokio::sync::mpsc::unbounded_channel();
+        (caller.transport)
+            .register_message_handler(move |_, Sequence(number)| sender.send(number).unwrap());
+        (callee.transport).register_replying_handler(|Block(number, bytes)| {
+            assert!(bytes.iter().all(|&byte| byte == number as u8));
+            Sequence(number)
+        });
+        for first_number in (0..200).step_by(10) {
+            let numbers = first_number..first_number + 10;
+            for number in numbers.clone() {
+                let bytes = vec![number as u8; simulation.generate_in_range(0..70_000)];
+                caller
+                    .transport
+                    .send_message(CALLEE_ID, &Block(number, bytes));
+            }
+            for number in numbers {
+                assert_eq!(timeout(ONE_SECOND, replies.recv()).await, Ok(Some(number)));
+            }
+        }
     });
 }
 

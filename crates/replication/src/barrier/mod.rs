@@ -7,7 +7,8 @@
 //! state. With three voters, the asking replica and one other suffice.
 //!
 //! A read needs no leader if no member of a quorum holds a command or a configuration beyond the
-//! local commit index. Most reads therefore wait for neither a failover nor a handover. See
+//! local commit index. Most reads therefore wait for neither a failover nor a handover, and a read
+//! of many groups without writes in flight asks one peer instead of every leader. See
 //! `journal/read-barrier.md`.
 
 mod peer_queue;
@@ -99,8 +100,7 @@ impl ReadBarrier {
             leadership_changed: Notify::new(),
         }));
         let receiver = barrier.clone();
-        transport
-            .register_message_handler(move |from, request| receiver.handle_request(from, request));
+        transport.register_replying_handler(move |request| receiver.answer_request(request));
         let receiver = barrier.clone();
         transport.register_message_handler(move |from, response| {
             receiver.handle_response(from, response)
@@ -165,7 +165,7 @@ impl ReadBarrier {
         self.0.transport.send_message(node_id, &request);
     }
 
-    fn handle_request(&self, from: NodeId, request: BarrierRequest) {
+    fn answer_request(&self, request: BarrierRequest) -> BarrierResponse {
         let mut answers = Vec::with_capacity(request.queries.len());
         let table = self.0.table.lock();
         answers.extend(
@@ -175,13 +175,12 @@ impl ReadBarrier {
                 .map(|query| (*query, table.get_answer(query.to))),
         );
         drop(table);
-        let response = BarrierResponse {
+        BarrierResponse {
             process_id: request.process_id,
             ticket: request.ticket,
             stamp: self.0.stamps.get_own_stamp(),
             answers,
-        };
-        self.0.transport.send_message(from, &response);
+        }
     }
 
     fn handle_response(&self, from: NodeId, response: BarrierResponse) {

@@ -54,6 +54,8 @@ pub(super) struct Observation {
     pub peer_index: usize,
     /// Whether this member, the local replica and the leader form a quorum.
     pub completes_quorum: bool,
+    /// Whether this member and the local replica form a quorum.
+    pub is_sufficient: bool,
     pub ticket: Ticket,
     pub answer: Answer,
     /// Equals the peer's `last_ticket` while a query for this member is queued.
@@ -95,6 +97,8 @@ impl Slot {
             completes_quorum: state
                 .configuration
                 .is_quorum(|voter| voter == remote || is_implied(voter)),
+            is_sufficient: (state.configuration)
+                .is_quorum(|voter| voter == remote || voter == member),
             ticket: 0,
             answer: Answer::default(),
             queued_after: None,
@@ -123,6 +127,13 @@ impl Slot {
 
     pub fn is_leader(&self) -> bool {
         self.state.leader == Some(self.member)
+    }
+
+    /// Whether the local replica can be part of a quorum that confirms a read without the leader.
+    pub fn is_quiescent(&self) -> bool {
+        let bounds = self.state.log_bounds;
+        (bounds.last_data_index.zip(bounds.settled_commit_index))
+            .is_some_and(|(last_data_index, commit_index)| last_data_index <= commit_index)
     }
 
     pub fn get_answer(&self) -> Answer {

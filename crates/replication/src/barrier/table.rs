@@ -22,7 +22,14 @@ pub(super) struct Read {
     pub outcomes: Vec<Result<u64, BarrierError>>,
     /// 0 before the first attempt.
     ticket: Ticket,
+    /// Whether the latest attempt asked a follower in place of a responsive leader.
+    has_substituted_leader: bool,
 }
+
+/// A follower cannot confirm a read that overlaps a write, which costs a second round trip. This
+/// many reads then ask the leaders, which bounds the share of such round trips.
+const SUBSTITUTION_BACKOFF_READ_COUNT: u32 = 32;
+const MAX_BACKOFF_READ_COUNT: u32 = 4096;
 
 const PENDING: Result<u64, BarrierError> = Err(BarrierError::Timeout);
 
@@ -32,6 +39,7 @@ impl Read {
             outcomes: vec![PENDING; replica_ids.len()],
             replica_ids,
             ticket: 0,
+            has_substituted_leader: false,
         }
     }
 
@@ -61,6 +69,8 @@ pub(super) struct Table {
     peers: Vec<PeerQueue>,
     peer_indexes: BTreeMap<NodeId, usize>,
     attempt: Attempt,
+    /// How many further reads substitute no follower for a leader.
+    backoff_read_count: u32,
 }
 
 impl Table {
@@ -120,6 +130,12 @@ impl Table {
         if !is_retry {
             read.ticket = self.last_ticket;
         }
+        if std::mem::take(&mut read.has_substituted_leader) {
+            self.backoff_read_count = MAX_BACKOFF_READ_COUNT
+                .min(self.backoff_read_count + SUBSTITUTION_BACKOFF_READ_COUNT);
+        }
+        let may_substitute = !is_retry && self.backoff_read_count == 0;
+        self.backoff_read_count = self.backoff_read_count.saturating_sub(1);
         let (read_ticket, attempt, peers) = (read.ticket, &mut self.attempt, &mut self.peers[..]);
         for (replica_id, outcome) in read.list_pending() {
             let Some(slot) = self.slots.get_mut(replica_id) else {
@@ -134,11 +150,23 @@ impl Table {
                 continue;
             }
             if !slot.is_leader() {
-                attempt.ask_member(peers, slot, 0, Some(latch));
+                if may_substitute && slot.is_leader_sufficient && slot.is_quiescent() {
+                    attempt.quiescent_replica_ids.push(*replica_id);
+                } else {
+                    attempt.ask_member(peers, slot, 0, Some(latch));
+                }
             }
             if !slot.is_leader_sufficient {
                 attempt.flexible_replica_ids.push(*replica_id);
             }
+        }
+        while let Some(replica_id) = attempt.quiescent_replica_ids.pop() {
+            let slot = (self.slots.get_mut(&replica_id)).expect("the first pass found the slot");
+            let position = slot.observations.iter().position(|observation| {
+                observation.is_sufficient && peers[observation.peer_index].has_latch(latch)
+            });
+            read.has_substituted_leader |= position > Some(0);
+            attempt.ask_member(peers, slot, position.unwrap_or(0), Some(latch));
         }
         while let Some(replica_id) = attempt.flexible_replica_ids.pop() {
             let slot = self
@@ -190,6 +218,8 @@ impl Table {
 #[derive(Default)]
 struct Attempt {
     asked_peer_indexes: Vec<usize>,
+    /// The followers that can ask any voter. They ask their leader unless another voter is asked.
+    quiescent_replica_ids: Vec<ReplicaId>,
     /// The groups that have a choice of peers. They come last, and prefer those already asked.
     flexible_replica_ids: Vec<ReplicaId>,
     asked_members: Vec<Member>,

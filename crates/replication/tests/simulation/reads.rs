@@ -147,3 +147,46 @@ fn a_barrier_over_many_groups_takes_one_round_trip_and_is_shared_by_concurrent_r
         });
     }
 }
+
+/// Node `i` leads group `i`, and node 0 reads. Either other node can be the one that it asks.
+#[test]
+fn a_barrier_asks_one_peer_unless_that_peer_has_a_later_write() {
+    let mut idle_durations = Vec::new();
+    for slow_index in [1, 2] {
+        run_simulation(0, async |simulation| {
+            let founders = vec![vec![0, 1, 2], vec![1, 2, 0], vec![2, 0, 1]];
+            let cluster = Cluster::start(simulation, 3, founders).await;
+            let replicas = [0, 1, 2].map(|index| cluster.get_group_replica(index, 0));
+            let groups = replicas.each_ref().map(|replica| &replica.group);
+            let (replication, network) =
+                (cluster.get_replication(0), cluster.simulation.get_network());
+            let measure_read = async || {
+                let start_time = Instant::now();
+                let outcomes = replication.wait_for_read_barrier(&groups, start_time + TIMEOUT);
+                assert_eq!(outcomes.await, [Ok(()); 3]);
+                start_time.elapsed().as_millis()
+            };
+            let delay_slow_node = |latency_ms| {
+                let (source, target) = (&cluster.nodes[slow_index], &cluster.nodes[0]);
+                network.set_link_latency_ms(source, target, latency_ms..=latency_ms);
+            };
+            network.set_latency_ms(1..=1);
+            // These reads open the connections, and end the backoff that this causes.
+            for _ in 0..50 {
+                measure_read().await;
+            }
+            delay_slow_node(3);
+            idle_durations.push(measure_read().await);
+
+            delay_slow_node(100);
+            let leader = cluster.get_group_replica(slow_index, slow_index);
+            leader.append_value(None, 7).await.unwrap().unwrap();
+            let written_index = leader.group.get_progress().applied_index;
+            assert!(groups[slow_index].get_progress().last_index < written_index);
+            measure_read().await;
+            assert!(groups[slow_index].get_progress().applied_index >= written_index);
+        });
+    }
+    idle_durations.sort();
+    assert_eq!(idle_durations, [2, 4]);
+}
