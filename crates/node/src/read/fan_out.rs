@@ -121,7 +121,10 @@ impl<O: ReadOperation> FanOut<'_, O> {
         exclusions: &'a [Exclusion],
     ) -> BoxFuture<'a, StepResult<O::Output>> {
         async move {
-            let assignments = self.assign_shards(shard_ids, exclusions)?;
+            let mut assignments = self.assign_shards(shard_ids, exclusions)?;
+            // A local read occupies this thread, so the remote requests must be sent first.
+            let own_id = self.context.transport.get_node_id();
+            assignments.sort_by_key(|assignment| assignment.node_id == own_id);
             let result_size = &ResultSize::default();
             let steps = assignments.iter().map(|assignment| async move {
                 let outputs = self.read_with_hedge(assignment, exclusions).await?;
@@ -264,10 +267,6 @@ impl<O: ReadOperation> FanOut<'_, O> {
         let (start_time, _pending_read) =
             (Instant::now(), read_router.track_read(assignment.node_id));
         let output = if assignment.node_id == transport.get_node_id() {
-            // A local search occupies this thread, so the remote requests must be sent first.
-            if assignment.shard_ids.len() < self.target.collection.shards.len() {
-                tokio::task::yield_now().await;
-            }
             read_local_shards(self.context, &request).await?
         } else {
             let response = transport.call(assignment.node_id, &request).await;

@@ -1,6 +1,12 @@
 //! The replica's side of a read.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use liveshard_model::{CollectionId, Error, MapVersion, ShardId, ShardKey};
 use liveshard_query::Views;
@@ -16,6 +22,8 @@ use crate::context::Context;
 
 /// Longer than a failover. After it, the coordinator tries another replica.
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
+/// While no read is queued, one in this many yields, which reveals a backlog of tasks.
+const YIELD_INTERVAL_READ_COUNT: usize = 16;
 
 /// One request covers all the shards that a node serves for a client's read.
 #[derive(Serialize, Deserialize)]
@@ -58,17 +66,31 @@ pub(crate) enum ReplicaFailure {
 
 /// Gives reads a lower priority than the executor's other tasks, which are short. A backlog then
 /// forms here, in arrival order, and does not delay admission, barriers or replication.
-pub(crate) struct ReadQueue(Semaphore);
+pub(crate) struct ReadQueue {
+    permits: Semaphore,
+    permit_count: usize,
+    read_count: AtomicUsize,
+}
 
 impl ReadQueue {
     pub(crate) fn new(runtime: &Runtime) -> Self {
-        Self(Semaphore::new(runtime.get_thread_count(Pool::Query)))
+        let permit_count = runtime.get_thread_count(Pool::Query);
+        Self {
+            permits: Semaphore::new(permit_count),
+            permit_count,
+            read_count: AtomicUsize::new(0),
+        }
     }
 
-    /// Returns after the current thread has polled its sockets and run its ready tasks.
+    /// During a backlog, returns after the current thread has polled its sockets and run its ready
+    /// tasks. Otherwise most reads skip this, because a yield wakes another thread.
     async fn wait_for_turn(&self) {
-        let _permit = self.0.acquire().await;
-        tokio::task::yield_now().await;
+        if self.permits.available_permits() < self.permit_count
+            || (self.read_count.fetch_add(1, Relaxed)).is_multiple_of(YIELD_INTERVAL_READ_COUNT)
+        {
+            let _permit = self.permits.acquire().await;
+            tokio::task::yield_now().await;
+        }
     }
 }
 
