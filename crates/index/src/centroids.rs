@@ -6,7 +6,8 @@ use liveshard_rows::{prefetch_slice, run_vectorized};
 use serde::{Deserialize, Serialize};
 
 use crate::codes::Residual;
-use crate::kernels::{RecordBatch, compute_dot, sum_selected};
+use crate::kernels::{RecordBatch, compute_dot, compute_squared_distance, sum_selected};
+use crate::selection::to_sort_key;
 use crate::space::{QuantizedVectors, Query};
 
 pub type ListId = u16;
@@ -23,23 +24,33 @@ pub struct ScoredList {
 pub struct Centroids {
     pub vectors: QuantizedVectors,
     squared_norms: Vec<f32>,
+    /// The distance of each centroid from `Space::origin`.
+    pub lengths: Vec<f32>,
 }
 
 impl Centroids {
-    fn from_vectors(vectors: &[f32], dimension: usize) -> Self {
-        let vectors = QuantizedVectors::from_vectors(vectors, dimension);
-        let squared_norms = (0..vectors.len())
+    fn from_vectors(vectors: &[f32], origin: &[f32]) -> Self {
+        let vectors = QuantizedVectors::from_vectors(vectors, origin.len());
+        let (squared_norms, lengths) = (0..vectors.len())
             .map(|index| vectors.decode_vector(index))
-            .map(|vector| compute_dot(&vector, &vector))
-            .collect();
+            .map(|vector| {
+                (
+                    compute_dot(&vector, &vector),
+                    compute_squared_distance(&vector, origin).sqrt(),
+                )
+            })
+            .unzip();
         Self {
             vectors,
             squared_norms,
+            lengths,
         }
     }
 
     fn has_valid_sizes(&self, dimension: usize) -> bool {
-        self.vectors.has_valid_sizes(dimension) && self.squared_norms.len() == self.vectors.len()
+        self.vectors.has_valid_sizes(dimension)
+            && self.squared_norms.len() == self.vectors.len()
+            && self.lengths.len() == self.vectors.len()
     }
 
     /// The squared distance between the query and a centroid with an exact score.
@@ -49,6 +60,22 @@ impl Centroids {
             squared_distance += query.squared_norm + self.squared_norms[usize::from(list.list)];
         }
         squared_distance.abs()
+    }
+
+    /// The sort key of the rank of a centroid.
+    #[inline(always)]
+    fn compute_rank_key(&self, query: &Query, list: ScoredList) -> i32 {
+        to_sort_key(query.to_centroid_rank(list.score, self.lengths[usize::from(list.list)]))
+    }
+
+    /// Sorts `lists` by rank, best last.
+    pub fn sort_by_rank(&self, query: &Query, lists: &[ScoredList]) -> Vec<ScoredList> {
+        // Sorting integers is several times faster than sorting by a key.
+        let pack_key =
+            |(index, &list)| i64::from(self.compute_rank_key(query, list)) << 32 | index as i64;
+        let mut keys: Vec<_> = lists.iter().enumerate().map(pack_key).collect();
+        keys.sort_unstable();
+        keys.iter().map(|&key| lists[key as u32 as usize]).collect()
     }
 
     /// Sets the exact score of each element of `lists`.
@@ -82,7 +109,8 @@ pub struct CentroidTable {
 
 impl CentroidTable {
     /// Each element of `groups` holds the concatenated centroids of one group.
-    pub fn from_groups(groups: &[Vec<f32>], dimension: usize) -> Self {
+    pub fn from_groups(groups: &[Vec<f32>], origin: &[f32]) -> Self {
+        let dimension = origin.len();
         let groups: Vec<&[f32]> = groups
             .iter()
             .map(Vec::as_slice)
@@ -93,8 +121,8 @@ impl CentroidTable {
             .flat_map(|group| compute_mean(group.chunks_exact(dimension)))
             .collect();
         let mut table = Self {
-            lists: Centroids::from_vectors(&groups.concat(), dimension),
-            groups: Centroids::from_vectors(&means, dimension),
+            lists: Centroids::from_vectors(&groups.concat(), origin),
+            groups: Centroids::from_vectors(&means, origin),
             group_lists: Vec::new(),
             list_groups: Vec::new(),
             codes: Vec::new(),
@@ -124,14 +152,15 @@ impl CentroidTable {
     }
 
     /// Appends lists that `ListRanker` never yields, with their centroids at the center.
-    pub fn add_ungrouped_lists(&mut self, count: usize) {
-        let dimension = self.lists.vectors.get_levels(0).len();
-        self.lists
-            .vectors
-            .push_vectors(&vec![0.0; count * dimension]);
-        self.lists
-            .squared_norms
-            .resize(self.lists.vectors.len(), 0.0);
+    pub fn add_ungrouped_lists(&mut self, count: usize, origin: &[f32]) {
+        let Centroids {
+            vectors,
+            squared_norms,
+            lengths,
+        } = &mut self.lists;
+        vectors.push_vectors(&vec![0.0; count * origin.len()]);
+        squared_norms.resize(vectors.len(), 0.0);
+        lengths.resize(vectors.len(), compute_dot(origin, origin).sqrt());
     }
 
     pub fn has_valid_sizes(&self, dimension: usize, ungrouped_count: usize) -> bool {

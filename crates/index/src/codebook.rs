@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use crate::FormatError;
 use crate::centroids::CentroidTable;
 use crate::codes::CodeLayout;
-use crate::kernels::compute_squared_distance;
 use crate::ranking::{ListRanker, ProbePlan};
 use crate::search::Effort;
 use crate::space::Space;
@@ -25,8 +24,6 @@ pub struct Codebook {
     pub(crate) space: Space,
     /// Has at least two lists.
     pub(crate) table: CentroidTable,
-    /// The distance of each list's centroid from `space.origin`.
-    pub(crate) centroid_lengths: Vec<f32>,
     /// One per length list. Those are the last lists of `table`.
     pub(crate) length_thresholds: Vec<f32>,
     pub(crate) effort: Effort,
@@ -38,20 +35,13 @@ impl Codebook {
     /// An uncalibrated codebook.
     pub(crate) fn new(space: Space, mut table: CentroidTable, length_thresholds: Vec<f32>) -> Self {
         assert!(table.get_list_count() >= 2);
-        table.add_ungrouped_lists(length_thresholds.len());
-        let centroid_lengths = (0..table.get_list_count())
-            .map(|list| {
-                compute_squared_distance(&table.lists.vectors.decode_vector(list), &space.origin)
-                    .sqrt()
-            })
-            .collect();
+        table.add_ungrouped_lists(length_thresholds.len(), &space.origin);
         Self {
             effort: Effort::new(space.params),
             estimated_recall: 1.0,
             distortion: Distortion::default(),
             space,
             table,
-            centroid_lengths,
             length_thresholds,
         }
     }
@@ -117,7 +107,6 @@ impl Codebook {
             && self
                 .table
                 .has_valid_sizes(dimension, self.length_thresholds.len())
-            && self.centroid_lengths.len() == self.get_list_count()
     }
 }
 

@@ -128,7 +128,7 @@ impl Codebook {
             Distance::Cosine => residual.anchor_score += 0.5 * (squared_length - 1.0),
             // Queries have unit length, so the anchor is the centroid scaled into the unit ball.
             Distance::Dot => {
-                let length = squared_length.sqrt().max(self.centroid_lengths[list]);
+                let length = squared_length.sqrt().max(self.table.lists.lengths[list]);
                 let factor = length.max(f32::MIN_POSITIVE).recip();
                 for (value, origin) in residual.anchor.iter_mut().zip(&self.space.origin) {
                     *value = (*value - origin) * factor;

@@ -1,5 +1,6 @@
 //! Incremental ranking of lists: groups, then 1-bit estimates, then exact centroid scores.
 
+use liveshard_rows::{prefetch_slice, run_vectorized};
 use serde::{Deserialize, Serialize};
 
 use crate::centroids::{CentroidTable, ListId, ScoredList};
@@ -27,20 +28,10 @@ pub struct ListRanker<'a> {
 
 impl<'a> ListRanker<'a> {
     pub fn new(table: &'a CentroidTable, query: &'a Query) -> Self {
-        let groups = table.score_groups(query);
-        // Sorting integers is several times faster than sorting by a key. The lowest 16 bits hold the group.
-        let mut keys: Vec<_> = groups
-            .iter()
-            .map(|group| i64::from(to_sort_key(group.score)) << 16 | i64::from(group.list))
-            .collect();
-        keys.sort_unstable();
         Self {
             table,
             query,
-            pending_groups: keys
-                .iter()
-                .map(|&key| groups[usize::from(key as ListId)])
-                .collect(),
+            pending_groups: table.groups.sort_by_rank(query, &table.score_groups(query)),
             estimate_keys: Vec::new(),
             estimated_lists: Vec::new(),
             scored_lists: Vec::new(),
@@ -70,8 +61,12 @@ impl<'a> ListRanker<'a> {
         self.table.lists.compute_scores(self.query, &mut lists);
         self.scored_lists.append(&mut lists);
 
-        let mut lists = split_off_best(&mut self.scored_lists, count);
-        lists.sort_unstable_by_key(|list| !to_sort_key(list.score));
+        self.scored_lists = self
+            .table
+            .lists
+            .sort_by_rank(self.query, &self.scored_lists);
+        let start = self.scored_lists.len().saturating_sub(count);
+        let lists: Vec<_> = self.scored_lists.drain(start..).rev().collect();
         self.taken_count += lists.len();
         lists
     }
@@ -87,20 +82,34 @@ impl<'a> ListRanker<'a> {
             let lists = self.table.get_group_lists(group.list);
             self.estimated_lists
                 .extend(lists.start as ListId..lists.end as ListId);
+            prefetch_slice(&self.table.lists.lengths[lists]);
             groups.push(group);
         }
         let scores = self.table.estimate_group_members(self.query, &groups);
-        self.estimate_keys
-            .extend(scores.into_iter().map(to_sort_key));
+        let (query, mut scores) = (self.query, &scores[..]);
+        let start = self.estimate_keys.len();
+        self.estimate_keys.resize(self.estimated_lists.len(), 0);
+        let mut keys = &mut self.estimate_keys[start..];
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for group in groups {
+                    let lengths = &self.table.lists.lengths[self.table.get_group_lists(group.list)];
+                    convert_to_keys(query, scores, lengths, keys);
+                    scores = &scores[lengths.len()..];
+                    keys = &mut std::mem::take(&mut keys)[lengths.len()..];
+                }
+            },
+        );
     }
 }
 
-fn split_off_best(lists: &mut Vec<ScoredList>, count: usize) -> Vec<ScoredList> {
-    let start = lists.len().saturating_sub(count);
-    if start > 0 && count > 0 {
-        lists.select_nth_unstable_by_key(start, |list| to_sort_key(list.score));
+/// Converts as many of `scores` as there are `lengths`.
+#[inline(always)]
+fn convert_to_keys(query: &Query, scores: &[f32], lengths: &[f32], keys: &mut [i32]) {
+    for ((key, &score), &length) in keys.iter_mut().zip(scores).zip(lengths) {
+        *key = to_sort_key(query.to_centroid_rank(score, length));
     }
-    lists.split_off(start)
 }
 
 #[cfg(test)]
@@ -117,8 +126,8 @@ mod tests {
         let mut generate_values =
             |count| -> Vec<f32> { (0..count).map(|_| random.random_range(-1.0..1.0)).collect() };
         let groups: Vec<_> = (0..3).map(|_| generate_values(70 * 128)).collect();
-        let mut table = CentroidTable::from_groups(&groups, 128);
-        table.add_ungrouped_lists(6);
+        let mut table = CentroidTable::from_groups(&groups, &[0.0; 128]);
+        table.add_ungrouped_lists(6, &[0.0; 128]);
         for is_dot in [false, true] {
             let mut query = Query::from_point(generate_values(128));
             query.is_dot = is_dot;

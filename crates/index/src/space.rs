@@ -86,6 +86,7 @@ impl Space {
             |projection: &Projection| projection.compute_tail_weights(tail_length);
         Query {
             is_dot,
+            is_angular: self.params.distance == Distance::Cosine,
             tail_length,
             tail_weights: self
                 .projection
@@ -133,6 +134,8 @@ pub struct Query {
     pub squared_norm: f32,
     /// Whether scores are dot products rather than distances.
     pub is_dot: bool,
+    /// Whether all vectors have unit length.
+    is_angular: bool,
     /// Zero without a projection. `values` and `squared_norm` do not include the tail.
     pub tail_length: f32,
     pub tail_weights: TailWeights,
@@ -151,6 +154,7 @@ impl Query {
             squared_norm: compute_dot(&values, &values),
             level_sum: levels.iter().map(|&level| i32::from(level)).sum(),
             is_dot: false,
+            is_angular: false,
             tail_length: 0.0,
             tail_weights: TailWeights::default(),
             fine_vector: FineVector::new(&values),
@@ -164,6 +168,19 @@ impl Query {
     #[inline(always)]
     pub fn to_sign_dot(&self, selected_sum: i32) -> f32 {
         self.step * (2 * selected_sum - self.level_sum) as f32
+    }
+
+    /// Converts the score of a centroid to the value by which centroids are ranked. For unit
+    /// vectors that is the cosine minus 1: the distance would favor the short centroids of diffuse
+    /// lists, which hold few neighbors.
+    #[inline(always)]
+    pub fn to_centroid_rank(&self, score: f32, centroid_length: f32) -> f32 {
+        if !self.is_angular {
+            return score;
+        }
+        let length_gap = 1.0 - centroid_length;
+        (score + 0.5 * (length_gap * length_gap - self.tail_length * self.tail_length))
+            / (centroid_length + 1e-3)
     }
 
     /// The slope of `to_sign_dot`.

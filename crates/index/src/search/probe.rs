@@ -74,7 +74,7 @@ impl<'a, 'b> Prober<'a, 'b> {
         let matches_per_list = 2.0 * sources.match_count as f32 / list_count;
         let spread =
             list_count.powf(0.25) * (pool.merged_sample_count / matches_per_list).powf(0.33);
-        MIN_PROBE_COUNT.max((0.15 * spread / pool.effort.late_fraction) as usize)
+        MIN_PROBE_COUNT.max((0.12 * spread / pool.effort.late_fraction) as usize)
     }
 
     /// Compares the cost of `probe_count` probes with that of scanning all matches. The constants

@@ -85,7 +85,7 @@ impl<'a> ProbeTable<'a> {
         let probe_index = self.probe_indexes[usize::from(list.list)];
         self.probes[usize::from(probe_index)] = self.create_probe(
             list.score,
-            &self.codebook.centroid_lengths[usize::from(list.list)],
+            &self.codebook.table.lists.lengths[usize::from(list.list)],
             margin,
         );
     }
@@ -139,7 +139,7 @@ impl<'a> ProbeTable<'a> {
                         &scores[lists.clone()],
                         &table.get_code_scales()[lists.clone()],
                     );
-                    let lengths = &self.codebook.centroid_lengths[lists.clone()];
+                    let lengths = &self.codebook.table.lists.lengths[lists.clone()];
                     for (index, probe) in probes[lists].iter_mut().enumerate() {
                         *probe = self.create_probe(
                             scores[index],

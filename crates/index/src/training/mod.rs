@@ -1,4 +1,4 @@
-//! Codebook training: hierarchical k-means, one global Lloyd iteration, then calibration.
+//! Codebook training: hierarchical k-means, global Lloyd iterations, then calibration.
 
 mod calibration;
 mod jobs;
@@ -20,7 +20,7 @@ use crate::kernels::compute_dot;
 use crate::length_lists::compute_length_thresholds;
 use crate::projection::Projection;
 use crate::ranking::ListRanker;
-use crate::space::{Query, Space};
+use crate::space::Space;
 use jobs::map_chunks;
 pub use jobs::{InlineRunner, JobRunner};
 use kmeans::{assign_points, group_by_cluster, run_kmeans};
@@ -29,6 +29,9 @@ pub use sample::TrainingSample;
 
 /// The number of vectors that one job assigns or encodes.
 const JOB_VECTOR_COUNT: usize = 1024;
+
+/// `journal/vector-postings.md` has the gain of each iteration.
+const LLOYD_ITERATION_COUNT: usize = 2;
 
 /// The state that all training jobs share.
 #[derive(Clone)]
@@ -112,18 +115,20 @@ pub async fn train_codebook(sample: TrainingSample, runner: &impl JobRunner) -> 
                 .await,
         );
     }
-    let dimension = set.space.get_padded_dimension();
-    let centroids = create_initial_centroids(&set, runner).await;
-    let table = runner
-        .run_job(move || build_table(&centroids, dimension))
-        .await;
-    let centroids = run_lloyd_iteration(&set, table, runner).await;
+    let mut centroids = create_initial_centroids(&set, runner).await;
+    for _ in 0..LLOYD_ITERATION_COUNT {
+        let job_set = set.clone();
+        let table = runner
+            .run_job(move || build_table(&centroids, &job_set.space))
+            .await;
+        centroids = run_lloyd_iteration(&set, table, runner).await;
+    }
     let job_set = set.clone();
     let codebook = runner
         .run_job(move || {
             Codebook::new(
                 job_set.space.clone(),
-                build_table(&centroids, dimension),
+                build_table(&centroids, &job_set.space),
                 job_set.choose_length_thresholds(),
             )
         })
@@ -192,7 +197,7 @@ async fn run_lloyd_iteration(
         JOB_VECTOR_COUNT,
         move |indexes| {
             let assign_point = |index| {
-                let point = Query::from_point(job_set.load_point(index));
+                let point = job_set.space.prepare_point(&job_set.load_vector(index));
                 usize::from(ListRanker::new(&table, &point).take_lists(4)[0].list)
             };
             indexes.map(assign_point).collect()
@@ -213,17 +218,18 @@ async fn run_lloyd_iteration(
 }
 
 /// Groups nearby centroids.
-fn build_table(centroids: &[f32], dimension: usize) -> CentroidTable {
+fn build_table(centroids: &[f32], space: &Space) -> CentroidTable {
+    let dimension = space.get_padded_dimension();
     let list_count = centroids.len() / dimension;
     if list_count == 1 {
         // Every vector needs two lists.
-        return CentroidTable::from_groups(&[centroids.repeat(2)], dimension);
+        return CentroidTable::from_groups(&[centroids.repeat(2)], &space.origin);
     }
-    let group_centroids = run_kmeans(centroids, dimension, 2 * list_count.isqrt());
+    let group_centroids = run_kmeans(centroids, dimension, 3 * list_count.isqrt());
     let mut groups = vec![Vec::new(); group_centroids.len() / dimension];
     let assignments = assign_points(centroids, &group_centroids, dimension);
     for (centroid, group) in centroids.chunks_exact(dimension).zip(assignments) {
         groups[group].extend_from_slice(centroid);
     }
-    CentroidTable::from_groups(&groups, dimension)
+    CentroidTable::from_groups(&groups, &space.origin)
 }

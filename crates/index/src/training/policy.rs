@@ -33,7 +33,7 @@ pub fn is_training_due(vector_count: u64, trained_vector_count: Option<u64>) -> 
 }
 
 pub fn choose_list_count(vector_count: u64, sample_size: usize) -> usize {
-    let list_count = (8 * vector_count.isqrt()).min(vector_count / MIN_VECTORS_PER_LIST);
+    let list_count = (12 * vector_count.isqrt()).min(vector_count / MIN_VECTORS_PER_LIST);
     (list_count as usize)
         .min(sample_size / MIN_SAMPLES_PER_LIST)
         .clamp(1, MAX_LIST_COUNT)
