@@ -15,6 +15,8 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     operations: BTreeMap<Key, Vec<Operation>>,
+    /// By key and call time.
+    log_indexes: BTreeMap<Key, BTreeMap<u64, u64>>,
     counts: Vec<Count>,
     duplicate_keys: Vec<(Key, Interval)>,
 }
@@ -22,6 +24,13 @@ pub struct History {
 impl History {
     pub fn record_write(&mut self, interval: Interval, key: Key, write: Write, outcome: Outcome) {
         self.record_action(interval, key, Action::Write(write, outcome));
+    }
+
+    /// Tells the search to try the acknowledged writes of `key` in the order of their log indexes
+    /// first. A wrong `log_index` costs time, and does not change the result.
+    pub fn record_log_index(&mut self, interval: Interval, key: Key, log_index: u64) {
+        let log_indexes = self.log_indexes.entry(key).or_default();
+        log_indexes.insert(interval.call_time, log_index);
     }
 
     /// Records a retrieval, a scroll or a search that returned `points`.
@@ -73,7 +82,8 @@ impl History {
             .collect();
         for (&key, operations) in &self.operations {
             violations.extend(check_versions(key, operations).err());
-            violations.extend(check_linearizability(key, operations).err());
+            violations
+                .extend(check_linearizability(key, operations, self.log_indexes.get(&key)).err());
         }
         violations.extend(check_counts(&self.counts, &self.operations));
         violations

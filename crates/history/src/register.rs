@@ -7,7 +7,8 @@
 //! effect when a later step cannot be explained without it.
 //!
 //! Values never recur, so the search also rejects a write at once if reads of the value that it
-//! overwrites remain.
+//! overwrites remain. It is still exponential in the number of concurrent writes, so it first tries
+//! only the order of their log indexes.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -33,6 +34,8 @@ struct Register {
     /// The reads of `content` that are not linearized yet, and those of any value of its upsert.
     remaining_value_read_count: u32,
     remaining_upsert_read_count: u32,
+    /// The number of linearized steps that have a `Step::rank`.
+    ranked_step_count: usize,
     pending_upsert_count: u32,
     pending_delete_count: u32,
     /// The `upsert_id` of each pending `Write::DeleteIf`, sorted.
@@ -42,6 +45,8 @@ struct Register {
 #[derive(Clone, Debug)]
 struct Step {
     action: Action,
+    /// The position of a write in the order that the search is restricted to.
+    rank: Option<usize>,
     /// The result of an update, if a read returned it.
     observed_value: Option<Value>,
     /// The number of steps that read each value.
@@ -51,6 +56,10 @@ struct Step {
 impl Register {
     /// Returns `None` if `step` is impossible in this state.
     fn apply_step(&mut self, step: &Step) -> Option<()> {
+        if let Some(rank) = step.rank {
+            (rank == self.ranked_step_count).then_some(())?;
+            self.ranked_step_count += 1;
+        }
         match step.action {
             Action::Read(Some(point)) => {
                 self.require_value(point.value)?;
@@ -166,8 +175,17 @@ impl Model for Register {
     }
 }
 
-pub(crate) fn check_linearizability(key: Key, operations: &[Operation]) -> Result<(), Violation> {
-    if is_linearizable(operations) {
+/// `log_indexes` has the probable log index of some writes, by their call times.
+pub(crate) fn check_linearizability(
+    key: Key,
+    operations: &[Operation],
+    log_indexes: Option<&BTreeMap<u64, u64>>,
+) -> Result<(), Violation> {
+    let is_linearizable =
+        |operations: &[Operation]| has_linearization(operations, &BTreeMap::new());
+    if log_indexes.is_some_and(|log_indexes| has_linearization(operations, log_indexes))
+        || is_linearizable(operations)
+    {
         return Ok(());
     }
     let return_times = operations
@@ -196,7 +214,8 @@ fn truncate_history(operations: &[Operation], end_time: u64) -> Vec<Operation> {
     operations.iter().filter_map(truncate_operation).collect()
 }
 
-fn is_linearizable(operations: &[Operation]) -> bool {
+/// Searches only the orders in which `log_indexes` ascend.
+fn has_linearization(operations: &[Operation], log_indexes: &BTreeMap<u64, u64>) -> bool {
     let operations = remove_implied_reads(operations);
     let (mut read_counts, mut first_observations) = (BTreeMap::new(), BTreeMap::new());
     for operation in &operations {
@@ -248,13 +267,21 @@ fn is_linearizable(operations: &[Operation]) -> bool {
             return_time: return_time as i64,
             op: Step {
                 action,
+                rank: None,
                 observed_value,
                 read_counts: read_counts.clone(),
             },
             metadata: None,
         })
     };
-    porcupine_rs::check_operations(&operations.iter().filter_map(to_step).collect_vec())
+    let mut steps = operations.iter().filter_map(to_step).collect_vec();
+    let ranked_steps = (steps.iter_mut())
+        .filter_map(|step| Some((log_indexes.get(&(step.call_time as u64))?, step)))
+        .sorted_by_key(|(log_index, _)| *log_index);
+    for (rank, (_, step)) in ranked_steps.enumerate() {
+        step.op.rank = Some(rank);
+    }
+    porcupine_rs::check_operations(&steps)
 }
 
 /// Sorts by return time, and omits each read whose interval contains that of an equal read.

@@ -55,6 +55,22 @@ fn stale_read_is_reported_as_the_last_operation() {
     assert_eq!(operations.last().unwrap().interval, create_interval(6, 7));
 }
 
+/// Without the log indexes, the search visits every subset of the deletions.
+#[test]
+fn log_indexes_order_many_concurrent_writes() {
+    let mut history = create_history();
+    for call_time in 2..100 {
+        let (interval, write) = (
+            create_interval(call_time, 100),
+            if call_time == 2 { Upsert(2) } else { Delete },
+        );
+        history.record_write(interval, 0, write, Acknowledged);
+        history.record_log_index(interval, 0, 100 - call_time);
+    }
+    history.record_count(create_interval(101, 102), vec![0], 1);
+    assert_eq!(history.find_violations(), []);
+}
+
 #[test]
 fn value_with_two_versions_was_applied_twice() {
     let mut history = create_history();
@@ -220,6 +236,7 @@ proptest! {
     #[test]
     fn checker_agrees_with_exhaustive_search(
         operations in (0..OPERATION_COUNT).map(generate_operation).collect_vec(),
+        log_indexes in prop::collection::vec(0..OPERATION_COUNT, 0..=OPERATION_COUNT as usize),
     ) {
         let mut history = History::default();
         for &Operation { interval, action } in &operations {
@@ -228,6 +245,9 @@ proptest! {
                 Action::Read(point) => history.record_read(interval, [0], Some(0).zip(point)),
                 Action::ReadPresence => history.record_count(interval, vec![0], 1),
             }
+        }
+        for (operation, log_index) in operations.iter().zip(log_indexes) {
+            history.record_log_index(operation.interval, 0, log_index);
         }
         prop_assert_eq!(history.find_violations().is_empty(), has_linearization(None, &operations));
     }

@@ -53,6 +53,10 @@ impl Workload {
         let history = &mut self.state.lock().history;
         for &key in keys {
             history.record_write(interval, key, write, outcome);
+            // A filtered write without a match returns 0.
+            if let Ok(log_index @ 1..) = result {
+                history.record_log_index(interval, key, log_index);
+            }
         }
         if let (Err(Error::NotFound(_)), &[key]) = (&result, keys) {
             history.record_read(interval, [key], []);
