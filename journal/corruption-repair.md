@@ -40,7 +40,29 @@ Truncating at the damage would forget votes and acknowledged entries. The node t
 disk instead: a new incarnation. That is not automatic, because it costs every two-replica shard on the
 node its majority. Set `--rejoin-if-wal-corrupt` permanently if all shards have three or more replicas.
 
+## What the scrub missed
+
+A check on real processes once failed to see a repair, and its script was lost. A new script used three
+nodes, 12,000 points and `--scrub-interval 1s`. It damaged each of 7 kinds of file in 6 ways: an inverted
+first, middle or last byte, truncation, extension and deletion. In two runs, 72 of 84 cases were repaired.
+
+- The other 12 were the manifest, which the scrub did not read. An idle replica never rewrites it, so an only
+  copy was lost at the next restart, although all its content was in memory. A bad manifest now makes a
+  checkpoint due. Rewriting it directly would race with a checkpoint.
+- One vector file took 5.5 s instead of at most 1.1 s, because the scrub read only the files of the last
+  checkpoint. It now also reads the record files that were written since.
+
+Either could explain the lost script's failure.
+
+## Derived files
+
+Point, field and posting files are encoded from memory, so a checkpoint now rewrites the suspect ones. Before,
+a corrupt one that no peer had caused a reinstall, or was never repaired in an only copy.
+
+At open, an unreadable posting file leaves its rows unindexed: at most 262,144, which searches scan exactly
+until they are encoded again. An unreadable field file drops that field's index, because a partial one would
+give wrong results. Both used to keep the replica from opening.
+
 ## Not done
 
-An only copy could rewrite its row files from memory, and a sole node with a corrupt WAL could continue
-from its last checkpoints.
+A sole node with a corrupt WAL could continue from its last checkpoints.

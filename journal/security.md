@@ -66,3 +66,9 @@ A check during the install would run on every replica, after the collection has 
 the node that holds a shard's uploaded files loads them read-only and parses each record, before the
 restore begins. This costs one more read of the upload, which was not measured. The uploaded
 replication state needs no check, because every restore replaces it.
+
+That load had no memory limit. An archive could declare 4,096 manifests of 256 MiB, list one file many times,
+or spread its rows over 2^32 numbers, so that a point of about 10 bytes allocates several kB. A fixed limit
+would refuse large valid shards. The node instead estimates the memory from the descriptors and the highest
+row, and reserves it against its available memory before each step. The factors of that estimate come from
+the data structures, not from measurements, and it omits the parse of one payload at a time.

@@ -11,7 +11,7 @@ use tokio::{
 };
 
 use crate::{
-    Membership,
+    Membership, ReplicaReport,
     join::JoinRequest,
     lost_nodes::LostNodes,
     map_store::wait_for_map,
@@ -169,16 +169,16 @@ impl Cluster {
         )))
     }
 
-    /// Supplies the stored bytes of each serving replica, for the admission of transfers. Call it
-    /// once. `get_replica_sizes` runs every few seconds and must not block.
+    /// Supplies a report of each running replica. Call it once. `describe_replicas` runs every few
+    /// seconds and must not block.
     pub fn set_report_source(
         &self,
-        get_replica_sizes: impl Fn() -> BTreeMap<ShardKey, u64> + Send + Sync + 'static,
+        describe_replicas: impl Fn() -> BTreeMap<ShardKey, ReplicaReport> + Send + Sync + 'static,
     ) {
         let Membership {
             runtime, transport, ..
         } = &*self.membership;
-        reports::register_handler(runtime, transport, get_replica_sizes);
+        reports::register_handler(runtime, transport, describe_replicas);
     }
 
     /// Resolves when the node must stop or restart. Exactly one task awaits it.

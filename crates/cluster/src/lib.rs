@@ -27,3 +27,4 @@ mod reports;
 pub use cluster::{Cluster, Exit};
 pub use membership::{Membership, join_cluster};
 pub use options::ClusterOptions;
+pub use reports::ReplicaReport;

@@ -1,4 +1,4 @@
-//! Reports of free disk space and replica sizes, by which transfers are admitted.
+//! Reports of free disk space and replicas, for the admission of transfers and for shard health.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,10 +15,17 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Serialize, Deserialize)]
 struct FetchReport;
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub size_bytes: u64,
+    /// Whether the replica can vote and accept entries.
+    pub is_operational: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 struct NodeReport {
     free_byte_count: u64,
-    replica_byte_counts: BTreeMap<ShardKey, u64>,
+    replicas: BTreeMap<ShardKey, ReplicaReport>,
 }
 
 impl Rpc for FetchReport {
@@ -30,11 +37,11 @@ impl Rpc for FetchReport {
 pub(crate) fn register_handler(
     runtime: &Runtime,
     transport: &Transport,
-    get_replica_sizes: impl Fn() -> BTreeMap<ShardKey, u64> + Send + Sync + 'static,
+    describe_replicas: impl Fn() -> BTreeMap<ShardKey, ReplicaReport> + Send + Sync + 'static,
 ) {
     let disk = runtime.get_disk().clone();
     transport.register_handler(move |_, FetchReport| {
-        let (disk, replica_byte_counts) = (disk.clone(), get_replica_sizes());
+        let (disk, replicas) = (disk.clone(), describe_replicas());
         async move {
             NodeReport {
                 free_byte_count: disk.get_space().await.map_or(0, |space| {
@@ -42,7 +49,7 @@ pub(crate) fn register_handler(
                         .free_bytes
                         .saturating_sub(compute_reserve_bytes(space.total_bytes))
                 }),
-                replica_byte_counts,
+                replicas,
             }
         }
     });
@@ -60,9 +67,11 @@ pub(crate) async fn collect_reports(transport: &Transport, node_ids: Vec<NodeId>
         observations
             .free_byte_counts
             .insert(node_id, report.free_byte_count);
-        for (shard_key, byte_count) in report.replica_byte_counts {
+        let operational_shards = observations.operational_shards.entry(node_id).or_default();
+        for (shard_key, replica) in report.replicas {
+            operational_shards.extend(replica.is_operational.then_some(shard_key));
             let largest = observations.shard_byte_counts.entry(shard_key).or_default();
-            *largest = byte_count.max(*largest);
+            *largest = replica.size_bytes.max(*largest);
         }
     }
     observations

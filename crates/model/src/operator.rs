@@ -127,9 +127,9 @@ pub struct ShardOverview {
 #[serde(rename_all = "snake_case")]
 pub enum ShardHealth {
     Healthy,
-    /// Fewer replicas are reachable than the shard should have.
+    /// Fewer replicas are reachable and operational than the shard should have.
     Degraded,
-    /// No majority of the replicas is reachable.
+    /// No majority of the replicas is reachable and operational.
     Unavailable,
 }
 

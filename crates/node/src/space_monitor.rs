@@ -3,7 +3,7 @@
 
 use std::{io, path::Path, sync::Arc, time::Duration};
 
-use liveshard_model::compute_reserve_bytes;
+use liveshard_model::{SpaceLevel, compute_reserve_bytes};
 use liveshard_runtime::{BulkClass, CachePolicy, Runtime};
 use liveshard_wal::{Wal, WalOptions};
 use tokio::time::{sleep, timeout};
@@ -65,7 +65,12 @@ impl SpaceMonitor {
             .saturating_sub(context.storage.get_unflushed_bytes());
         let reserve_bytes = compute_reserve_bytes(space.total_bytes);
         let previous_level = context.storage.get_space_level();
-        let level = previous_level.compute_next_level(available_bytes, reserve_bytes);
+        let mut level = previous_level.compute_next_level(available_bytes, reserve_bytes);
+        // The disk looks free only because a replica lacks its data.
+        let has_claim = context.storage.has_space_claim();
+        if has_claim {
+            level = level.max(SpaceLevel::Low);
+        }
         if level != previous_level {
             tracing::warn!(
                 ?level,
@@ -80,9 +85,10 @@ impl SpaceMonitor {
         let spare_bytes = available_bytes.saturating_sub(reserve_bytes);
         // The release follows a new level by one interval, when the leaders have stopped sending data.
         if level == previous_level {
-            self.release_reserve_if_full(space.free_bytes).await?;
+            let unclaimed_bytes = if has_claim { 0 } else { space.free_bytes };
+            self.release_reserve_if_full(unclaimed_bytes).await?;
         }
-        if !self.has_reserve_file && spare_bytes > 2 * self.reserve_file_bytes {
+        if !self.has_reserve_file && !has_claim && spare_bytes > 2 * self.reserve_file_bytes {
             self.write_reserve_file().await?;
         }
         Ok(Duration::from_millis(spare_bytes / MAX_WRITE_BYTES_PER_MS)

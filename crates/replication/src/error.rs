@@ -56,7 +56,10 @@ pub enum ProposeError {
 pub enum BarrierError {
     #[error("the replica cannot reach a quorum of its voters")]
     NoQuorum,
-    #[error("the replica is stopped, removed from its group, or recovering")]
+    #[error(
+        "the replica is stopped, is catching up, or waits after a reboot for the other replicas; \
+         `liveshard status` lists the peers that are down"
+    )]
     NotServing,
     #[error("no leader was confirmed, or the replica did not catch up, before the deadline")]
     Timeout,

@@ -191,6 +191,11 @@ impl Replication {
         Some(self.0.context.wal.get_group_state(replica_id)?.purged.index)
     }
 
+    /// Returns the size of the WAL, most of which is released when disk space is low.
+    pub fn get_wal_bytes(&self) -> u64 {
+        self.0.context.wal.get_total_bytes()
+    }
+
     /// Discards the applied entries of a stopped replica whose owner has deleted its checkpoint.
     pub fn purge_applied_entries(&self, group: &Group) {
         assert!(group.get_status().is_stopped, "the group is running");

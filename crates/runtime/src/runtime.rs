@@ -34,6 +34,7 @@ pub trait Platform: Send + Sync {
     fn get_thread_count(&self, pool: Pool) -> usize;
     fn generate_random_u64(&self) -> u64;
     fn get_unix_time(&self) -> Duration;
+    fn get_available_memory_bytes(&self) -> u64;
     fn open_volatile_file(&self, name: &str) -> io::Result<Arc<dyn VolatileFile>>;
     fn stop_node(&self, reason: &str) -> !;
 }
@@ -117,6 +118,11 @@ impl Runtime {
     /// Returns the wall-clock time since the Unix epoch. It is not monotonic.
     pub fn get_unix_time(&self) -> Duration {
         self.0.platform.get_unix_time()
+    }
+
+    /// Returns how much more the process can allocate, on its machine and within its container's limit.
+    pub fn get_available_memory_bytes(&self) -> u64 {
+        self.0.platform.get_available_memory_bytes()
     }
 
     /// Opens or creates the file `name`, which all processes of the machine share.

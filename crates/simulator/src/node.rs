@@ -21,6 +21,8 @@ const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
 /// Above one, so that code which splits work among threads is exercised.
 const POOL_THREAD_COUNT: usize = 2;
 
+const DEFAULT_MEMORY_BYTES: u64 = 4 << 30;
+
 /// The handle through which a test controls a machine. Clones share all state.
 #[derive(Clone)]
 pub struct SimulatedNode {
@@ -38,6 +40,7 @@ struct Machine {
     process: Mutex<Arc<Process>>,
     stop_reason: Mutex<Option<String>>,
     clock_offset_ms: Mutex<i64>,
+    available_memory_bytes: Mutex<u64>,
     volatile_files: Mutex<BTreeMap<String, Arc<MemoryFile>>>,
 }
 
@@ -57,6 +60,7 @@ impl SimulatedNode {
             process: Mutex::new(Process::new(name)),
             stop_reason: Mutex::default(),
             clock_offset_ms: Mutex::default(),
+            available_memory_bytes: Mutex::new(DEFAULT_MEMORY_BYTES),
             volatile_files: Mutex::default(),
         });
         Self {
@@ -155,6 +159,11 @@ impl SimulatedNode {
         }
     }
 
+    /// Sets the result of [`Runtime::get_available_memory_bytes`], which allocations do not change.
+    pub fn set_available_memory_bytes(&self, byte_count: u64) {
+        *self.machine.available_memory_bytes.lock() = byte_count;
+    }
+
     /// Skews [`Runtime::get_unix_time`] on this machine.
     pub fn set_clock_offset_ms(&self, offset_ms: i64) {
         *self.machine.clock_offset_ms.lock() = offset_ms;
@@ -213,6 +222,10 @@ impl Platform for SimulatedPlatform {
         Duration::from_millis(
             (time_ms as u64).saturating_add_signed(*self.machine.clock_offset_ms.lock()),
         )
+    }
+
+    fn get_available_memory_bytes(&self) -> u64 {
+        *self.machine.available_memory_bytes.lock()
     }
 
     fn open_volatile_file(&self, name: &str) -> io::Result<Arc<dyn VolatileFile>> {

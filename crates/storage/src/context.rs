@@ -1,6 +1,6 @@
 //! State that all replicas of a node share.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicU64};
 
 use liveshard_model::{Result, SpaceLevel};
 use liveshard_runtime::Runtime;
@@ -17,9 +17,15 @@ pub struct StorageContext {
     pub(crate) merge_permits: Semaphore,
     pub(crate) indexing_permits: Semaphore,
     pub(crate) compaction_permits: Semaphore,
+    pub(crate) import_reserved_bytes: AtomicU64,
     codebook_store: CodebookStore,
     space_level: Mutex<SpaceLevel>,
+    space_claim: SpaceClaim,
 }
+
+/// While one exists, the node releases all disk space that it can.
+#[derive(Clone, Default)]
+pub struct SpaceClaim(Arc<()>);
 
 impl StorageContext {
     /// Loads the codebooks in `codebooks/`.
@@ -30,7 +36,9 @@ impl StorageContext {
             merge_permits: Semaphore::new(options.max_background_jobs),
             indexing_permits: Semaphore::new(options.max_background_jobs),
             compaction_permits: Semaphore::new(options.max_background_jobs),
+            import_reserved_bytes: AtomicU64::new(0),
             space_level: Mutex::default(),
+            space_claim: SpaceClaim::default(),
             runtime,
             options,
         }))
@@ -47,6 +55,15 @@ impl StorageContext {
 
     pub fn get_space_level(&self) -> SpaceLevel {
         *self.space_level.lock()
+    }
+
+    /// Reports that a replica of this node does not fit on its disk.
+    pub fn claim_space(&self) -> SpaceClaim {
+        self.space_claim.clone()
+    }
+
+    pub fn has_space_claim(&self) -> bool {
+        Arc::strong_count(&self.space_claim.0) > 1
     }
 
     /// From `SpaceLevel::Low` on, a checkpoint is due whenever it would free files.

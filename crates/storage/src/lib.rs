@@ -23,14 +23,17 @@ mod records;
 mod replica;
 mod state;
 mod store;
+mod store_files;
 mod transaction;
 mod vector_column;
 mod view;
 mod write;
 
-pub use checkpoint::{Checkpoint, MANIFEST_FILE_NAME, Manifest, validate_import};
+pub use checkpoint::{
+    Checkpoint, DECODED_SIZE_FACTOR, ImportMemory, MANIFEST_FILE_NAME, Manifest, validate_import,
+};
 pub use codebook_store::{CodebookStore, StoredCodebook};
-pub use context::StorageContext;
+pub use context::{SpaceClaim, StorageContext};
 pub use files::{FileDescriptor, StoredFile};
 pub use options::StorageOptions;
 pub use posting_group::PostingGroup;

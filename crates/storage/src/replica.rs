@@ -72,6 +72,10 @@ impl Replica {
             .await
     }
 
+    pub fn make_checkpoint_due(&self) {
+        self.state.lock().checkpoints.is_interval_reached = true;
+    }
+
     pub async fn run_in_background<T: Send + 'static>(
         &self,
         job: impl FnOnce() -> T + Send + 'static,

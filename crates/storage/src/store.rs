@@ -21,7 +21,7 @@ use crate::{
 
 /// One replica in one directory. Dropping it cancels its background work and keeps its files.
 pub struct ReplicaStore {
-    replica: Arc<Replica>,
+    pub(crate) replica: Arc<Replica>,
     cancellation: CancellationToken,
 }
 
@@ -51,9 +51,10 @@ impl ReplicaStore {
     }
 
     /// Loads the checkpoint in `directory` and deletes all other files there. Vectors whose
-    /// codebook is not in the codebook store are unindexed.
+    /// codebook is not in the codebook store are unindexed, and so are the rows of an unreadable index
+    /// file.
     ///
-    /// Fails with `Error::NotFound` if there is no manifest, and with `Error::Internal` if a file
+    /// Fails with `Error::NotFound` if there is no manifest, and with `Error::Internal` if another file
     /// is missing or corrupt.
     pub async fn open(context: &Arc<StorageContext>, directory: &Path) -> Result<Self> {
         let runtime = &context.runtime;

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use liveshard_model::{Error, NodeId, Result, SpaceLevel, compute_reserve_bytes};
 
 use liveshard_shard_map::{ShardMap, Transfer};
-use liveshard_storage::{Manifest, StoredCodebook};
+use liveshard_storage::{Manifest, SpaceClaim, StoredCodebook};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -34,6 +34,8 @@ pub(crate) struct Installer {
     attempt_count: usize,
     /// By how much the latest manifest exceeds the files of the running replica, if one was running.
     growth_bytes: Option<u64>,
+    /// Held by a voter from a checkpoint that did not fit until it has caught up.
+    space_claim: Option<SpaceClaim>,
     failure_count: u32,
     /// When the sources became unavailable, and the staged byte count at that time.
     outage: Option<(Instant, u64)>,
@@ -54,6 +56,7 @@ impl Installer {
             codebooks: Vec::new(),
             attempt_count: 0,
             growth_bytes: None,
+            space_claim: None,
             failure_count: 0,
             outage: None,
         }
@@ -129,18 +132,24 @@ impl Installer {
         Ok(manifest)
     }
 
-    /// Whether the latest manifest would fit on the disk without the running replica's files. Like
-    /// a follower that receives entries, the replica may grow until `SpaceLevel::Exhausted`.
+    /// Whether the latest manifest would fit on the disk without the running replica's files and log.
+    /// Like a follower that receives entries, the replica may grow until `SpaceLevel::Exhausted`.
     pub async fn fits_without_old_files(&self) -> bool {
-        let space = self.context.runtime.get_disk().get_space().await.ok();
-        space
-            .zip(self.growth_bytes)
-            .is_some_and(|(space, growth_bytes)| {
-                growth_bytes
-                    <= space
-                        .free_bytes
-                        .saturating_sub(compute_reserve_bytes(space.total_bytes) / 4)
-            })
+        let space = self.context.runtime.get_disk().get_space().await;
+        let (Ok(space), Some(growth_bytes)) = (space, self.growth_bytes) else {
+            return false;
+        };
+        // Without room for a checkpoint, only the deletion of the files lets the log be purged.
+        let log_bytes = match self.context.storage.get_space_level() {
+            SpaceLevel::Exhausted => self.context.replication.get_wal_bytes(),
+            _ => 0,
+        };
+        let min_free_bytes = compute_reserve_bytes(space.total_bytes) / 4;
+        growth_bytes <= (space.free_bytes + log_bytes).saturating_sub(min_free_bytes)
+    }
+
+    pub fn release_space_claim(&mut self) {
+        self.space_claim = None;
     }
 
     /// Reports that the replica is open. A transfer keeps its failure count until it is decided.
@@ -156,6 +165,9 @@ impl Installer {
     /// has no transfer to abort, so it retries until the map removes it.
     pub async fn handle_failure(&mut self, error: Error) {
         let transfer_id = self.find_transfer_id();
+        if matches!(error, Error::DiskFull(_)) && transfer_id.is_none() {
+            self.space_claim = Some(self.context.storage.claim_space());
+        }
         // The files of an install that cannot finish must not keep the disk full.
         if let Error::DiskFull(_) = error
             && let Err(error) = self.staging.discard_files().await

@@ -8,7 +8,7 @@ use std::{
 
 use arc_swap::{ArcSwap, Guard};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use liveshard_cluster::Cluster;
+use liveshard_cluster::{Cluster, ReplicaReport};
 use liveshard_model::{
     ContentHash, NodeId, RecoveryOutcome, ReplicaId, Result, ShardKey, TransferId, TransferProgress,
 };
@@ -70,11 +70,17 @@ impl Reconciler {
         let reporter = context.clone();
         context.cluster.set_report_source(move || {
             let table = reporter.table.load();
-            let sizes = table.iter().map(|(key, replica)| {
-                let checkpoint = replica.get_store().get_checkpoint();
-                (*key, checkpoint.get_manifest().get_size_bytes())
+            let reports = table.iter().map(|(key, replica)| {
+                let status = replica.get_group().get_status();
+                let report = ReplicaReport {
+                    size_bytes: replica.get_store().estimate_size_bytes(),
+                    is_operational: !status.is_stopped
+                        && !status.is_recovering
+                        && status.required_checkpoint_index.is_none(),
+                };
+                (*key, report)
             });
-            sizes.collect()
+            reports.collect()
         });
         runtime
             .spawn_task(reconcile_replicas(context.clone()))

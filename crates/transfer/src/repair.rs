@@ -16,8 +16,8 @@ use crate::{
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
-/// Repairs each file in which any reader has failed. `needs_checkpoint` is true while some file
-/// cannot be repaired, usually because no other replica has a file with the same content.
+/// Repairs each file in which any reader has failed. `needs_checkpoint` is true while some vector or
+/// payload file cannot be repaired, usually because no other replica has a file with the same content.
 pub(crate) async fn repair_files(
     context: &Context,
     target: Target,
@@ -26,17 +26,22 @@ pub(crate) async fn repair_files(
 ) -> Infallible {
     let mut retry_delay = MIN_RETRY_DELAY;
     loop {
-        let mut has_failed = false;
+        let (mut has_failed, mut has_lost_records) = (false, false);
         for file in store.list_suspect_files() {
             if let Err(error) = repair_file(context, target, &file).await {
                 has_failed = true;
+                if store.request_rewrite(&file) {
+                    tracing::warn!(path = %file.get_path().display(), "replacing a corrupt file from memory");
+                    continue;
+                }
+                has_lost_records = true;
                 tracing::error!(
                     path = %file.get_path().display(), %error,
                     "cannot repair a corrupt file in place; it is kept until a checkpoint of another replica replaces it"
                 );
             }
         }
-        needs_checkpoint.send_replace(has_failed);
+        needs_checkpoint.send_replace(has_lost_records);
         retry_delay = if has_failed {
             MAX_RETRY_DELAY.min(2 * retry_delay)
         } else {

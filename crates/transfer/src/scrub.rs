@@ -22,18 +22,23 @@ pub(crate) async fn scrub_files(context: Arc<Context>, interval: Duration) {
         window = window.end..start_unix_time + start_time.elapsed();
         let is_due = |hash| is_file_due(hash, context.cluster.get_node_id(), interval, &window);
 
-        let mut files = Vec::new();
-        for replica in context.table.load().values() {
-            let checkpoint = replica.get_store().get_checkpoint();
-            let descriptors = checkpoint.get_manifest().get_files().iter();
-            let due_hashes = descriptors
-                .map(|file| file.hash)
-                .filter(|&hash| is_due(hash));
-            files.extend(
-                due_hashes
-                    .filter_map(|hash| checkpoint.get_file(hash))
-                    .map(Arc::downgrade),
-            );
+        let (mut files, mut manifest_keys) = (Vec::new(), Vec::new());
+        for (&key, replica) in context.table.load().iter() {
+            let stored_files = replica.get_store().list_files();
+            let due_files = (stored_files.iter()).filter(|file| is_due(file.get_descriptor().hash));
+            files.extend(due_files.map(Arc::downgrade));
+            // The manifest has no content name, so the replica id determines its time.
+            let replica_id = replica.get_group().get_member().replica_id;
+            if is_due(ContentHash::from_content(&replica_id.0.to_le_bytes())) {
+                manifest_keys.push(key);
+            }
+        }
+        for shard_key in manifest_keys {
+            if let Some(replica) = context.find_replica(shard_key)
+                && let Err(error) = replica.get_store().scrub_manifest().await
+            {
+                tracing::warn!(%shard_key, %error, "rewriting a corrupt manifest");
+            }
         }
         for file in files {
             if let Some(file) = file.upgrade()

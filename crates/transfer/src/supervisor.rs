@@ -295,6 +295,7 @@ impl Supervisor {
                         continue;
                     }
                     may_have_staged_files = false;
+                    self.installer.release_space_claim();
                 }
                 statuses.changed().await.expect("the group owns the sender");
                 continue;

@@ -109,9 +109,13 @@ fn a_move_is_admitted_by_the_reported_disk_space() {
             .1
             .clone();
         let shard_key = shard.key;
+        let report = liveshard_cluster::ReplicaReport {
+            size_bytes: 1_000_000_000,
+            is_operational: true,
+        };
         for host in &harness.hosts {
             host.get_cluster()
-                .set_report_source(move || [(shard_key, 1_000_000_000)].into());
+                .set_report_source(move || [(shard_key, report)].into());
         }
         let target = (harness.hosts.iter())
             .find(|host| shard.find_replica(host.get_node_id()).is_none())

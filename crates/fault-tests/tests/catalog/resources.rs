@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use liveshard_model::compute_reserve_bytes;
 use liveshard_simulator::DiskOperation;
 use tokio::time::timeout;
 
@@ -16,6 +17,28 @@ fn f13_oversized_transfer_is_refused_with_both_sizes() {
         assert_error_contains(result.clone(), "requires");
         assert_error_contains(result, "has 0 bytes available");
         transfer.target.machine.get_disk().set_capacity(None);
+    });
+}
+
+#[test]
+fn f13_oversized_transfer_is_refused_although_the_disk_is_not_full() {
+    const AVAILABLE_BYTES: u64 = 2000;
+    Layout::new(4, 1).run_scenario(async |scenario| {
+        let transfer = scenario.plan_move(0);
+        let disk = transfer.target.machine.get_disk();
+        // The node's own writes would change the expected size.
+        disk.hold_operation(DiskOperation::Write);
+        sleep_seconds(0.1).await;
+        let required_bytes = disk.get_used_bytes() + AVAILABLE_BYTES;
+        disk.set_capacity(
+            (required_bytes..)
+                .find(|&bytes| bytes - compute_reserve_bytes(bytes) == required_bytes),
+        );
+        let result = transfer.request_transfer().await;
+        assert_error_contains(result.clone(), "requires");
+        assert_error_contains(result, &format!("has {AVAILABLE_BYTES} bytes available"));
+        disk.set_capacity(None);
+        disk.release_operations();
     });
 }
 

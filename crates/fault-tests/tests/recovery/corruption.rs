@@ -1,11 +1,16 @@
 //! Each way in which corruption is found leads to its repair.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use itertools::Itertools;
 use liveshard_fault_tests::RECOVERY_TIMEOUT;
 use liveshard_history::Write;
-use liveshard_model::{ContentHash, Service, ShardId, ShardOperation};
+use liveshard_model::{
+    CollectionStatus, ContentHash, OperatorService, Service, ShardHealth, ShardId, ShardOperation,
+};
 use liveshard_simulator::wait_until;
 use tokio::time::sleep;
 
@@ -38,6 +43,36 @@ fn list_files(host: &Host, directory: &str, is_intact: bool) -> Vec<PathBuf> {
         expected.is_ok_and(|expected: ContentHash| (actual == expected) == is_intact)
     });
     paths
+}
+
+fn has_magic(host: &Host, path: &Path, magic: &[u8]) -> bool {
+    let content = host.machine.get_disk().get_file_content(path).unwrap();
+    content.windows(magic.len()).any(|window| window == magic)
+}
+
+fn corrupt_files_with_magic(host: &Host, magic: &[u8]) {
+    let mut paths = host.machine.get_disk().list_files("replicas");
+    paths.retain(|path| has_magic(host, path, magic));
+    assert!(!paths.is_empty());
+    for path in paths {
+        host.machine.get_disk().flip_bit(path, 20);
+    }
+}
+
+async fn get_shard_health(host: &Host) -> ShardHealth {
+    let overview = host.run_request(|node| async move { node.get_overview().await });
+    overview.await.unwrap().shards[0].health
+}
+
+async fn wait_for_indexes(cluster: &TestCluster) {
+    cluster
+        .retry_request(|node| async move {
+            match node.get_collection_info(NAME).await?.status {
+                CollectionStatus::Green => Ok(()),
+                status => Err(liveshard_model::Error::Unavailable(format!("{status:?}"))),
+            }
+        })
+        .await;
 }
 
 fn corrupt_all_files(host: &Host, directory: &str) {
@@ -236,7 +271,9 @@ fn corrupt_only_copy_survives_scrubs_moves_and_restarts() {
         let (cluster, workload) = start_cluster(&simulation, 1, SCRUB_INTERVAL).await;
         let host = &list_replica_hosts(&cluster)[0];
         corrupt_all_files(host, "replicas");
-        let corrupt_paths = list_files(host, "replicas", false);
+        // Only the files with vectors and payloads cannot be rewritten from memory.
+        let mut corrupt_paths = list_files(host, "replicas", false);
+        corrupt_paths.retain(|path| has_magic(host, path, b"LSRECORD"));
         transfer_first_replica(&cluster, true).await;
         sleep(2 * SCRUB_INTERVAL).await;
         cluster.wait_for_convergence().await;
@@ -252,6 +289,81 @@ fn corrupt_only_copy_survives_scrubs_moves_and_restarts() {
         sleep(2 * SCRUB_INTERVAL).await;
         assert_eq!(list_files(host, "replicas", false), corrupt_paths);
     });
+}
+
+#[test]
+fn scrub_rewrites_the_manifest_and_the_point_files_of_an_only_copy() {
+    for magic in [b"LSMANIFE", b"LSPOINTS"] {
+        run_seeds(async |simulation| {
+            let (cluster, workload) = start_cluster(&simulation, 1, SCRUB_INTERVAL).await;
+            let host = &list_replica_hosts(&cluster)[0];
+            corrupt_files_with_magic(host, magic);
+            sleep(SCRUB_INTERVAL * 3 / 2).await;
+            host.restart_process();
+            finish_without_errors(&workload).await;
+        });
+    }
+}
+
+#[test]
+fn scrub_repairs_files_that_no_checkpoint_lists_yet() {
+    run_seeds(async |simulation| {
+        let (cluster, workload) = start_cluster(&simulation, 3, SCRUB_INTERVAL).await;
+        let host = &list_replica_hosts(&cluster)[1];
+        let old_paths = list_files(host, "replicas", true);
+        let failpoints = host.machine.get_failpoints();
+        let manifests = failpoints.hold_failpoint("storage.manifest");
+        let repairs = failpoints.count_hits("transfer.restore_chunk");
+        workload.load_static_points(STATIC_POINT_COUNT).await;
+        sleep(Duration::from_secs(5)).await;
+        for path in list_files(host, "replicas", true) {
+            if !old_paths.contains(&path) && has_magic(host, &path, b"LSRECORD") {
+                host.machine.get_disk().flip_bit(path, 0);
+            }
+        }
+        wait_until(SCRUB_INTERVAL * 3 / 2, || repairs.get_hit_count() > 0).await;
+        drop(manifests);
+        wait_for_repair(host, "replicas").await;
+        finish_without_errors(&workload).await;
+    });
+}
+
+#[test]
+fn corrupt_vector_index_of_an_only_copy_is_recomputed() {
+    run_seeds(async |simulation| {
+        let (cluster, workload) = start_cluster(&simulation, 1, Duration::ZERO).await;
+        let host = &list_replica_hosts(&cluster)[0];
+        workload.load_static_points(2048).await;
+        wait_for_indexes(&cluster).await;
+        sleep(Duration::from_secs(8)).await;
+        corrupt_files_with_magic(host, b"LSPS");
+        host.restart_process();
+        wait_for_indexes(&cluster).await;
+        wait_for_repair(host, "replicas").await;
+        assert_eq!(workload.search_neighbors(host, 10).await.unwrap().len(), 10);
+        finish_without_errors(&workload).await;
+    });
+}
+
+#[test]
+fn replica_that_cannot_be_opened_lowers_the_health_of_its_shard() {
+    for (replication_factor, expected) in
+        [(1, ShardHealth::Unavailable), (3, ShardHealth::Degraded)]
+    {
+        run_seeds(async |simulation| {
+            let (cluster, _) = start_cluster(&simulation, replication_factor, Duration::ZERO).await;
+            let host = &list_replica_hosts(&cluster)[0];
+            assert_eq!(get_shard_health(host).await, ShardHealth::Healthy);
+            let _installs =
+                (host.machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest");
+            corrupt_files_with_magic(host, b"LSPOINTS");
+            host.restart_process();
+            sleep(Duration::from_secs(3)).await;
+            for host in cluster.list_hosts() {
+                assert_eq!(get_shard_health(&host).await, expected);
+            }
+        });
+    }
 }
 
 async fn restart_until_exit(host: &Host) -> liveshard_model::Result<liveshard_node::Exit> {

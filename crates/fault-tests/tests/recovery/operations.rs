@@ -77,3 +77,26 @@ fn new_nodes_are_filled_under_load_without_a_failed_request() {
         finish_without_errors(&workload).await;
     });
 }
+
+#[test]
+fn drain_plan_has_the_size_of_a_shard_without_a_checkpoint() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 4).await;
+        let _manifests: Vec<_> = (cluster.list_hosts().iter())
+            .map(|host| {
+                host.machine
+                    .get_failpoints()
+                    .hold_failpoint("storage.manifest")
+            })
+            .collect();
+        load_collection(&cluster, 3).await;
+        let host = &list_replica_hosts(&cluster)[0];
+        let operation = ClusterOperation::Drain {
+            peer_ids: [host.get_node_id()].into(),
+        };
+        let plan =
+            host.run_request(|node| async move { node.run_operation(operation, true).await });
+        let vector_bytes = STATIC_POINT_COUNT * 8 * size_of::<f32>() as u64;
+        assert!(plan.await.unwrap().transfers[0].total_bytes >= vector_bytes);
+    });
+}

@@ -137,3 +137,28 @@ fn uploaded_replication_state_is_discarded() {
         assert_eq!(fixture.read_points(TARGET).await.len(), 2);
     });
 }
+
+#[test]
+fn upload_is_refused_unless_every_node_that_handles_it_has_the_memory() {
+    run_simulation(0, async |simulation| {
+        let fixture = Fixture::start(&simulation, 4, 10).await;
+        let archive = build_archive(&fixture, create_point(1, 0), 1).await;
+        let hosts = fixture.cluster.list_hosts();
+        for host in &hosts {
+            host.machine.set_available_memory_bytes(100);
+        }
+        let result = restore_target(hosts[0].clone(), create_upload(&archive)).await;
+        assert!(
+            matches!(&result, Err(Error::Overloaded(text)) if text.contains("memory")),
+            "{result:?}"
+        );
+        fixture.wait_for_snapshot_removal().await;
+        hosts[0].machine.set_available_memory_bytes(1 << 30);
+        for host in &hosts[1..] {
+            host.machine.set_available_memory_bytes(1 << 20);
+        }
+        restore_target(hosts[0].clone(), create_upload(&archive))
+            .await
+            .unwrap();
+    });
+}

@@ -4,11 +4,12 @@
 use std::path::Path;
 
 use bytes::Bytes;
-use liveshard_model::{PayloadSelector, PointId, Projection, Result, VectorSelector};
+use liveshard_model::{Error, PayloadSelector, PointId, Projection, Result, VectorSelector};
 use liveshard_query::{Views, retrieve_points, search_points};
 use liveshard_simulator::Simulation;
 use liveshard_storage::{
-    FileDescriptor, MANIFEST_FILE_NAME, ReplicaStore, StorageContext, StorageOptions,
+    FileDescriptor, MANIFEST_FILE_NAME, Manifest, ReplicaStore, StorageContext, StorageOptions,
+    validate_import,
 };
 use rand::seq::IteratorRandom;
 
@@ -41,6 +42,7 @@ async fn exercise_replica(
         .save_codebook(Bytes::copy_from_slice(codebook))
         .await?;
     let store = ReplicaStore::open(&context, directory).await?;
+    let has_rejected_index = !store.list_suspect_files().is_empty();
     store.set_index_targets(create_targets(codebook));
 
     let ids = Vec::from_iter((0..POINT_COUNT).map(PointId::Integer));
@@ -64,7 +66,25 @@ async fn exercise_replica(
         store.publish_view();
         store.start_checkpoint(log_index, Bytes::new()).await?;
     }
+    if has_rejected_index {
+        return Err(Error::Internal("an index file was recomputed".into()));
+    }
     Ok(())
+}
+
+/// Returns the sample's manifest with the size and the checksums of `content` in `descriptor`.
+fn update_descriptor(descriptor: &FileDescriptor, content: &[u8]) -> Vec<u8> {
+    let new_descriptor = FileDescriptor {
+        hash: descriptor.hash,
+        ..FileDescriptor::from_content(content, descriptor.chunk_bytes)
+    };
+    let [old_bytes, new_bytes] =
+        [descriptor, &new_descriptor].map(|file| postcard::to_stdvec(file).unwrap());
+    let mut manifest = SAMPLE.manifest.to_bytes().to_vec();
+    let offset = find_bytes(&manifest, &old_bytes).unwrap();
+    manifest.splice(offset..offset + old_bytes.len(), new_bytes);
+    update_checksum(&mut manifest);
+    manifest
 }
 
 /// Mutates a file that contains `magic`. If `has_checksum`, a `FileFormat` value starts there.
@@ -83,16 +103,7 @@ fn fuzz_data_file(magic: &[u8], has_checksum: bool) {
         }
         content.extend(value);
 
-        let new_descriptor = FileDescriptor {
-            hash: descriptor.hash,
-            ..FileDescriptor::from_content(content, descriptor.chunk_bytes)
-        };
-        let [old_bytes, new_bytes] =
-            [&*descriptor, &new_descriptor].map(|file| postcard::to_stdvec(file).unwrap());
-        let mut manifest = sample.manifest.to_bytes().to_vec();
-        let offset = find_bytes(&manifest, &old_bytes).unwrap();
-        manifest.splice(offset..offset + old_bytes.len(), new_bytes);
-        update_checksum(&mut manifest);
+        let manifest = update_descriptor(descriptor, content);
         exercise_replica(simulation, &manifest, &files, &sample.codebook)
             .await
             .is_ok()
@@ -152,5 +163,40 @@ fn fuzz_codebook() {
         )
         .await
         .is_ok()
+    });
+}
+
+#[test]
+fn import_with_sparse_rows_is_refused_before_they_are_allocated() {
+    type PointFile = (Vec<(u32, PointId, u64, u64)>, Vec<Vec<(u32, u64)>>);
+    const HEADER_BYTES: usize = 12;
+    let mut files = SAMPLE.files.clone();
+    let (descriptor, content) = (files.iter_mut())
+        .find(|(_, content)| content.starts_with(b"LSPOINTS"))
+        .unwrap();
+    let mut file: PointFile = postcard::from_bytes(&content[HEADER_BYTES..]).unwrap();
+    file.0[0].0 = u32::MAX - 1;
+    *content = [
+        &content[..HEADER_BYTES],
+        &postcard::to_stdvec(&file).unwrap(),
+        &[0; 4],
+    ]
+    .concat();
+    update_checksum(content);
+    let manifest = Manifest::from_bytes(&update_descriptor(descriptor, content)).unwrap();
+
+    liveshard_simulator::run_simulation(0, async |simulation| {
+        let (runtime, directory) = (simulation.add_node("a").get_runtime(), Path::new(DIRECTORY));
+        let disk = runtime.get_disk();
+        disk.create_directory(directory).await.unwrap();
+        for (file, content) in files {
+            let path = directory.join(file.get_file_name());
+            disk.write_atomically(&path, content.into()).await.unwrap();
+        }
+        let context = StorageContext::open(runtime, StorageOptions::default())
+            .await
+            .unwrap();
+        let result = validate_import(&context, directory, manifest, &[].into(), 0..=u64::MAX).await;
+        assert!(matches!(result, Err(Error::Overloaded(_))), "{result:?}");
     });
 }

@@ -8,11 +8,14 @@ use futures::future::try_join_all;
 use liveshard_backup::{ArchiveReader, SnapshotFile, SnapshotIndex, list_files};
 use liveshard_model::{NodeId, Result, ShardId, SnapshotId};
 use liveshard_runtime::{Executor, Task};
+use liveshard_storage::{DECODED_SIZE_FACTOR, ImportMemory};
 
 use crate::context::Context;
 
 /// One range is received while the previous one is written.
 const RANGE_BYTES: usize = 8 << 20;
+/// Those two ranges, and the chunk that is being verified.
+const BUFFER_COUNT: u64 = 3;
 
 /// Consumes the entries that follow the index, and returns the checksum of the archive. A shard
 /// that is not in `holder_ids` is verified and discarded.
@@ -23,7 +26,15 @@ pub(super) async fn distribute_archive(
     snapshot_id: SnapshotId,
     holder_ids: &BTreeMap<ShardId, NodeId>,
 ) -> Result<String> {
+    let mut memory = ImportMemory::new(&context.storage);
+    let manifest_bytes: u64 = index.manifests.values().map(|file| file.size_bytes).sum();
+    memory.reserve_bytes(DECODED_SIZE_FACTOR * manifest_bytes)?;
     let (manifests, contents) = archive.read_manifests(index).await?;
+    let files = list_files(&manifests);
+    let max_chunk_bytes = files.iter().map(|file| file.descriptor.chunk_bytes).max();
+    memory.reserve_bytes(
+        BUFFER_COUNT * (RANGE_BYTES as u64 + u64::from(max_chunk_bytes.unwrap_or(0))),
+    )?;
     for (shard_id, content) in contents {
         if let Some(&holder_id) = holder_ids.get(&shard_id) {
             let hash = index.manifests[&shard_id].hash;
@@ -37,7 +48,7 @@ pub(super) async fn distribute_archive(
     for SnapshotFile {
         descriptor,
         shard_ids,
-    } in list_files(&manifests)
+    } in files
     {
         let node_ids: BTreeSet<_> = shard_ids
             .iter()

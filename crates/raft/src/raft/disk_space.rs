@@ -5,7 +5,7 @@
 
 use liveshard_model::SpaceLevel;
 
-use super::{Raft, Rejection};
+use super::{MAX_SILENT_AUDIT_COUNT, Raft, Rejection};
 use crate::{LogId, Member, Payload};
 
 impl Raft {
@@ -57,6 +57,10 @@ impl Raft {
             let progress = self
                 .list_progress()
                 .find(|progress| progress.member == voter)?;
+            // A replica that does not run, for example because its files do not fit, cannot help.
+            if progress.silent_audit_count >= MAX_SILENT_AUDIT_COUNT {
+                return Some(SpaceLevel::Exhausted);
+            }
             let level = progress.condition.space_level;
             (progress.is_streaming || level >= SpaceLevel::Low).then_some(level)
         };

@@ -101,6 +101,15 @@ impl Platform for HostPlatform {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }
 
+    fn get_available_memory_bytes(&self) -> u64 {
+        let mut system = sysinfo::System::new();
+        system.refresh_memory();
+        let container_bytes = (system.cgroup_limits()).map_or(u64::MAX, |limits| {
+            limits.total_memory.saturating_sub(limits.rss)
+        });
+        container_bytes.min(system.available_memory())
+    }
+
     fn open_volatile_file(&self, name: &str) -> io::Result<Arc<dyn VolatileFile>> {
         Ok(Arc::new(SharedMemory::open(name)?))
     }

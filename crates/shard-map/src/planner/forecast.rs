@@ -70,8 +70,12 @@ impl Planner<'_> {
 
     pub fn get_shard_health(&self, shard: &Shard) -> ShardHealth {
         let node_ids = shard.list_node_ids();
-        let live_count = node_ids.iter().filter(|&&id| self.is_reachable(id)).count();
-        if !self.has_live_majority(&node_ids) {
+        let is_operational = |node_id| {
+            let shard_keys = self.observations.operational_shards.get(&node_id);
+            self.is_reachable(node_id) && shard_keys.is_none_or(|keys| keys.contains(&shard.key))
+        };
+        let live_count = node_ids.iter().filter(|&&id| is_operational(id)).count();
+        if 2 * live_count <= node_ids.len() {
             ShardHealth::Unavailable
         } else if live_count < self.get_expected_replica_count(shard) {
             ShardHealth::Degraded

@@ -8,7 +8,10 @@ mod members;
 mod scheduler;
 mod transfers;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use liveshard_model::{NodeId, ShardKey};
 
@@ -40,6 +43,9 @@ pub struct Observations {
     /// A node that is absent here has not reported, and is assumed to have space.
     pub free_byte_counts: BTreeMap<NodeId, u64>,
     pub shard_byte_counts: BTreeMap<ShardKey, u64>,
+    /// The shards whose replica on a node can vote and accept entries. A node that is absent here has
+    /// not reported, and all its replicas are assumed to.
+    pub operational_shards: BTreeMap<NodeId, BTreeSet<ShardKey>>,
     /// The shards and target nodes that are in retry backoff, with their consecutive failures.
     pub backoff_failure_counts: BTreeMap<(ShardKey, NodeId), u32>,
     /// The time since a node last joined, or since the controller started if that is shorter.

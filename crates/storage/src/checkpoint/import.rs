@@ -10,7 +10,8 @@ use liveshard_runtime::BulkClass;
 
 use super::{
     Manifest,
-    loader::{load_checkpoint, reference_files},
+    import_memory::reserve_replica_memory,
+    loader::{IndexErrorPolicy, load_checkpoint, reference_files},
     validation::check_invariant,
 };
 use crate::{
@@ -24,7 +25,8 @@ use crate::{
 const MAX_COSINE_NORM: f64 = 1.001;
 
 /// Loads `manifest`, whose files and codebooks are in `path`, and parses all its records. Changes no
-/// file. Fails with `Error::InvalidInput` unless valid requests could have written the content.
+/// file. Fails with `Error::InvalidInput` unless valid requests could have written the content, and
+/// with `Error::Overloaded` if the node lacks the memory.
 ///
 /// The collection will encode vectors under `current_codebooks`, and route the ids with hashes in
 /// `id_hashes` to this shard.
@@ -44,15 +46,24 @@ pub async fn validate_import(
         for path in manifest.indexed_fields.keys() {
             path.validate()?;
         }
-        let codebooks = load_codebooks(&directory, &manifest, current_codebooks).await?;
-        let checkpoint = reference_files(&directory, manifest, codebooks);
-        let replica = load_checkpoint(context.clone(), directory, checkpoint).await?;
+        let mut checkpoint = reference_files(&directory, manifest, BTreeMap::new());
+        let _memory = reserve_replica_memory(context, &checkpoint).await?;
+        checkpoint.codebooks =
+            load_codebooks(&directory, &checkpoint.manifest, current_codebooks).await?;
+        let replica = load_checkpoint(
+            context.clone(),
+            directory,
+            checkpoint,
+            IndexErrorPolicy::Fail,
+        )
+        .await?;
         let result = validate_points(&replica, id_hashes).await;
         context.runtime.get_reclaimer().enqueue_drop(replica);
         result
     };
-    let Err(error) = validation.await else {
-        return Ok(());
+    let error = match validation.await {
+        result @ (Ok(()) | Err(Error::Overloaded(_))) => return result,
+        Err(error) => error,
     };
     // A disk error is not the client's error.
     for file in &files {
@@ -115,6 +126,12 @@ async fn validate_records(
 ) -> Result<()> {
     let batch_rows = replica.get_options().batch_rows;
     for file in log.files.iter() {
+        let max_bytes = limits::MERGED_PAYLOAD_BYTE_COUNT.max as u64;
+        check_invariant(
+            file.iterate_record_lengths()
+                .all(|length| length <= max_bytes),
+            "records within the size limit of a payload",
+        )?;
         let sequences: Vec<_> = file.iterate_sequences().collect();
         for batch in log.split_batches(&sequences, batch_rows, |sequence| sequence) {
             let records = log.read_sequences(batch, ReadPriority::Bulk).await?;

@@ -32,6 +32,26 @@ const PARALLEL_FOOTER_READS: usize = 16;
 /// A table's key, its files, and the in-memory value loaded from them.
 type LoadedTable<T> = (TableKey, Vec<RowFile>, T);
 
+/// How to treat a posting file or a field file that cannot be loaded.
+#[derive(Clone, Copy)]
+pub(super) enum IndexErrorPolicy {
+    Fail,
+    /// The rows are loaded as unindexed, and the background jobs index them again.
+    Recompute,
+}
+
+impl IndexErrorPolicy {
+    fn filter_result<T>(self, result: Result<T>) -> Result<Option<T>> {
+        match (self, result) {
+            (Self::Recompute, Err(error)) => {
+                tracing::warn!(%error, "recomputing the content of an unreadable index file");
+                Ok(None)
+            }
+            (_, result) => result.map(Some),
+        }
+    }
+}
+
 pub(crate) async fn load_replica(
     context: Arc<StorageContext>,
     path: PathBuf,
@@ -41,7 +61,12 @@ pub(crate) async fn load_replica(
     // After a process crash, the manifest can be visible without being durable.
     directory.sync_names().await?;
     directory.remove_orphans(Some(MANIFEST_FILE_NAME)).await?;
-    load_checkpoint(context, directory, checkpoint).await
+    let replica =
+        load_checkpoint(context, directory, checkpoint, IndexErrorPolicy::Recompute).await?;
+    if !replica.directory.list_suspect_files().is_empty() {
+        replica.make_checkpoint_due();
+    }
+    Ok(replica)
 }
 
 /// Changes no file. `checkpoint` is the result of [`reference_files`].
@@ -49,25 +74,21 @@ pub(super) async fn load_checkpoint(
     context: Arc<StorageContext>,
     directory: FileDirectory,
     mut checkpoint: Checkpoint,
+    policy: IndexErrorPolicy,
 ) -> Result<Arc<Replica>> {
     let (runtime, path) = (context.runtime.clone(), directory.path.clone());
     let manifest = &checkpoint.manifest;
     let posting_keys = manifest.row_tables.keys().filter(|key| {
         matches!(key, TableKey::Postings { codebook_hash, .. } if checkpoint.codebooks.contains_key(codebook_hash))
     });
-    let posting_tables = try_join_all(posting_keys.map(|key| {
-        load_table(
-            &checkpoint,
-            key.clone(),
-            (runtime.clone(), Vec::new()),
-            load_posting_file,
-        )
-    }));
+    let posting_tables = try_join_all(
+        posting_keys.map(|key| load_posting_table(&runtime, &checkpoint, key, policy)),
+    );
     let field_tables = try_join_all(
         manifest
             .indexed_fields
             .iter()
-            .map(|(path, field_type)| load_field_table(&checkpoint, path, *field_type)),
+            .map(|(path, field_type)| load_field_table(&checkpoint, path, *field_type, policy)),
     );
     let record_files = try_join_all(
         manifest
@@ -89,9 +110,10 @@ pub(super) async fn load_checkpoint(
         let (key, files, mut view) = point_table;
         view.points.sort_loaded_points();
         checkpoint.row_tables.insert(key, files);
-        for (path, (key, files, index)) in
-            checkpoint.manifest.indexed_fields.keys().zip(field_tables)
-        {
+        for (path, table) in checkpoint.manifest.indexed_fields.keys().zip(field_tables) {
+            let Some((key, files, index)) = table else {
+                continue;
+            };
             let mut rows = files.iter().flat_map(|file| &file.valid_rows);
             check_invariant(
                 rows.all(|row| view.get_live_rows().contains(row)),
@@ -100,7 +122,7 @@ pub(super) async fn load_checkpoint(
             view.field_indexes.push((Arc::new(path.clone()), index));
             checkpoint.row_tables.insert(key, files);
         }
-        for (key, files, (_, segments)) in posting_tables {
+        for (key, files, segments) in posting_tables {
             if let TableKey::Postings {
                 column_index,
                 codebook_hash,
@@ -239,31 +261,37 @@ async fn load_table<T: Send + 'static, E: ToString + 'static>(
     load_file: fn(&mut T, Bytes, &RoaringBitmap) -> Result<RoaringBitmap, E>,
 ) -> Result<LoadedTable<T>> {
     let mut row_files = Vec::new();
-    for (hash, obsolete_rows) in checkpoint
+    for entry in checkpoint
         .manifest
         .row_tables
         .get(&key)
         .cloned()
         .unwrap_or_default()
     {
-        let stored_file = find_listed_file(checkpoint, hash)?;
-        let file = stored_file.clone();
-        let decode = move |content| {
-            let valid_rows = load_file(&mut value, content, &obsolete_rows)?;
-            Ok::<_, E>((
-                value,
-                RowFile {
-                    file,
-                    valid_rows,
-                    obsolete_rows,
-                },
-            ))
-        };
         let row_file;
-        (value, row_file) = stored_file.decode_content(decode).await?;
+        (value, row_file) = load_row_file(checkpoint, entry, value, load_file).await?;
         row_files.push(row_file);
     }
     Ok((key, row_files, value))
+}
+
+async fn load_row_file<T: Send + 'static, E: ToString + 'static>(
+    checkpoint: &Checkpoint,
+    (hash, obsolete_rows): (ContentHash, RoaringBitmap),
+    mut value: T,
+    load_file: fn(&mut T, Bytes, &RoaringBitmap) -> Result<RoaringBitmap, E>,
+) -> Result<(T, RowFile)> {
+    let stored_file = find_listed_file(checkpoint, hash)?;
+    let file = stored_file.clone();
+    let decode = move |content| {
+        let row_file = RowFile {
+            file,
+            valid_rows: load_file(&mut value, content, &obsolete_rows)?,
+            obsolete_rows,
+        };
+        Ok::<_, E>((value, row_file))
+    };
+    stored_file.decode_content(decode).await
 }
 
 fn load_point_file(
@@ -306,15 +334,16 @@ async fn load_field_table(
     checkpoint: &Checkpoint,
     path: &JsonPath,
     field_type: FieldType,
-) -> Result<LoadedTable<FieldIndex>> {
-    let (key, files, (index, _)) = load_table(
+    policy: IndexErrorPolicy,
+) -> Result<Option<LoadedTable<FieldIndex>>> {
+    let result = load_table(
         checkpoint,
         TableKey::Field(path.clone()),
         (FieldIndex::new(field_type), RoaringBitmap::new()),
         load_field_file,
     )
-    .await?;
-    Ok((key, files, index))
+    .await;
+    policy.filter_result(result.map(|(key, files, (index, _))| (key, files, index)))
 }
 
 fn load_field_file(
@@ -331,6 +360,24 @@ fn load_field_file(
     )?;
     index.insert_rows(&file);
     Ok(file.iter().map(|(row, _)| *row).collect())
+}
+
+async fn load_posting_table(
+    runtime: &Runtime,
+    checkpoint: &Checkpoint,
+    key: &TableKey,
+    policy: IndexErrorPolicy,
+) -> Result<LoadedTable<Vec<Arc<Segment>>>> {
+    let (mut row_files, mut segments) = (Vec::new(), Vec::new());
+    for entry in &checkpoint.manifest.row_tables[key] {
+        let value = (runtime.clone(), Vec::new());
+        let result = load_row_file(checkpoint, entry.clone(), value, load_posting_file).await;
+        if let Some(((_, file_segments), row_file)) = policy.filter_result(result)? {
+            segments.extend(file_segments);
+            row_files.push(row_file);
+        }
+    }
+    Ok((key.clone(), row_files, segments))
 }
 
 fn load_posting_file(

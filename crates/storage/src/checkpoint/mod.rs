@@ -1,6 +1,7 @@
 //! Saves a view to immutable files and loads it again.
 
 mod import;
+mod import_memory;
 mod loader;
 mod manifest;
 mod queue;
@@ -12,6 +13,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 pub use import::validate_import;
+pub use import_memory::{DECODED_SIZE_FACTOR, ImportMemory};
 use liveshard_model::ContentHash;
 pub(crate) use loader::load_replica;
 pub use manifest::{MANIFEST_FILE_NAME, Manifest};
@@ -41,6 +43,10 @@ impl Checkpoint {
 
     pub fn get_manifest_bytes(&self) -> &Bytes {
         &self.manifest_bytes
+    }
+
+    pub(crate) fn iterate_files(&self) -> impl Iterator<Item = &Arc<StoredFile>> {
+        self.files.values()
     }
 
     /// Finds a file or a codebook file that the manifest lists.

@@ -65,8 +65,8 @@ pub(crate) struct CheckpointQueue {
     pub is_running: bool,
     /// If the last checkpoint deferred its indexes, the free disk space in which they did not fit.
     pub insufficient_free_bytes: Option<u64>,
+    pub is_interval_reached: bool,
     unsaved_bytes: u64,
-    is_interval_reached: bool,
     /// Up to a quarter below the configured interval, so that replicas take turns.
     interval_bytes: u64,
 }

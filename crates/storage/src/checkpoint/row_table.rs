@@ -1,8 +1,8 @@
 //! The files of the in-memory tables: points, field indexes and postings.
 //!
 //! A table is a list of files, in exactly one of which each of its rows is valid. A checkpoint
-//! writes the changed rows together with the valid rows of small or mostly obsolete files. All
-//! are encoded from memory, so these files are read only at open.
+//! writes the changed rows together with the valid rows of small, corrupt or mostly obsolete files.
+//! All are encoded from memory, so these files are read only at open.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -165,6 +165,9 @@ impl TableKey {
             .filter(|&row| self.has_row(view, row))
             .collect();
 
+        for file in files.extract_if(.., |file| file.file.is_suspect()) {
+            rows |= file.valid_rows;
+        }
         for file in files
             .extract_if(.., |file| file.is_collectible(is_space_low))
             .take(MAX_COLLECTED_FILES)

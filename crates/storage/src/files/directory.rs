@@ -87,7 +87,8 @@ impl StoredFile {
                 .chunks(file.descriptor.chunk_bytes as usize)
                 .enumerate()
             {
-                file.descriptor.verify_chunk(chunk_index, chunk)?;
+                (file.descriptor.verify_chunk(chunk_index, chunk))
+                    .map_err(|error| file.report_error(error))?;
             }
             decode(content).map_err(|error| file.report_error(error))
         };

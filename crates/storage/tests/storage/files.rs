@@ -181,9 +181,8 @@ fn corrupt_truncated_or_missing_file_is_reported_by_name() {
     run_simulation(3, async |simulation| {
         let node = simulation.add_node("a");
         let mut replica = TestReplica::create(node.clone()).await;
-        replica
-            .store
-            .set_index_targets(create_targets(Some(0), &[("price", FieldType::Integer)]));
+        let targets = create_targets(Some(0), &[("price", FieldType::Integer)]);
+        replica.store.set_index_targets(targets.clone());
         replica
             .apply_write(Workload::new(3).generate_upsert(0..20, Some(0)))
             .await;
@@ -215,6 +214,20 @@ fn corrupt_truncated_or_missing_file_is_reported_by_name() {
             let context = StorageContext::open(runtime, StorageOptions::with_tiny_thresholds())
                 .await
                 .unwrap();
+            if content.starts_with(b"LSPS") || content.starts_with(b"LSFIELDS") {
+                let store = ReplicaStore::open(&context, DIRECTORY.as_ref())
+                    .await
+                    .unwrap();
+                assert_eq!(store.list_suspect_files()[0].get_path(), *path);
+                store.set_index_targets(targets.clone());
+                wait_for_background_work().await;
+                assert!(!store.load_view().get_statistics().is_indexing);
+                replica.reference.check_view(&store.load_view()).await;
+                for file in store.list_files() {
+                    file.verify_content(BulkClass::Scrub).await.unwrap();
+                }
+                continue;
+            }
             let read_all_points = async {
                 let view = ReplicaStore::open(&context, DIRECTORY.as_ref())
                     .await?

@@ -1,0 +1,131 @@
+//! Keeps uploaded snapshots from exhausting a node's memory. An archive declares the sizes and the
+//! row numbers that determine how much its validation allocates.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use liveshard_model::{Error, Result};
+use liveshard_rows::Row;
+
+use super::{
+    Checkpoint, Manifest,
+    row_table::{FIELD_FORMAT, FieldFile, POINT_FORMAT, PointFile, TableKey},
+};
+use crate::StorageContext;
+
+/// The approximate ratio of decoded to stored bytes in a manifest, a footer, a point file or a field file.
+pub const DECODED_SIZE_FACTOR: u64 = 8;
+/// Arrays are indexed by row, so a sparse table can take as much memory as a dense one.
+const POINT_BYTES_PER_ROW: u64 = 64;
+const COLUMN_BYTES_PER_ROW: u64 = 16;
+
+/// Memory that an upload is about to use. Dropping it releases the reservation.
+pub struct ImportMemory {
+    context: Arc<StorageContext>,
+    reserved_bytes: u64,
+}
+
+impl ImportMemory {
+    pub fn new(context: &Arc<StorageContext>) -> Self {
+        Self {
+            context: context.clone(),
+            reserved_bytes: 0,
+        }
+    }
+
+    /// All reservations of a node together stay within 3/4 of its available memory.
+    pub fn reserve_bytes(&mut self, byte_count: u64) -> Result<()> {
+        let limit_bytes = self.context.runtime.get_available_memory_bytes() / 4 * 3;
+        // What this upload reserved earlier is in use by now, and so no longer counts as available.
+        let get_free_bytes =
+            |total_bytes: u64| limit_bytes.saturating_sub(total_bytes - self.reserved_bytes);
+        let add_bytes = |total_bytes| {
+            (byte_count <= get_free_bytes(total_bytes)).then(|| total_bytes + byte_count)
+        };
+        if let Err(total_bytes) = self.get_total().fetch_update(Relaxed, Relaxed, add_bytes) {
+            return Err(Error::Overloaded(format!(
+                "The snapshot needs about {byte_count} more bytes of memory, but only {} bytes \
+                 are available for uploads",
+                get_free_bytes(total_bytes)
+            )));
+        }
+        self.reserved_bytes += byte_count;
+        Ok(())
+    }
+
+    fn get_total(&self) -> &AtomicU64 {
+        &self.context.import_reserved_bytes
+    }
+}
+
+impl Drop for ImportMemory {
+    fn drop(&mut self) {
+        self.get_total().fetch_sub(self.reserved_bytes, Relaxed);
+    }
+}
+
+/// Reserves the memory for loading `checkpoint` and its codebooks.
+pub(super) async fn reserve_replica_memory(
+    context: &Arc<StorageContext>,
+    checkpoint: &Checkpoint,
+) -> Result<ImportMemory> {
+    let (manifest, file_bytes) = (&checkpoint.manifest, estimate_file_memory(checkpoint));
+    let last_row = {
+        let mut scan_memory = ImportMemory::new(context);
+        scan_memory.reserve_bytes(file_bytes)?;
+        find_last_row(checkpoint).await?
+    };
+    let mut memory = ImportMemory::new(context);
+    memory.reserve_bytes(file_bytes + u64::from(last_row) * estimate_row_bytes(manifest))?;
+    Ok(memory)
+}
+
+fn estimate_row_bytes(manifest: &Manifest) -> u64 {
+    let column_count = manifest.logs.len() + manifest.row_tables.len();
+    POINT_BYTES_PER_ROW + COLUMN_BYTES_PER_ROW * column_count as u64
+}
+
+/// A file counts once for each reference to it. The loader rejects files without a descriptor.
+fn estimate_file_memory(checkpoint: &Checkpoint) -> u64 {
+    let manifest = &checkpoint.manifest;
+    let get_size =
+        |hash| (checkpoint.files.get(hash)).map_or(0, |file| file.get_descriptor().size_bytes);
+    let tables = manifest.row_tables.iter().flat_map(|(key, files)| {
+        let factor = match key {
+            TableKey::Postings { .. } => 1,
+            TableKey::Points | TableKey::Field(_) => DECODED_SIZE_FACTOR,
+        };
+        files.iter().map(move |(hash, _)| (get_size(hash), factor))
+    });
+    let footers = (manifest.logs.iter().flat_map(|log| &log.files))
+        .map(|(hash, offset)| (get_size(hash).saturating_sub(*offset), DECODED_SIZE_FACTOR));
+    let codebooks = manifest.codebooks.iter().map(|file| (file.size_bytes, 2));
+    (tables.chain(footers).chain(codebooks))
+        .map(|(size_bytes, factor)| size_bytes.saturating_mul(factor))
+        .fold(0, u64::saturating_add)
+}
+
+async fn find_last_row(checkpoint: &Checkpoint) -> Result<Row> {
+    let mut last_row = None;
+    for (key, files) in &checkpoint.manifest.row_tables {
+        let decode_last_row: fn(bytes::Bytes) -> std::io::Result<Option<Row>> = match key {
+            TableKey::Points => |content| {
+                let file: PointFile = POINT_FORMAT.decode_value(&content)?;
+                Ok(file.points.iter().map(|(row, ..)| *row).max())
+            },
+            TableKey::Field(_) => |content| {
+                let file: FieldFile = FIELD_FORMAT.decode_value(&content)?;
+                Ok(file.iter().map(|(row, _)| *row).max())
+            },
+            TableKey::Postings { .. } => continue,
+        };
+        for (hash, _) in files {
+            if let Some(file) = checkpoint.files.get(hash) {
+                last_row = last_row.max(file.decode_content(decode_last_row).await?);
+            }
+        }
+    }
+    Ok(last_row.unwrap_or(0))
+}
