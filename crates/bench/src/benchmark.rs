@@ -140,7 +140,11 @@ pub struct Benchmark {
 impl Benchmark {
     pub async fn from_options(options: CommonOptions) -> Result<Self> {
         let deployment = Deployment::from_options(options.deployment.clone()).await?;
-        let client = Client::new(&deployment.grpc_urls, options.deployment.api_key.as_deref())?;
+        let client = Client::new(
+            &deployment.grpc_urls,
+            options.deployment.api_key.as_deref(),
+            options.deployment.rack_count,
+        )?;
         eprintln!(
             "Computing the exact neighbors of {} queries",
             options.traffic.query_count

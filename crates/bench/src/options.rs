@@ -54,7 +54,7 @@ pub(crate) struct DeploymentOptions {
     /// Number of empty nodes that `rebuild` adds to the failed node's rack before the load
     #[arg(long = "spare-nodes", default_value_t = 0, requires = "binary_path")]
     pub spare_node_count: usize,
-    /// Spread the nodes over this many racks; 0 names no racks
+    /// Number of racks, with node `i` in rack `i` modulo this number; 0 names no racks
     #[arg(long = "racks", default_value_t = 0)]
     pub rack_count: usize,
     /// Pin each node to this many CPUs, and the benchmark to the remaining ones

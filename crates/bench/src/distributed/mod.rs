@@ -124,6 +124,8 @@ pub async fn measure_distributed_load(options: &DistributedOptions) -> Result<Di
         measure_load(rate.get(), &deployment, &workload, &mut group, &mut report).await?;
     }
     if !options.is_verification_deferred {
+        let timeout = options.common.traffic.request_timeout;
+        workload.client.exclude_unreachable_nodes(timeout).await;
         let violations = group
             .exchange_values(verify_catalog(&workload).await?)
             .await?;
@@ -166,7 +168,14 @@ async fn prepare_workload(
         queries.score_points(&catalog, partition);
         queries.merge_neighbors(group.exchange_values(queries.list_neighbors()).await?);
     }
-    let client = Client::new(&deployment.grpc_urls, common.deployment.api_key.as_deref())?;
+    let client = Client::new(
+        &deployment.grpc_urls,
+        common.deployment.api_key.as_deref(),
+        common.deployment.rack_count,
+    )?;
+    client
+        .exclude_unreachable_nodes(traffic.request_timeout)
+        .await;
     let mut workload = Workload::new(catalog, queries, client, traffic)?;
     workload.partition = partition;
     let workload = Arc::new(workload);
