@@ -173,6 +173,12 @@ impl Replication {
                 space_level: context.wal.get_space_level(),
                 is_shutting_down: self.0.is_shutting_down.load(Ordering::Relaxed),
             };
+            // A shard with a write in flight serves no read until its leader answers or is replaced.
+            for replica_id in context.barrier.take_replicas_with_silent_leader() {
+                if let Some(group) = self.find_group(replica_id) {
+                    group.step_driver(|driver| driver.raft.suspect_leader());
+                }
+            }
             let groups = self.list_groups();
             groups.iter().for_each(|group| group.handle_tick(tick));
             context.stamps.advance_rollback(|| self.has_repaired_logs());

@@ -99,11 +99,19 @@ impl Raft {
         self.send_message(leader, body);
     }
 
-    pub(super) fn audit_leader(&mut self) {
+    /// Starts a pre-vote before the leader's node is reported as down. A leader that is only slow
+    /// ends it with its next append, and is replaced only if a quorum suspects it at the same time.
+    pub fn suspect_leader(&mut self) {
         if let Some(leader) = self.following.leader {
+            self.forget_leader(leader);
+        }
+    }
+
+    pub(super) fn audit_leader(&mut self) {
+        if self.following.leader.is_some() {
             self.following.silent_audit_count += 1;
             if self.following.silent_audit_count >= MAX_SILENT_AUDIT_COUNT {
-                self.forget_leader(leader);
+                self.suspect_leader();
             }
         }
     }

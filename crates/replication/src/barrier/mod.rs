@@ -116,6 +116,11 @@ impl ReadBarrier {
         }
     }
 
+    /// Returns the local replicas whose leader has stopped answering barrier requests.
+    pub fn take_replicas_with_silent_leader(&self) -> Vec<ReplicaId> {
+        (self.0.table.lock()).take_replicas_with_silent_leader(Instant::now())
+    }
+
     /// Returns, for each local replica, an index that covers every write acknowledged so far.
     pub async fn fetch_read_indexes(
         &self,

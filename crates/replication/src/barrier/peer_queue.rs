@@ -11,6 +11,8 @@ use super::{MIN_RETRY_DELAY, Query, Ticket};
 /// a read that arrives this long after the previous request starts another.
 const PIPELINE_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_IN_FLIGHT_COUNT: usize = 64;
+/// A peer is silent if it has a request and sends no response for this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// Each request that a read needs holds a clone. Dropping the last one wakes the reader, once.
 pub(super) type Latch = Arc<oneshot::Sender<Infallible>>;
@@ -23,6 +25,8 @@ pub(super) struct PeerQueue {
     pub last_ticket: Ticket,
     pub latches: Vec<Latch>,
     in_flight: VecDeque<InFlightRequest>,
+    /// Set by the first request after a response or after `take_silence`.
+    silence_deadline: Option<Instant>,
 }
 
 pub(super) struct OutgoingRequest {
@@ -58,6 +62,10 @@ impl PeerQueue {
             .is_some_and(|request| now >= request.overdue_time)
     }
 
+    pub fn take_silence(&mut self, now: Instant) -> bool {
+        (self.silence_deadline.take_if(|deadline| now >= *deadline)).is_some()
+    }
+
     /// Returns the queued queries under the new `ticket`, if they should be sent now.
     pub fn take_request(&mut self, ticket: Ticket, now: Instant) -> Option<OutgoingRequest> {
         let is_busy = self
@@ -77,6 +85,7 @@ impl PeerQueue {
             latches: std::mem::take(&mut self.latches),
         });
         self.last_ticket = ticket;
+        self.silence_deadline.get_or_insert(now + SILENCE_TIMEOUT);
         let next_queries = Vec::with_capacity(self.queries.len());
         Some(OutgoingRequest {
             node_id: self.node_id,
@@ -87,6 +96,7 @@ impl PeerQueue {
 
     /// Returns the latches of the request with `ticket` and of earlier, lost requests.
     pub fn take_latches(&mut self, ticket: Ticket) -> Vec<Latch> {
+        self.silence_deadline = None;
         let mut latches = Vec::new();
         while let Some(mut request) = self
             .in_flight

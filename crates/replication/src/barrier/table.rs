@@ -107,6 +107,20 @@ impl Table {
             .map_or(Answer::ABSENT, Slot::get_answer)
     }
 
+    pub fn take_replicas_with_silent_leader(&mut self, now: Instant) -> Vec<ReplicaId> {
+        let mut replica_ids = Vec::new();
+        for (&node_id, &peer_index) in &self.peer_indexes {
+            if self.peers[peer_index].take_silence(now) {
+                let followers = self.slots.values().filter(|slot| {
+                    (slot.state.leader).is_some_and(|leader| leader.node_id == node_id)
+                });
+                replica_ids.extend(followers.map(|slot| slot.member.replica_id));
+            }
+        }
+        replica_ids.sort_unstable();
+        replica_ids
+    }
+
     pub fn collect_outcomes(&self, read: &mut Read) {
         let ticket = read.ticket;
         for (replica_id, outcome) in read.list_pending() {

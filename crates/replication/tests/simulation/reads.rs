@@ -103,6 +103,39 @@ fn a_read_without_the_leader_sees_a_write_whose_commit_was_not_announced() {
 }
 
 #[test]
+fn reads_behind_an_uncommitted_write_replace_a_silent_leader_before_heartbeats_fail() {
+    run_cluster_test(3, 3, async |cluster| {
+        (cluster.nodes.iter()).for_each(|node| node.get_disk().set_sync_latency_ms(10..=10));
+        let pause_and_read = async {
+            sleep(Duration::from_millis(5)).await;
+            cluster.nodes[0].pause_process();
+            let start_time = Instant::now();
+            let outcomes = join_all([1, 2].map(|index| cluster.read_values(index))).await;
+            assert_eq!(outcomes, [Ok(vec![7]), Ok(vec![7])]);
+            assert!(start_time.elapsed() < Duration::from_millis(250));
+            cluster.nodes[0].resume_process();
+        };
+        let _ = tokio::join!(cluster.append_value(0, 7), pause_and_read);
+    });
+}
+
+#[test]
+fn one_follower_that_suspects_the_leader_causes_no_election() {
+    run_cluster_test(3, 3, async |cluster| {
+        let (network, term) = (cluster.simulation.get_network(), cluster.get_status(0).term);
+        network.set_link_latency_ms(&cluster.nodes[0], &cluster.nodes[1], 200..=200);
+        for value in 0..5 {
+            cluster.append_value(0, value).await.unwrap();
+            assert_eq!(cluster.read_values(1).await, Ok((0..=value).collect()));
+        }
+        assert_eq!(
+            [0, 1, 2].map(|index| cluster.get_status(index).term),
+            [term; 3]
+        );
+    });
+}
+
+#[test]
 fn a_barrier_over_many_groups_takes_one_round_trip_and_is_shared_by_concurrent_reads() {
     const GROUP_COUNT: usize = 30;
     const LATENCY_MS: u64 = 1;
