@@ -4,6 +4,7 @@
 
 mod backup_store;
 mod cluster_monitor;
+mod cpu_monitor;
 mod demo;
 mod dev;
 mod logging;

@@ -14,7 +14,7 @@ use futures::FutureExt;
 use liveshard_api::Server;
 use liveshard_model::Service;
 use liveshard_node::{BackupOptions, BackupStore, ClusterOptions, Exit, Node, NodeOptions};
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Pool, Runtime};
 use liveshard_shard_map::{ControllerPolicy, NodeLocation};
 use tokio::{
     net::TcpListener,
@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     backup_store::open_backup_store,
     cluster_monitor::monitor_cluster,
+    cpu_monitor::monitor_cpu,
     logging::{LogFormat, install_logger},
     security::SecurityOptions,
 };
@@ -189,6 +190,8 @@ async fn serve_until_exit(options: &ServeOptions, server: Arc<Server>) -> Result
     };
     let (node, shutdown) = (Node::new(), CancellationToken::new());
     let _monitor = runtime.spawn_task(monitor_cluster(node.clone(), server.clone()));
+    let core_count = runtime.get_thread_count(Pool::Query);
+    let _cpu_monitor = runtime.spawn_task(monitor_cpu(node.clone(), core_count));
     let rest = runtime.spawn_task(liveshard_api::serve_rest(
         bind(&options.http_addr).await?,
         node.clone(),

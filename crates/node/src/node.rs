@@ -136,6 +136,15 @@ impl Node {
         Some(&self.context.get()?.reconciler)
     }
 
+    /// Tells the other nodes which fraction of its cores this process has recently used.
+    pub fn report_cpu_utilization(&self, utilization: f32) {
+        if let Some(context) = self.context.get() {
+            context
+                .transport
+                .set_cpu_permille((1000.0 * utilization) as u16);
+        }
+    }
+
     /// The request holds the permit until it ends.
     pub(crate) fn admit_request(&self) -> Result<(&Arc<Context>, OwnedSemaphorePermit)> {
         let context = self.context.get().ok_or_else(|| {

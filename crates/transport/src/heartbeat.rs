@@ -27,6 +27,8 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 pub struct Gauges {
     /// The version of the node's published shard map.
     pub map_version: MapVersion,
+    /// The recent CPU utilization of the node's process.
+    pub cpu_permille: u16,
 }
 
 #[derive(Serialize, Deserialize)]

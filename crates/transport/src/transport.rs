@@ -319,6 +319,10 @@ impl Transport {
         *self.0.last_node_id.lock() = node_id;
     }
 
+    pub fn set_cpu_permille(&self, cpu_permille: u16) {
+        self.0.gauges.lock().cpu_permille = cpu_permille;
+    }
+
     pub fn set_map_version(&self, map_version: MapVersion) {
         self.0.gauges.lock().map_version = map_version;
     }
