@@ -21,13 +21,18 @@ use tokio::{
     time::timeout,
 };
 
-use super::{fan_out::WIDE_READ_NODE_COUNT, search::search_all_shards};
+use super::{router::WIDE_READ_NODE_COUNT, search::search_all_shards};
 use crate::{
     context::Context,
     target::{Target, TargetError, TargetResult},
 };
 
+/// How long a batch waits for the previous one.
 const MAX_DELAY: Duration = Duration::from_millis(10);
+/// While this many batches are in flight, a batch waits up to `MAX_SLOT_DELAY` longer. Batches
+/// therefore grow with the latency, and a busier cluster sends fewer messages per search.
+const BATCH_SLOT_COUNT: usize = 2;
+const MAX_SLOT_DELAY: Duration = Duration::from_millis(100);
 const MAX_FOLLOWER_COUNT: usize = 31;
 /// Bounds the searches in flight times their nodes. Without it, overload fills the network's queues
 /// until heartbeats fail, and no request completes from which admission could detect the overload.
@@ -45,6 +50,7 @@ pub(crate) struct SearchCoalescer(Mutex<BTreeMap<(CollectionId, MapVersion), Wea
 /// Exists while a target has searches in flight.
 struct Queue {
     fan_out_permits: Semaphore,
+    batch_slots: Semaphore,
     part_permits: Semaphore,
     /// Closed once the newest batch has started.
     open_batch: Mutex<Option<mpsc::Sender<Follower>>>,
@@ -56,6 +62,7 @@ impl SearchCoalescer {
         queues.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             let queue = Arc::new(Queue {
                 fan_out_permits: Semaphore::new(1),
+                batch_slots: Semaphore::new(BATCH_SLOT_COUNT),
                 part_permits: Semaphore::new(MAX_PENDING_PART_COUNT),
                 open_batch: Mutex::default(),
             });
@@ -109,8 +116,11 @@ async fn run_in_batch(
     };
     if let Some((first, mut followers)) = new_batch {
         let _permit = timeout(MAX_DELAY, queue.fan_out_permits.acquire()).await;
+        let _slot = timeout(MAX_SLOT_DELAY, queue.batch_slots.acquire()).await;
         // Permits for a full batch, so that the batch can grow while it waits.
-        let node_count = estimate_cover_node_count(context, target);
+        let node_count = context
+            .read_router
+            .estimate_node_count(&target.collection.config);
         let count_parts =
             |search_count: usize| (search_count * node_count).min(MAX_PENDING_PART_COUNT / 2);
         let permits = queue
@@ -135,15 +145,9 @@ async fn run_in_batch(
     outcome.await.ok()
 }
 
-fn estimate_cover_node_count(context: &Context, target: &Target) -> usize {
-    let config = &target.collection.config;
-    let node_count = context.cluster.load_map().nodes.len();
-    (node_count / config.replication_factor as usize).min(config.shard_count as usize)
-}
-
 fn is_coalescible(context: &Context, target: &Target, request: &SearchRequest) -> bool {
     let config = &target.collection.config;
-    estimate_cover_node_count(context, target) >= WIDE_READ_NODE_COUNT
+    context.read_router.estimate_node_count(config) >= WIDE_READ_NODE_COUNT
         && request.limit <= MAX_LIMIT
         && matches!(
             request.effort,

@@ -24,9 +24,6 @@ use crate::{
     target::{Target, TargetError, TargetResult},
 };
 
-/// From this many nodes per read, messages and the slowest node matter more than scan time.
-pub(super) const WIDE_READ_NODE_COUNT: usize = 8;
-
 pub(crate) async fn read_all_shards<O: ReadOperation>(
     context: &Context,
     target: &Target,
@@ -273,14 +270,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
             response.map_err(|error| ReadRefusal::Node(ReplicaFailure::Rpc(error)))??
         };
         if self.operation.is_hedged() {
-            let latency = start_time.elapsed();
-            // A read of many nodes nearly always includes a slow one, unless it avoids them.
-            if assignment.shard_ids.len() * WIDE_READ_NODE_COUNT
-                <= self.target.collection.shards.len()
-            {
-                read_router.penalize_outlier(assignment.node_id, latency);
-            }
-            read_router.record_latency(latency);
+            read_router.record_latency(assignment.node_id, start_time.elapsed());
         }
         Ok(output)
     }

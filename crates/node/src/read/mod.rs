@@ -6,6 +6,7 @@ mod groups;
 mod operations;
 mod prefetch;
 mod queries;
+mod replica_weights;
 mod requests;
 mod router;
 mod search;
