@@ -9,6 +9,7 @@
 
 mod cluster;
 mod controller;
+mod descriptions;
 mod discovery;
 mod distribution;
 mod identity;

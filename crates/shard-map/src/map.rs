@@ -182,15 +182,6 @@ impl ShardMap {
             && members.all(|member| member.replica_id != replica_id)
     }
 
-    /// Whether this map is newer than the one that created `transfer_id` and no longer contains it.
-    pub fn is_transfer_retired(&self, transfer_id: TransferId) -> bool {
-        transfer_id.0 <= self.last_ids.transfer
-            && !self.queued_transfers.contains_key(&transfer_id)
-            && self
-                .iter_transfers()
-                .all(|transfer| transfer.id != transfer_id)
-    }
-
     /// Whether `node_id` was a member and has been removed or replaced.
     pub fn is_node_removed(&self, node_id: NodeId) -> bool {
         node_id.0 <= self.last_ids.node && !self.nodes.contains_key(&node_id)

@@ -76,13 +76,13 @@ fn a_transfer_is_decided_once_and_then_retired() {
     };
     fixture.advance_transfer(&transfer, abort).unwrap_err();
     assert!(!fixture.map.is_replica_retired(removed_id));
-    assert!(!fixture.map.is_transfer_retired(transfer.id));
+    assert_eq!(fixture.map.iter_transfers().count(), 1);
 
     fixture
         .advance_transfer(&transfer, TransferEvent::Retire)
         .unwrap();
     assert!(fixture.map.is_replica_retired(removed_id));
-    assert!(fixture.map.is_transfer_retired(transfer.id));
+    assert_eq!(fixture.map.iter_transfers().count(), 0);
     assert!(!fixture.map.is_replica_retired(ReplicaId(1000)));
     let late_result = fixture.advance_transfer(&transfer, TransferEvent::Complete);
     assert!(matches!(late_result, Err(Error::NotFound(_))));

@@ -1,0 +1,131 @@
+//! Selects the source and the target node of a transfer.
+
+use std::{collections::BTreeMap, num::NonZeroUsize, time::Duration};
+
+use itertools::Itertools;
+use liveshard_model::NodeId;
+
+use super::Scheduler;
+use crate::{NodeState, Shard, planner::transfers::list_new_node_ids};
+
+/// A shard waits this long for its best target to become reachable, because a node that has just
+/// joined is in the map before it accepts connections.
+const TARGET_CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// After this many consecutive failures on its best target, a shard accepts a worse one.
+const MAX_TARGET_FAILURE_COUNT: u32 = 3;
+
+impl Scheduler<'_> {
+    /// Among equally loaded replicas, the preferred leader is the last choice.
+    pub(super) fn select_source(&self, shard: &Shard) -> Option<NodeId> {
+        (shard.replicas.iter().rev().map(|replica| replica.node_id))
+            .filter(|&node_id| self.planner.is_reachable(node_id))
+            .min_by_key(|&node_id| self.get_load(node_id).outgoing_count)
+    }
+
+    /// The best targets share a rack with the fewest replicas of the shard and then hold the
+    /// fewest replicas. While they are all busy the shard waits, because its placement outlasts
+    /// the delay.
+    pub(super) fn select_target(
+        &self,
+        shard: &Shard,
+        removed_node_id: Option<NodeId>,
+    ) -> Option<NodeId> {
+        let planner = self.planner;
+        let get_failure_count = |node_id| {
+            let failure_counts = &planner.observations.backoff_failure_counts;
+            failure_counts
+                .get(&(shard.key, node_id))
+                .copied()
+                .unwrap_or(0)
+        };
+        let best_rack_targets = (self.iter_candidates(shard))
+            .filter(|&id| self.has_disk_space(shard, id))
+            .filter(|&id| get_failure_count(id) < MAX_TARGET_FAILURE_COUNT)
+            .min_set_by_key(|&id| self.count_rack_replicas(shard, id, removed_node_id));
+        if removed_node_id.is_some_and(|id| {
+            planner.has_state(id, NodeState::Draining) && planner.is_reachable(id)
+        }) && let Some(target_id) = self.select_aligned_target(shard, &best_rack_targets)
+            && get_failure_count(target_id) == 0
+        {
+            return Some(target_id);
+        }
+        let best_targets = (best_rack_targets.into_iter())
+            .filter(|&id| !planner.is_unreachable_for(id, TARGET_CONNECT_TIMEOUT))
+            .min_set_by_key(|&id| self.get_load(id).replica_count);
+        (best_targets.into_iter())
+            .filter(|&id| planner.is_reachable(id) && get_failure_count(id) == 0)
+            .min_by_key(|&id| self.get_load(id).incoming_count)
+    }
+
+    /// Returns the new node that shares the most shards with the replicas of `shard` and has less
+    /// than its share of the drained replicas. This keeps replica sets aligned when nodes are
+    /// replaced. See `journal/rebalancing.md`.
+    fn select_aligned_target(&self, shard: &Shard, candidate_ids: &[NodeId]) -> Option<NodeId> {
+        #[derive(Default)]
+        struct Counts {
+            replica_count: usize,
+            shared_count: usize,
+        }
+
+        let planner = self.planner;
+        let mut new_nodes: BTreeMap<_, _> = (candidate_ids.iter())
+            .filter(|&&id| planner.map.nodes[&id].is_fill_pending && planner.is_reachable(id))
+            .map(|&id| (id, Counts::default()))
+            .collect();
+        let new_count = NonZeroUsize::new(new_nodes.len())?;
+        let mut drained_count = 0;
+        for other in &planner.map.collections[&shard.key.collection_id].shards {
+            let node_ids = match self.running_requests.get(&other.key) {
+                Some(request) => list_new_node_ids(other, request),
+                None => other.list_node_ids(),
+            };
+            for node_id in &node_ids {
+                if let Some(counts) = new_nodes.get_mut(node_id) {
+                    counts.replica_count += 1;
+                    counts.shared_count += node_ids
+                        .iter()
+                        .filter_map(|&id| shard.find_replica(id))
+                        .count();
+                    drained_count += 1;
+                } else if planner.has_state(*node_id, NodeState::Draining) {
+                    drained_count += 1;
+                }
+            }
+        }
+        (new_nodes.into_iter())
+            .filter(|(_, counts)| {
+                counts.shared_count > 0 && counts.replica_count < drained_count / new_count
+            })
+            .max_by_key(|(_, counts)| counts.shared_count)
+            .map(|(node_id, _)| node_id)
+    }
+
+    pub(super) fn iter_candidates(&self, shard: &Shard) -> impl Iterator<Item = NodeId> {
+        (self.planner.map.nodes.values())
+            .filter(|node| node.state == NodeState::Active)
+            .map(|node| node.id)
+            .filter(|&id| shard.find_replica(id).is_none() && !self.planner.is_lost(id))
+    }
+
+    /// Counts the surviving replicas of `shard` in the rack of `node_id`.
+    pub(super) fn count_rack_replicas(
+        &self,
+        shard: &Shard,
+        node_id: NodeId,
+        removed_node_id: Option<NodeId>,
+    ) -> usize {
+        let get_rack = |id| {
+            self.planner
+                .map
+                .nodes
+                .get(&id)
+                .map(|node| &node.location.rack)
+        };
+        let rack = get_rack(node_id);
+        (shard.replicas.iter().map(|replica| replica.node_id))
+            .filter(|&id| Some(id) != removed_node_id && get_rack(id) == rack)
+            .filter(|&id| !self.planner.requires_rebuild(id))
+            .count()
+    }
+}
