@@ -18,10 +18,11 @@ from typing import Any
 Report = dict[str, Any]
 
 RELEASE_DIRECTORY = Path(__file__).resolve().parent.parent / "target" / "release"
-# The load is 60% of the capacity of the nodes that survive: by default, five of six.
+# The load is 60% of the capacity of the nodes that survive. One failed node of six leaves about
+# 70% of the capacity, because two replicas then serve the searches of three.
 COMMON_ARGUMENTS = (
     "--nodes=6 --shards=6 --points=300000 --dimension=1536 --queries=1000 --cpus-per-node=1 "
-    "--disk-mib-per-second=20 --search-rate=1000 --load-percent=50 --request-timeout=1s "
+    "--disk-mib-per-second=20 --search-rate=1000 --load-percent=42 --request-timeout=1s "
     "--steady-duration=20s --rebuild-delay=20s --recovered-duration=10s --rebuild-timeout=10m "
     "--work-directory=/dev/shm"
 )
@@ -41,7 +42,7 @@ SCENARIOS = {
     "kill-2gb": LARGE_SHARDS,
     "kill-capped": MEMORY_CAP,
     "kill-fast-disk": "--disk-mib-per-second=200",
-    "kill-full-load": "--load-percent=75",
+    "kill-full-load": "--load-percent=70",
     "pause": "--fault=pause",
     "pause-capped": f"--fault=pause {MEMORY_CAP}",
     "drop-packets": "--fault=drop-packets",

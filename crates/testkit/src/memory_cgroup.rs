@@ -1,14 +1,19 @@
 //! Limits the memory of a process, including its page cache. Requires root.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 
 use crate::cleanup::CleanupCommand;
+
+/// Version 1 refuses a limit as soon as one pass of reclaim frees no page.
+const MAX_ATTEMPT_COUNT: usize = 50;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The names that differ between the two versions of the cgroup interface.
 struct Interface {
@@ -81,7 +86,14 @@ impl MemoryCgroup {
 
     fn write_limit(&self, value: &str) -> Result<()> {
         let path = self.directory.join(self.interface.limit_file_name);
-        fs::write(&path, value)
-            .with_context(|| format!("cannot write {value} to {}", path.display()))
+        let mut result = Ok(());
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            result = fs::write(&path, value);
+            if !matches!(&result, Err(error) if error.kind() == ErrorKind::ResourceBusy) {
+                break;
+            }
+            std::thread::sleep(RETRY_DELAY);
+        }
+        result.with_context(|| format!("cannot write {value} to {}", path.display()))
     }
 }
