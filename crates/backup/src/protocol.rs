@@ -37,7 +37,7 @@ struct ReadRange {
 
 impl Rpc for ReadRange {
     const NAME: &'static str = "snapshot.read_range";
-    const CLASS: TrafficClass = TrafficClass::Bulk;
+    const CLASS: TrafficClass = TrafficClass::Transfer;
     type Response = Result<Bytes>;
 }
 

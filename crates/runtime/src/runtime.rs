@@ -14,8 +14,10 @@ pub enum Executor {
     Foreground,
     /// One dedicated thread, so that heartbeats never queue behind other tasks.
     Control,
-    /// Low-priority threads for transfers and file maintenance.
+    /// Low-priority threads for file maintenance and snapshots.
     Bulk,
+    /// Threads that copy chunks between nodes, in little more than the idle CPU time.
+    Transfer,
 }
 
 /// The threads that run CPU-bound closures.

@@ -192,6 +192,12 @@ async fn only_background_threads_have_low_priority() {
             .await,
         low
     );
+    assert_eq!(
+        runtime
+            .spawn_task_on(Executor::Transfer, async move { get_nice_value() })
+            .await,
+        19
+    );
 }
 
 #[tokio::test]

@@ -37,7 +37,7 @@ pub fn stream_chunks(
     let reads = (first_index..file.get_chunk_count()).map(move |chunk_index| {
         let (source, file) = (source.clone(), file.clone());
         let read = async move { source.read_chunk(&file, chunk_index).await };
-        runtime.spawn_task_on(Executor::Bulk, read)
+        runtime.spawn_task_on(Executor::Transfer, read)
     });
     stream::iter(reads).buffered(PIPELINE_DEPTH)
 }

@@ -14,6 +14,8 @@ pub enum TrafficClass {
     Replication,
     Query,
     Bulk,
+    /// Chunks of files.
+    Transfer,
 }
 
 impl TrafficClass {
@@ -21,7 +23,7 @@ impl TrafficClass {
     pub(crate) fn get_buffer_bytes(self) -> usize {
         match self {
             Self::Control => 256,
-            Self::Replication | Self::Query | Self::Bulk => 64 << 10,
+            Self::Replication | Self::Query | Self::Bulk | Self::Transfer => 64 << 10,
         }
     }
 
@@ -30,6 +32,7 @@ impl TrafficClass {
             Self::Control => Executor::Control,
             Self::Replication | Self::Query => Executor::Foreground,
             Self::Bulk => Executor::Bulk,
+            Self::Transfer => Executor::Transfer,
         }
     }
 }

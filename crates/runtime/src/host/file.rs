@@ -7,7 +7,6 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::Path,
     sync::Arc,
-    time::Instant,
 };
 
 use async_trait::async_trait;
@@ -49,25 +48,29 @@ pub(super) struct IoContext {
     commit_pool: ThreadPool,
     /// Bulk reads from the page cache.
     copy_pool: ThreadPool,
+    /// The same for [`BulkClass::Transfer`].
+    transfer_copy_pool: ThreadPool,
     bulk_scheduler: BulkScheduler,
 }
 
 impl IoContext {
     pub fn new(core_count: usize) -> io::Result<Self> {
+        let read_thread_count = (2 * core_count).clamp(16, 128);
         Ok(Self {
             general_pool: ThreadPool::new(
                 "io-general",
                 core_count.clamp(8, 16),
                 ThreadPriority::Responsive,
             )?,
-            read_pool: ThreadPool::new(
-                "io-read",
-                (2 * core_count).clamp(16, 128),
-                ThreadPriority::Responsive,
-            )?,
+            read_pool: ThreadPool::new("io-read", read_thread_count, ThreadPriority::Responsive)?,
             commit_pool: ThreadPool::new("io-commit", 1, ThreadPriority::Responsive)?,
             copy_pool: ThreadPool::new("io-copy", core_count.div_ceil(4), ThreadPriority::Low)?,
-            bulk_scheduler: BulkScheduler::new()?,
+            transfer_copy_pool: ThreadPool::new(
+                "io-transfer",
+                core_count.div_ceil(4),
+                ThreadPriority::Lowest,
+            )?,
+            bulk_scheduler: BulkScheduler::new(core_count, read_thread_count)?,
         })
     }
 }
@@ -133,11 +136,12 @@ impl HostFile {
         let range = offset..offset + length as u64;
         let read = match self.options.priority {
             // The pacer would charge the read to the disk, and mistake its speed for the disk's.
-            IoPriority::Bulk(_) if !self.options.is_direct && self.is_cached(range).await? => {
-                self.context
-                    .copy_pool
-                    .run_job(|| read.read_blocks())
-                    .await?
+            IoPriority::Bulk(class) if !self.options.is_direct && self.is_cached(range).await? => {
+                let pool = match class {
+                    BulkClass::Transfer => &self.context.transfer_copy_pool,
+                    _ => &self.context.copy_pool,
+                };
+                pool.run_job(|| read.read_blocks()).await?
             }
             IoPriority::Bulk(class) => {
                 let operation = if self.options.is_direct {
@@ -187,12 +191,9 @@ impl HostFile {
     ) -> T {
         let (context, file) = (self.context.clone(), self.get_file().clone());
         pool.run_job(move || {
-            let start_time = Instant::now();
-            let result = action(&file);
             context
                 .bulk_scheduler
-                .record_foreground(operation, start_time);
-            result
+                .run_foreground(operation, || action(&file))
         })
         .await
     }

@@ -1,6 +1,7 @@
 //! The executors, thread pools, clock and random generator of a real process.
 
 use std::{
+    future::poll_fn,
     io,
     panic::AssertUnwindSafe,
     sync::Arc,
@@ -13,7 +14,7 @@ use tokio::{runtime::Handle, task::AbortHandle};
 
 use super::{
     shared_memory::SharedMemory,
-    thread_pool::{ThreadPool, ThreadPriority},
+    thread_pool::{ThreadPool, ThreadPriority, run_and_yield},
 };
 use crate::{Executor, Platform, Pool, VolatileFile, task::Job};
 
@@ -21,6 +22,7 @@ pub(super) struct HostPlatform {
     foreground_executor: Handle,
     control_executor: Handle,
     bulk_executor: Handle,
+    transfer_executor: Handle,
     owned_executors: Vec<tokio::runtime::Runtime>,
     query_pool: ThreadPool,
     background_pool: ThreadPool,
@@ -44,11 +46,13 @@ impl HostPlatform {
         let background_pool = ThreadPool::new("background", core_count, ThreadPriority::Low)?;
         let control = build_executor("control", 1, ThreadPriority::Responsive)?;
         let bulk = build_executor("bulk", core_count.div_ceil(4), ThreadPriority::Low)?;
+        let transfer = build_executor("transfer", core_count.div_ceil(4), ThreadPriority::Lowest)?;
         Ok(Self {
             foreground_executor: Handle::current(),
             control_executor: control.handle().clone(),
             bulk_executor: bulk.handle().clone(),
-            owned_executors: vec![control, bulk],
+            transfer_executor: transfer.handle().clone(),
+            owned_executors: vec![control, bulk, transfer],
             query_pool,
             background_pool,
             core_count,
@@ -70,11 +74,16 @@ fn build_executor(
 }
 
 impl Platform for HostPlatform {
-    fn spawn_future(&self, executor: Executor, future: BoxFuture<'static, ()>) -> AbortHandle {
+    fn spawn_future(&self, executor: Executor, mut future: BoxFuture<'static, ()>) -> AbortHandle {
         let executor = match executor {
             Executor::Foreground => &self.foreground_executor,
             Executor::Control => &self.control_executor,
             Executor::Bulk => &self.bulk_executor,
+            Executor::Transfer => {
+                future =
+                    poll_fn(move |context| run_and_yield(|| future.poll_unpin(context))).boxed();
+                &self.transfer_executor
+            }
         };
         let future = AssertUnwindSafe(future)
             .catch_unwind()

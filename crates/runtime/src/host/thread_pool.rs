@@ -4,10 +4,12 @@
 //! priority of its creator, and an unprivileged process cannot raise it again.
 
 use std::{
+    cell::Cell,
     collections::VecDeque,
     io,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use parking_lot::{Condvar, Mutex};
@@ -17,6 +19,12 @@ use crate::task::{Job, run_job};
 /// Gives a thread about a tenth of a contended core, so that it slows down but never starves.
 const LOW_PRIORITY_NICE_INCREMENT: i32 = 10;
 
+/// Gives a thread 1.5% of a contended core.
+const MAX_NICE: i32 = 19;
+
+/// A thread of [`ThreadPriority::Lowest`] yields after this much work.
+const YIELD_INTERVAL: Duration = Duration::from_micros(300);
+
 /// Since Linux 6.12, a waking thread can preempt one that has a longer time slice; earlier kernels
 /// ignore the slices. A slice does not change a thread's CPU share. See `journal/rebuild-latency.md`.
 #[derive(Clone, Copy)]
@@ -25,8 +33,10 @@ pub(super) enum ThreadPriority {
     Responsive,
     /// Yields to the foreground executor, which has the kernel's default slice of at most 3 ms.
     Compute,
-    /// Yields to all other threads, and preempts none.
+    /// Yields to the threads above, and preempts none.
     Low,
+    /// Uses little more than idle time. Its work must be short steps, in [`run_and_yield`].
+    Lowest,
 }
 
 impl ThreadPriority {
@@ -41,13 +51,14 @@ impl ThreadPriority {
             Self::Responsive => (libc::SCHED_OTHER, 0, 300),
             Self::Compute => (libc::SCHED_OTHER, 0, 3_500),
             Self::Low => (libc::SCHED_BATCH, LOW_PRIORITY_NICE_INCREMENT, 4_000),
+            Self::Lowest => (libc::SCHED_BATCH, MAX_NICE, 400),
         };
         let attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: policy as u32,
             sched_flags: 0,
             // On Linux, the nice value belongs to the thread.
-            sched_nice: rustix::process::getpriority_process(None)? + nice_increment,
+            sched_nice: MAX_NICE.min(rustix::process::getpriority_process(None)? + nice_increment),
             sched_priority: 0,
             sched_runtime: 1_000 * slice_us,
             sched_deadline: 0,
@@ -59,6 +70,20 @@ impl ThreadPriority {
             _ => Err(io::Error::last_os_error()),
         }
     }
+}
+
+/// Runs `step`, and then yields the CPU if [`YIELD_INTERVAL`] is used up. The kernel would end the
+/// time slice only at its next tick, and a search would wait for up to 4 ms.
+pub(super) fn run_and_yield<T>(step: impl FnOnce() -> T) -> T {
+    thread_local!(static RUN_TIME: Cell<Duration> = Cell::default());
+    let start_time = Instant::now();
+    let output = step();
+    RUN_TIME.set(RUN_TIME.get() + start_time.elapsed());
+    if RUN_TIME.get() >= YIELD_INTERVAL {
+        RUN_TIME.set(Duration::ZERO);
+        std::thread::yield_now();
+    }
+    output
 }
 
 /// Starts a detached thread. A panic in it aborts the process.
@@ -95,7 +120,10 @@ impl ThreadPool {
             spawn_thread(name, move || {
                 priority.apply_to_current_thread();
                 while let Some(job) = shared.wait_for_job() {
-                    job();
+                    match priority {
+                        ThreadPriority::Lowest => run_and_yield(job),
+                        _ => job(),
+                    }
                 }
             })?;
         }

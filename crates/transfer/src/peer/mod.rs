@@ -80,7 +80,7 @@ struct ReadChunk {
 
 impl Rpc for ReadChunk {
     const NAME: &'static str = "transfer.read_chunk";
-    const CLASS: TrafficClass = TrafficClass::Bulk;
+    const CLASS: TrafficClass = TrafficClass::Transfer;
     type Response = Result<Bytes>;
 }
 

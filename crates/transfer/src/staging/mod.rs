@@ -118,7 +118,7 @@ impl Staging {
 
         let tasks = missing_files.into_iter().map(|file| {
             let staging = self.clone().stage_file(source.clone(), file);
-            self.runtime.spawn_task_on(Executor::Bulk, staging)
+            self.runtime.spawn_task_on(Executor::Transfer, staging)
         });
         let results = stream::iter(tasks).buffer_unordered(PARALLEL_FILE_COUNT);
         results.try_collect::<()>().await?;

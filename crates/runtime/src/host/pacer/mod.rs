@@ -24,9 +24,16 @@ use self::{rate_controller::RateController, request_sizer::RequestSizer};
 /// After this time without foreground I/O, bulk I/O runs at full speed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The target duration of a bulk request, with and without foreground I/O.
-const BUSY_REQUEST_SECONDS: f64 = 0.001;
+/// The target duration of a bulk request, if most foreground requests are reads. A search has
+/// several rounds of reads, and each waits for one bulk request.
+const READ_REQUEST_SECONDS: f64 = 0.001;
+/// The same if most are commits. Fewer requests cost less CPU time.
+const COMMIT_REQUEST_SECONDS: f64 = 0.0025;
+/// The same without foreground I/O.
 const IDLE_REQUEST_SECONDS: f64 = 0.02;
+
+/// The weight of one foreground request in the choice between the first two durations.
+const FOREGROUND_REQUEST_WEIGHT: f64 = 0.01;
 
 /// A request holds at most this much time at the current rate, so that a low rate is also smooth.
 const MAX_BURST_SECONDS: f64 = 0.004;
@@ -54,6 +61,7 @@ pub(super) struct Pacer {
     controller: RateController,
     foreground_active_until: Instant,
     next_request_time: Instant,
+    busy_request_seconds: f64,
 }
 
 impl Pacer {
@@ -63,11 +71,21 @@ impl Pacer {
             controller: RateController::new(now),
             foreground_active_until: now,
             next_request_time: now,
+            busy_request_seconds: READ_REQUEST_SECONDS,
         }
     }
 
     pub fn record_foreground(&mut self, operation: ForegroundOperation, interval: Range<Instant>) {
         self.foreground_active_until = interval.end + IDLE_TIMEOUT;
+        let request_seconds = match operation {
+            ForegroundOperation::Read => READ_REQUEST_SECONDS,
+            ForegroundOperation::Commit => COMMIT_REQUEST_SECONDS,
+        };
+        update_geometric_mean(
+            &mut self.busy_request_seconds,
+            request_seconds,
+            FOREGROUND_REQUEST_WEIGHT,
+        );
         self.controller.record_foreground(operation, interval);
     }
 
@@ -76,12 +94,17 @@ impl Pacer {
         if now < self.foreground_active_until {
             let burst_seconds = sizer.get_request_seconds(MAX_BURST_SECONDS);
             sizer.choose_bytes(
-                BUSY_REQUEST_SECONDS,
+                self.busy_request_seconds,
                 self.controller.get_bytes_per_second() * burst_seconds,
             )
         } else {
             sizer.choose_bytes(IDLE_REQUEST_SECONDS, f64::INFINITY)
         }
+    }
+
+    /// Records that the pause after a bulk request exceeded the delay from `record_bulk`.
+    pub fn record_extra_delay(&mut self, delay: Duration) {
+        self.controller.record_extra_delay(delay);
     }
 
     /// Records a completed bulk request, and returns the delay before the next one.
@@ -106,7 +129,7 @@ impl Pacer {
             byte_count,
             interval,
             delay,
-            sizer.get_request_seconds(BUSY_REQUEST_SECONDS),
+            sizer.get_request_seconds(self.busy_request_seconds),
         );
         delay
     }

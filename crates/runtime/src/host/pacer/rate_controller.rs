@@ -127,6 +127,10 @@ impl RateController {
         self.bulk.request_seconds = self.bulk.request_seconds.max(request_seconds);
     }
 
+    pub fn record_extra_delay(&mut self, delay: Duration) {
+        self.bulk.delay_time += delay;
+    }
+
     /// Windows advance by start times, so that all requests of one stall fall into the same window.
     fn advance_window(&mut self, start_time: Instant) {
         if start_time >= self.window_start_time + WINDOW {

@@ -4,11 +4,23 @@
 //! thread preempts computations and does its own timing, so CPU load distorts few of the latencies
 //! that the [`Pacer`] sees.
 
-use std::{collections::VecDeque, io, ops::Range, sync::Arc, time::Instant};
+mod cpu_limit;
+mod foreground_requests;
+
+use std::{
+    collections::VecDeque,
+    io,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::channel::oneshot;
 use parking_lot::{Condvar, Mutex};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::{Handle, RuntimeMetrics};
 
+use self::{cpu_limit::CpuLimit, foreground_requests::ForegroundRequests};
 use super::{
     pacer::{BulkOperation, ForegroundOperation, Pacer},
     thread_pool::{ThreadPriority, spawn_thread},
@@ -18,12 +30,21 @@ use crate::BulkClass;
 /// The requests of each [`BulkClass`] in one round.
 const CLASS_WEIGHTS: [u32; 5] = [8, 4, 2, 1, 1];
 
+/// The classes that [`CpuLimit`] applies to. Writes and free space depend on the others.
+const CPU_LIMITED_CLASSES: [usize; 2] = [BulkClass::Transfer as usize, BulkClass::Scrub as usize];
+
+/// A request waits for foreground requests for at most this multiple of the previous request's
+/// duration, so bulk I/O keeps a share of a saturated disk.
+const MAX_WAIT_FACTOR: u32 = 4;
+
 pub(super) struct BulkScheduler(Arc<Shared>);
 
 struct Shared {
     pacer: Mutex<Pacer>,
     queue: Mutex<Queue<Box<dyn Job>>>,
     queue_changed: Condvar,
+    foreground_requests: ForegroundRequests,
+    foreground_metrics: RuntimeMetrics,
 }
 
 /// Weighted round robin among classes, and plain round robin within one.
@@ -44,8 +65,9 @@ impl<T> Queue<T> {
     }
 
     /// Returns the next job and the index of its class.
-    fn pop_job(&mut self) -> Option<(usize, T)> {
-        let mut busy_classes = (0..self.jobs.len()).filter(|index| !self.jobs[*index].is_empty());
+    fn pop_job(&mut self, excluded_classes: &[usize]) -> Option<(usize, T)> {
+        let mut busy_classes = (0..self.jobs.len())
+            .filter(|index| !self.jobs[*index].is_empty() && !excluded_classes.contains(index));
         let class_index = busy_classes
             .clone()
             .find(|index| self.remaining_requests[*index] > 0)
@@ -102,24 +124,35 @@ impl<S: Send, F: Fn(&mut S, Range<usize>) -> io::Result<()> + Send> Job for Rang
 }
 
 impl BulkScheduler {
-    pub fn new() -> io::Result<Self> {
+    /// The calling tokio runtime is the foreground executor.
+    pub fn new(core_count: usize, read_thread_count: usize) -> io::Result<Self> {
         let shared = Arc::new(Shared {
             pacer: Mutex::new(Pacer::new(Instant::now())),
             queue: Mutex::new(Queue::new()),
             queue_changed: Condvar::new(),
+            foreground_requests: ForegroundRequests::new(read_thread_count / 2),
+            foreground_metrics: Handle::current().metrics(),
         });
         let thread_shared = shared.clone();
         spawn_thread("io-bulk", move || {
             ThreadPriority::Responsive.apply_to_current_thread();
-            thread_shared.serve_jobs();
+            thread_shared.serve_jobs(CpuLimit::new(core_count, Instant::now()));
         })?;
         Ok(Self(shared))
     }
 
-    /// Records a foreground request that has just completed.
-    pub fn record_foreground(&self, operation: ForegroundOperation, start_time: Instant) {
+    /// Runs a blocking foreground request ahead of bulk requests, and records its latency.
+    pub fn run_foreground<T>(
+        &self,
+        operation: ForegroundOperation,
+        request: impl FnOnce() -> T,
+    ) -> T {
+        let (generation, start_time) = (self.0.foreground_requests.record_start(), Instant::now());
+        let result = request();
         let interval = start_time..Instant::now();
+        self.0.foreground_requests.record_end(generation);
         self.0.pacer.lock().record_foreground(operation, interval);
+        result
     }
 
     /// Calls `process_range` for consecutive block-aligned parts of `0..total_bytes`, and returns
@@ -159,8 +192,9 @@ impl Drop for BulkScheduler {
 }
 
 impl Shared {
-    fn serve_jobs(&self) {
-        while let Some((class_index, mut job)) = self.wait_for_job() {
+    fn serve_jobs(&self, mut cpu_limit: CpuLimit) {
+        let mut total_cpu_time = Duration::ZERO;
+        while let Some((class_index, mut job)) = self.wait_for_job(&cpu_limit) {
             let operation = job.get_operation();
             let max_bytes = self
                 .pacer
@@ -168,13 +202,13 @@ impl Shared {
                 .choose_request_bytes(operation, Instant::now());
             let start_time = Instant::now();
             let result = job.run_request(max_bytes);
-            let interval = start_time..Instant::now();
+            let end_time = Instant::now();
             let delay = result
                 .as_ref()
                 .map(|byte_count| {
                     self.pacer
                         .lock()
-                        .record_bulk(operation, *byte_count, interval)
+                        .record_bulk(operation, *byte_count, start_time..end_time)
                 })
                 .unwrap_or_default();
             if result.is_ok() && job.has_work() {
@@ -182,17 +216,52 @@ impl Shared {
             } else {
                 job.send_result(result.map(drop));
             }
-            std::thread::sleep(delay);
+            let previous_cpu_time = std::mem::replace(&mut total_cpu_time, read_thread_cpu_time());
+            if CPU_LIMITED_CLASSES.contains(&class_index) {
+                cpu_limit.record_request(
+                    total_cpu_time - previous_cpu_time,
+                    self.sum_foreground_busy_time(),
+                    end_time,
+                );
+            }
+            self.pause_after_request(start_time..end_time, delay);
         }
     }
 
-    fn wait_for_job(&self) -> Option<(usize, Box<dyn Job>)> {
-        let mut queue = self.queue.lock();
+    fn pause_after_request(&self, interval: Range<Instant>, min_delay: Duration) {
+        let timeout = MAX_WAIT_FACTOR * (interval.end - interval.start);
+        self.foreground_requests.wait_for_delayed_requests(timeout);
+        let wait_time = interval.end.elapsed();
+        self.pacer
+            .lock()
+            .record_extra_delay(wait_time.saturating_sub(min_delay));
+        std::thread::sleep(min_delay.saturating_sub(wait_time));
+    }
+
+    fn wait_for_job(&self, cpu_limit: &CpuLimit) -> Option<(usize, Box<dyn Job>)> {
+        let (mut queue, limit_end_time) = (self.queue.lock(), cpu_limit.get_next_request_time());
+        while Instant::now() < limit_end_time {
+            if let Some(entry) = queue.pop_job(&CPU_LIMITED_CLASSES) {
+                return Some(entry);
+            }
+            self.queue_changed.wait_until(&mut queue, limit_end_time);
+        }
         self.queue_changed.wait_while(&mut queue, |queue| {
             queue.jobs.iter().all(VecDeque::is_empty) && !queue.is_closed
         });
-        queue.pop_job()
+        queue.pop_job(&[])
     }
+
+    fn sum_foreground_busy_time(&self) -> Duration {
+        let metrics = &self.foreground_metrics;
+        (0..metrics.num_workers())
+            .map(|index| metrics.worker_total_busy_duration(index))
+            .sum()
+    }
+}
+
+fn read_thread_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("CPU time is not negative")
 }
 
 #[cfg(test)]
@@ -205,7 +274,7 @@ mod tests {
         queue.jobs.iter_mut().for_each(|jobs| jobs.push_back(()));
         let mut request_counts = [0; 5];
         for _ in 0..160 {
-            let (class_index, job) = queue.pop_job().unwrap();
+            let (class_index, job) = queue.pop_job(&[]).unwrap();
             request_counts[class_index] += 1;
             queue.jobs[class_index].push_back(job);
         }
