@@ -30,6 +30,9 @@ use crate::{
 /// The limit on client requests that one node coordinates at a time.
 const MAX_CONCURRENT_REQUESTS: usize = 16_384;
 
+/// Half of the 10 s after which `docker stop` sends SIGKILL.
+const SHUTDOWN_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
+
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
     pub peer_listen_address: String,
@@ -118,10 +121,20 @@ impl Node {
         }
     }
 
-    /// Reports the node as not ready and hands over its leaderships. Requests still succeed.
+    /// Reports the node as not ready, checkpoints its replicas and hands over its leaderships.
+    /// Requests still succeed.
     pub async fn prepare_shutdown(&self) {
         self.advance_phase(Phase::Stopping);
         if let Some(context) = self.context.get() {
+            let checkpoints = context.replication.shorten_log();
+            if tokio::time::timeout(SHUTDOWN_CHECKPOINT_TIMEOUT, checkpoints)
+                .await
+                .is_err()
+            {
+                tracing::info!(
+                    "checkpoints are unfinished after {SHUTDOWN_CHECKPOINT_TIMEOUT:?}, so the next start replays the log"
+                );
+            }
             context.replication.hand_over_leaderships().await;
         }
     }

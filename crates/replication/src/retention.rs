@@ -1,8 +1,12 @@
 //! When a group takes a checkpoint, and how much log it keeps behind one.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
-use crate::Group;
+use futures::future::join_all;
+
+use crate::{Group, Replication};
+
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Retention {
     /// The index of the last durable checkpoint.
@@ -14,6 +18,17 @@ pub(crate) struct Retention {
 impl Retention {
     pub fn is_checkpoint_requested(&self) -> bool {
         self.requested_index > self.checkpoint_index
+    }
+}
+
+impl Replication {
+    /// Checkpoints all groups and waits until the WAL has released their purged entries, so that a
+    /// restart has little to read and to replay. Does not return while the disk is stalled or full.
+    pub async fn shorten_log(&self) {
+        join_all(self.list_groups().iter().map(Group::create_checkpoint)).await;
+        while self.0.context.wal.has_unused_files() {
+            tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+        }
     }
 }
 

@@ -182,6 +182,16 @@ impl Wal {
         self.shared.state.lock().space_level
     }
 
+    /// Whether a file holds no retained entry, but has not been released yet.
+    pub fn has_unused_files(&self) -> bool {
+        let state = self.shared.state.lock();
+        state
+            .files
+            .range(..state.find_first_used_file())
+            .next()
+            .is_some()
+    }
+
     /// Returns the size of all log files, including preallocated space.
     pub fn get_total_bytes(&self) -> u64 {
         self.shared
