@@ -2,6 +2,8 @@
 #![allow(clippy::disallowed_methods)]
 
 mod bulk_scheduler;
+mod cpu_limit;
+mod cpu_load;
 mod disk;
 mod file;
 mod network;

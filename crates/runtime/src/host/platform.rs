@@ -5,14 +5,16 @@ use std::{
     io,
     panic::AssertUnwindSafe,
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{runtime::Handle, task::AbortHandle};
 
 use super::{
+    cpu_limit::{CpuLimit, take_thread_cpu_time},
     shared_memory::SharedMemory,
     thread_pool::{ThreadPool, ThreadPriority, run_and_yield},
 };
@@ -23,6 +25,7 @@ pub(super) struct HostPlatform {
     control_executor: Handle,
     bulk_executor: Handle,
     transfer_executor: Handle,
+    transfer_cpu_limit: Arc<Mutex<CpuLimit>>,
     owned_executors: Vec<tokio::runtime::Runtime>,
     query_pool: ThreadPool,
     background_pool: ThreadPool,
@@ -52,6 +55,7 @@ impl HostPlatform {
             control_executor: control.handle().clone(),
             bulk_executor: bulk.handle().clone(),
             transfer_executor: transfer.handle().clone(),
+            transfer_cpu_limit: Arc::new(Mutex::new(CpuLimit::new(core_count)?)),
             owned_executors: vec![control, bulk, transfer],
             query_pool,
             background_pool,
@@ -73,6 +77,28 @@ fn build_executor(
         .build()
 }
 
+/// The executor's threads sleep while they are over `limit`, which also slows its sockets.
+fn limit_cpu_time(
+    mut future: BoxFuture<'static, ()>,
+    limit: Arc<Mutex<CpuLimit>>,
+) -> BoxFuture<'static, ()> {
+    /// Short enough for the timeout of a handshake. The rest is slept after later steps.
+    const MAX_SLEEP: Duration = Duration::from_millis(50);
+    let release_cpu = move || {
+        let mut limit = limit.lock();
+        limit.charge_cpu_time(take_thread_cpu_time());
+        let delay = limit
+            .get_resume_time()
+            .checked_duration_since(Instant::now());
+        drop(limit);
+        match delay {
+            Some(delay) => std::thread::sleep(delay.min(MAX_SLEEP)),
+            None => std::thread::yield_now(),
+        }
+    };
+    poll_fn(move |context| run_and_yield(|| future.poll_unpin(context), &release_cpu)).boxed()
+}
+
 impl Platform for HostPlatform {
     fn spawn_future(&self, executor: Executor, mut future: BoxFuture<'static, ()>) -> AbortHandle {
         let executor = match executor {
@@ -80,8 +106,7 @@ impl Platform for HostPlatform {
             Executor::Control => &self.control_executor,
             Executor::Bulk => &self.bulk_executor,
             Executor::Transfer => {
-                future =
-                    poll_fn(move |context| run_and_yield(|| future.poll_unpin(context))).boxed();
+                future = limit_cpu_time(future, self.transfer_cpu_limit.clone());
                 &self.transfer_executor
             }
         };

@@ -72,16 +72,16 @@ impl ThreadPriority {
     }
 }
 
-/// Runs `step`, and then yields the CPU if [`YIELD_INTERVAL`] is used up. The kernel would end the
-/// time slice only at its next tick, and a search would wait for up to 4 ms.
-pub(super) fn run_and_yield<T>(step: impl FnOnce() -> T) -> T {
+/// Runs `step`, and then calls `release_cpu` if [`YIELD_INTERVAL`] is used up. The kernel would end
+/// the time slice only at its next tick, and a search would wait for up to 4 ms.
+pub(super) fn run_and_yield<T>(step: impl FnOnce() -> T, release_cpu: impl FnOnce()) -> T {
     thread_local!(static RUN_TIME: Cell<Duration> = Cell::default());
     let start_time = Instant::now();
     let output = step();
     RUN_TIME.set(RUN_TIME.get() + start_time.elapsed());
     if RUN_TIME.get() >= YIELD_INTERVAL {
         RUN_TIME.set(Duration::ZERO);
-        std::thread::yield_now();
+        release_cpu();
     }
     output
 }
@@ -121,7 +121,7 @@ impl ThreadPool {
                 priority.apply_to_current_thread();
                 while let Some(job) = shared.wait_for_job() {
                     match priority {
-                        ThreadPriority::Lowest => run_and_yield(job),
+                        ThreadPriority::Lowest => run_and_yield(job, std::thread::yield_now),
                         _ => job(),
                     }
                 }

@@ -4,7 +4,6 @@
 //! thread preempts computations and does its own timing, so CPU load distorts few of the latencies
 //! that the [`Pacer`] sees.
 
-mod cpu_limit;
 mod foreground_requests;
 
 use std::{
@@ -17,11 +16,10 @@ use std::{
 
 use futures::channel::oneshot;
 use parking_lot::{Condvar, Mutex};
-use rustix::time::{ClockId, clock_gettime};
-use tokio::runtime::{Handle, RuntimeMetrics};
 
-use self::{cpu_limit::CpuLimit, foreground_requests::ForegroundRequests};
+use self::foreground_requests::ForegroundRequests;
 use super::{
+    cpu_limit::{CpuLimit, take_thread_cpu_time},
     pacer::{BulkOperation, ForegroundOperation, Pacer},
     thread_pool::{ThreadPriority, spawn_thread},
 };
@@ -44,7 +42,6 @@ struct Shared {
     queue: Mutex<Queue<Box<dyn Job>>>,
     queue_changed: Condvar,
     foreground_requests: ForegroundRequests,
-    foreground_metrics: RuntimeMetrics,
 }
 
 /// Weighted round robin among classes, and plain round robin within one.
@@ -131,12 +128,11 @@ impl BulkScheduler {
             queue: Mutex::new(Queue::new()),
             queue_changed: Condvar::new(),
             foreground_requests: ForegroundRequests::new(read_thread_count / 2),
-            foreground_metrics: Handle::current().metrics(),
         });
-        let thread_shared = shared.clone();
+        let (thread_shared, cpu_limit) = (shared.clone(), CpuLimit::new(core_count)?);
         spawn_thread("io-bulk", move || {
             ThreadPriority::Responsive.apply_to_current_thread();
-            thread_shared.serve_jobs(CpuLimit::new(core_count, Instant::now()));
+            thread_shared.serve_jobs(cpu_limit);
         })?;
         Ok(Self(shared))
     }
@@ -193,7 +189,6 @@ impl Drop for BulkScheduler {
 
 impl Shared {
     fn serve_jobs(&self, mut cpu_limit: CpuLimit) {
-        let mut total_cpu_time = Duration::ZERO;
         while let Some((class_index, mut job)) = self.wait_for_job(&cpu_limit) {
             let operation = job.get_operation();
             let max_bytes = self
@@ -216,13 +211,9 @@ impl Shared {
             } else {
                 job.send_result(result.map(drop));
             }
-            let previous_cpu_time = std::mem::replace(&mut total_cpu_time, read_thread_cpu_time());
+            let cpu_time = take_thread_cpu_time();
             if CPU_LIMITED_CLASSES.contains(&class_index) {
-                cpu_limit.record_request(
-                    total_cpu_time - previous_cpu_time,
-                    self.sum_foreground_busy_time(),
-                    end_time,
-                );
+                cpu_limit.charge_cpu_time(cpu_time);
             }
             self.pause_after_request(start_time..end_time, delay);
         }
@@ -239,7 +230,7 @@ impl Shared {
     }
 
     fn wait_for_job(&self, cpu_limit: &CpuLimit) -> Option<(usize, Box<dyn Job>)> {
-        let (mut queue, limit_end_time) = (self.queue.lock(), cpu_limit.get_next_request_time());
+        let (mut queue, limit_end_time) = (self.queue.lock(), cpu_limit.get_resume_time());
         while Instant::now() < limit_end_time {
             if let Some(entry) = queue.pop_job(&CPU_LIMITED_CLASSES) {
                 return Some(entry);
@@ -251,17 +242,6 @@ impl Shared {
         });
         queue.pop_job(&[])
     }
-
-    fn sum_foreground_busy_time(&self) -> Duration {
-        let metrics = &self.foreground_metrics;
-        (0..metrics.num_workers())
-            .map(|index| metrics.worker_total_busy_duration(index))
-            .sum()
-    }
-}
-
-fn read_thread_cpu_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("CPU time is not negative")
 }
 
 #[cfg(test)]
