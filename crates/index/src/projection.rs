@@ -18,7 +18,7 @@ pub struct Projection {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct TailStatistics {
-    /// The root mean square of the cosine between the tails of neighbors.
+    /// The standard deviation of the cosine between the tails of a query and of its neighbors.
     pub cosine_deviation: f32,
     /// A longer tail indicates a kind of vector that was absent from the training sample. The
     /// tails of two such vectors may be parallel.

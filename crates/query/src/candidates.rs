@@ -24,8 +24,10 @@ const RESCORING_COST_NS: f64 = 1_000.0;
 const CODE_COST_NS: f64 = 25.0;
 const PROBING_COST_NS: f64 = 150_000.0;
 
-/// A lazy filter costs about this much for 10 results, divided by its selectivity.
-const LAZY_FILTER_COST_NS: f64 = 25_000.0;
+/// The index keeps about this many rows more than the limit. Keeping one takes lazy tests that cost
+/// `LAZY_FILTER_COST_NS`, divided by the selectivity.
+const SURPLUS_ROW_COUNT: f64 = 40.0;
+const LAZY_FILTER_COST_NS: f64 = 540.0;
 
 /// The index returns a few candidates per result, so it cannot narrow fewer matches than this.
 const CANDIDATES_PER_RESULT: usize = 4;
@@ -60,7 +62,7 @@ pub(crate) async fn collect_candidates(
     let mut cost_ns = estimate_probing_cost_ns(selection, request, limit);
     if !selection.filter.is_empty() {
         let materialization_cost_ns = selection.estimate.materialization_cost_ns;
-        cost_ns += materialization_cost_ns.min(estimate_lazy_cost_ns(selection, request, limit));
+        cost_ns += materialization_cost_ns.min(estimate_lazy_cost_ns(selection, limit));
     }
     if let Some(rows) = &matching_rows {
         cost_ns += rows.iter().map(RowSet::len).sum::<usize>() as f64 * CODE_COST_NS;
@@ -122,9 +124,8 @@ fn estimate_probing_cost_ns(selection: &Selection, request: &SearchRequest, limi
         .min(selection.estimate.possible_count * CODE_COST_NS)
 }
 
-fn estimate_lazy_cost_ns(selection: &Selection, request: &SearchRequest, limit: usize) -> f64 {
-    LAZY_FILTER_COST_NS * estimate_relative_work(request.effort, limit)
-        / selection.get_selectivity()
+fn estimate_lazy_cost_ns(selection: &Selection, limit: usize) -> f64 {
+    LAZY_FILTER_COST_NS * (limit as f64 + SURPLUS_ROW_COUNT) / selection.get_selectivity()
         + selection.binding_cost_ns
 }
 
@@ -168,7 +169,7 @@ impl Planner<'_> {
     fn search_lazily(&self) -> Result<CandidateSet, AbandonReason> {
         let is_filtered = !self.selection.filter.is_empty();
         let materialization_cost_ns = self.selection.estimate.materialization_cost_ns;
-        let lazy_cost_ns = estimate_lazy_cost_ns(self.selection, self.request, self.limit);
+        let lazy_cost_ns = estimate_lazy_cost_ns(self.selection, self.limit);
         let unindexed_count: usize = self
             .columns
             .iter()
@@ -225,10 +226,16 @@ impl Planner<'_> {
     fn search_rows(&self, allowed_rows: &[Bitset]) -> Result<CandidateSet, AbandonReason> {
         let restrict_rows =
             |shard_index: usize, rows| allowed_rows[shard_index].select_members(rows);
-        let allowed_count: usize = allowed_rows.iter().map(Bitset::count_rows).sum();
-        if self.request.effort == SearchEffort::Exact
-            || allowed_count <= self.limit * CANDIDATES_PER_RESULT
-        {
+        let mut words = allowed_rows
+            .iter()
+            .flat_map(Bitset::as_words)
+            .filter(|&&word| word != 0);
+        let has_few_rows = words
+            .try_fold(self.limit * CANDIDATES_PER_RESULT, |count, word| {
+                count.checked_sub(word.count_ones() as usize)
+            })
+            .is_some();
+        if self.request.effort == SearchEffort::Exact || has_few_rows {
             let scanned = self.columns.iter().map(|&(shard_index, column)| {
                 (shard_index, restrict_rows(shard_index, column.get_rows()))
             });

@@ -22,8 +22,9 @@ pub(crate) const MAX_INLINE_COST_NS: f64 = 1e6;
 /// shard that reaches this row count.
 const SAMPLE_ROW_COUNT: usize = 8_192;
 
-/// The part of the cost of `BoundFilter::find_matches` that does not depend on the filter.
-const SHARD_MATERIALIZATION_COST_NS: f64 = 1_500.0;
+/// The part of the cost of `BoundFilter::find_matches` that does not depend on the filter. It is
+/// mostly dependent cache misses.
+const SHARD_MATERIALIZATION_COST_NS: f64 = 4_500.0;
 
 /// The approximate cost of binding one condition or match value to one shard.
 const TERM_COST_NS: f64 = 100.0;

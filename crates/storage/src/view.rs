@@ -74,8 +74,10 @@ impl View {
     }
 
     pub fn get_vector_column(&self, name: &str) -> Option<&VectorColumn> {
+        // `==` would pass the dangling address of an empty `String` to `memcmp`, whose masked load
+        // of it takes about 100 ns.
         self.iterate_vector_columns()
-            .find(|column| column.get_name() == name)
+            .find(|column| column.get_name().bytes().eq(name.bytes()))
     }
 
     /// One column per vector of the schema, in name order.

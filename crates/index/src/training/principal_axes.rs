@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use liveshard_model::Distance;
-use ndarray::{Array2, Axis};
+use ndarray::{Array1, Array2, Axis};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -23,11 +23,14 @@ const ITERATION_COUNT: usize = 2;
 const FITTED_VECTOR_COUNT: usize = 8192;
 /// Tails are measured on other vectors, because those of the fitted ones are shorter.
 const TEST_VECTOR_COUNT: usize = 4096;
-const TEST_QUERY_COUNT: usize = 256;
+const TEST_QUERY_COUNT: usize = 128;
+const NEIGHBOR_COUNT: usize = 8;
 
-/// The deviation of a score estimate from a 1-bit code of all dimensions, relative to the variance
-/// of the vectors and multiplied by `sqrt(dimension)`. The tails may cause as much.
-const MAX_TAIL_DEVIATION: f32 = 0.45;
+/// The deviation that tails may add to a score, relative to the variance of the vectors. At this
+/// value a search rescores about twice its limit.
+const MAX_TAIL_DEVIATION: f32 = 0.01;
+/// The same for a sign code of all dimensions, multiplied by `sqrt(dimension)`.
+const SIGN_CODE_DEVIATION: f32 = 0.45;
 
 /// Returns `None` if the vectors are better encoded in all their dimensions.
 pub async fn train_projection(
@@ -149,48 +152,63 @@ fn evaluate_axes(set: &TrainingSet, axes: &Array2<f32>) -> Option<Projection> {
         }
     };
     let vectors: Vec<_> = (0..TEST_VECTOR_COUNT).map(project_test_vector).collect();
-    let find_quantile = |fraction: f32, get_value: fn(&TestVector) -> f32| {
-        let mut values: Vec<f32> = vectors.iter().map(get_value).collect();
-        *values
-            .select_nth_unstable_by((fraction * vectors.len() as f32) as usize, f32::total_cmp)
-            .1
-    };
+    let cosine_deviation = find_quantile(0.5, &vectors[..TEST_QUERY_COUNT], |query| {
+        measure_cosine_deviation(query, &vectors)
+    });
     projection.tails = TailStatistics {
-        cosine_deviation: measure_cosine_deviation(&vectors)
-            .max(((dimension - axis_count) as f32).sqrt().recip()),
-        max_point_length: find_quantile(0.99, |vector| vector.tail_length),
-        max_query_length: find_quantile(0.99, |vector| vector.query_tail_length),
+        // The minimum is the value for random directions.
+        cosine_deviation: cosine_deviation.max(((dimension - axis_count) as f32).sqrt().recip()),
+        max_point_length: find_quantile(0.99, &vectors, |vector| vector.tail_length),
+        max_query_length: find_quantile(0.99, &vectors, |vector| vector.query_tail_length),
     };
-    let variance_fraction = find_quantile(0.5, |vector| {
+    let variance_fraction = find_quantile(0.5, &vectors, |vector| {
         vector.tail_length.powi(2) / compute_dot(&vector.centered_vector, &vector.centered_vector)
     });
     let deviation = variance_fraction * projection.tails.cosine_deviation;
-    (deviation * (dimension as f32).sqrt() <= MAX_TAIL_DEVIATION).then_some(projection)
+    let max_deviation = MAX_TAIL_DEVIATION.min(SIGN_CODE_DEVIATION / (dimension as f32).sqrt());
+    (deviation <= max_deviation).then_some(projection)
 }
 
-/// Pairs some of `vectors` with their nearest neighbors other than copies.
-fn measure_cosine_deviation(vectors: &[TestVector]) -> f32 {
-    let compute_squared_cosine = |query: &TestVector| {
-        let (_, neighbor) = vectors
-            .iter()
-            .map(|other| {
-                (
-                    compute_squared_distance(&query.coordinates, &other.coordinates),
-                    other,
-                )
-            })
-            .filter(|&(squared_distance, _)| squared_distance > 0.0)
-            .min_by(|left, right| left.0.total_cmp(&right.0))?;
+/// The standard deviation of the cosines between the tail of `query` and those of its nearest
+/// neighbors other than copies. Their mean is positive, but it does not change their order.
+fn measure_cosine_deviation(query: &TestVector, vectors: &[TestVector]) -> f32 {
+    let mut neighbors: Vec<_> = vectors
+        .iter()
+        .map(|other| {
+            (
+                compute_squared_distance(&query.coordinates, &other.coordinates).to_bits(),
+                other,
+            )
+        })
+        .collect();
+    neighbors.sort_by_key(|neighbor| neighbor.0);
+    neighbors.dedup_by_key(|neighbor| neighbor.0);
+    let compute_cosine = |(_, neighbor): &(u32, &TestVector)| {
         let tail_dot = compute_dot(&query.centered_vector, &neighbor.centered_vector)
             - compute_dot(&query.coordinates, &neighbor.coordinates);
-        Some(
-            (tail_dot / (query.tail_length * neighbor.tail_length))
-                .powi(2)
-                .min(1.0),
-        )
+        (tail_dot / (query.tail_length * neighbor.tail_length).max(f32::MIN_POSITIVE))
+            .clamp(-1.0, 1.0)
     };
-    let squared_cosines = vectors[..TEST_QUERY_COUNT]
+    let cosines: Array1<f32> = neighbors
         .iter()
-        .filter_map(compute_squared_cosine);
-    (squared_cosines.sum::<f32>() / TEST_QUERY_COUNT as f32).sqrt()
+        .skip(1)
+        .take(NEIGHBOR_COUNT)
+        .map(compute_cosine)
+        .collect();
+    if cosines.len() < NEIGHBOR_COUNT {
+        1.0
+    } else {
+        cosines.std(1.0)
+    }
+}
+
+fn find_quantile(
+    fraction: f32,
+    vectors: &[TestVector],
+    get_value: impl Fn(&TestVector) -> f32,
+) -> f32 {
+    let mut values: Vec<f32> = vectors.iter().map(get_value).collect();
+    *values
+        .select_nth_unstable_by((fraction * vectors.len() as f32) as usize, f32::total_cmp)
+        .1
 }
