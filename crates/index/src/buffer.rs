@@ -18,11 +18,26 @@ pub struct PostingBuffer {
 }
 
 impl PostingBuffer {
-    /// Rows are distinct and may arrive in any order.
     pub fn push_vector(&mut self, row: Row, vector: &EncodedVector) {
-        self.row_count += 1;
-        // The levels are the digits of `row_count`, and this is the length of the carry.
-        let level = LEVEL_ROW_COUNTS.partition_point(|&count| self.row_count.is_multiple_of(count));
+        self.push_vectors([(row, vector)].into_iter());
+    }
+
+    /// Rows are distinct and may arrive in any order. A call builds one segment.
+    pub fn push_vectors<'a>(
+        &mut self,
+        vectors: impl ExactSizeIterator<Item = (Row, &'a EncodedVector)>,
+    ) {
+        self.row_count += vectors.len();
+        let mut merged_row_count = vectors.len();
+        let full_levels =
+            self.levels
+                .iter()
+                .zip(LEVEL_ROW_COUNTS)
+                .take_while(|(segment, limit)| {
+                    merged_row_count += segment.as_deref().map_or(0, PostingSegment::get_row_count);
+                    merged_row_count >= *limit
+                });
+        let level = full_levels.count();
         let sources: Vec<_> = self
             .levels
             .iter_mut()
@@ -30,11 +45,13 @@ impl PostingBuffer {
             .rev()
             .filter_map(Option::take)
             .collect();
-        let mut rows = Vec::with_capacity(LEVEL_ROW_COUNTS[0]);
+        let mut rows = Vec::with_capacity(merged_row_count);
         for source in &sources {
             source.append_row_codes(&mut rows);
         }
-        rows.push(vector.to_row_codes(row));
+        for (row, vector) in vectors {
+            rows.push(vector.to_row_codes(row));
+        }
         let segment = Arc::new(PostingSegment::from_rows(rows));
         match self.levels.get_mut(level) {
             Some(target) => *target = Some(segment),
@@ -44,6 +61,11 @@ impl PostingBuffer {
 
     pub fn get_row_count(&self) -> usize {
         self.row_count
+    }
+
+    /// The number of segments that a search of the buffer visits.
+    pub fn count_segments(&self) -> usize {
+        self.iterate_segments().count()
     }
 
     pub fn to_segment(&self, is_retained: impl Fn(Row) -> bool) -> PostingSegment {

@@ -1,7 +1,12 @@
 //! Payloads, their updates and their projections.
 
+use std::{borrow::Cow, fmt};
+
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{DeserializeOwned, IgnoredAny, MapAccess, Visitor},
+};
 
 use crate::JsonPath;
 
@@ -48,7 +53,44 @@ impl Payload {
     }
 
     pub fn to_object(&self) -> JsonObject {
+        self.parse_object()
+    }
+
+    /// `T` must be able to represent every JSON object.
+    pub fn parse_object<T: DeserializeOwned>(&self) -> T {
         serde_json::from_slice(&self.0).expect("a payload holds a JSON object")
+    }
+
+    /// Returns the top-level keys for which `is_selected` is true. The others cost no allocation.
+    pub fn parse_selected_keys(&self, is_selected: impl Fn(&str) -> bool) -> JsonObject {
+        serde_json::Deserializer::from_slice(&self.0)
+            .deserialize_map(KeySelection(is_selected))
+            .expect("a payload holds a JSON object")
+    }
+}
+
+struct KeySelection<F>(F);
+
+impl<'de, F: Fn(&str) -> bool> Visitor<'de> for KeySelection<F> {
+    type Value = JsonObject;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a JSON object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<JsonObject, A::Error> {
+        #[derive(Deserialize)]
+        struct Key<'a>(#[serde(borrow)] Cow<'a, str>);
+
+        let mut object = JsonObject::new();
+        while let Some(Key(key)) = entries.next_key()? {
+            if self.0(&key) {
+                object.insert(key.into_owned(), entries.next_value()?);
+            } else {
+                entries.next_value::<IgnoredAny>()?;
+            }
+        }
+        Ok(object)
     }
 }
 

@@ -28,7 +28,9 @@ impl ShardCommand {
     }
 
     pub fn to_bytes(&self) -> Bytes {
-        postcard::to_stdvec(self)
+        // A growing buffer would copy the vectors of a large write several times.
+        postcard::experimental::serialized_size(self)
+            .and_then(|size_bytes| postcard::to_io(self, Vec::with_capacity(size_bytes)))
             .expect("a command is serializable")
             .into()
     }

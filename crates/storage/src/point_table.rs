@@ -5,22 +5,84 @@ use std::{ops::Bound, sync::Arc};
 use imbl::OrdMap;
 use liveshard_model::PointId;
 use liveshard_rows::{Row, RowSet, SharedArray};
+use uuid::Uuid;
 
-const MAX_LEAF_ROWS: usize = 256;
+const MAX_LEAF_LEN: usize = if cfg!(test) { 4 } else { 128 };
+
+/// The id of each row, at 8 bytes for an integer and 16 for a UUID.
+#[derive(Clone, Default)]
+struct IdColumn {
+    low_words: SharedArray<u64, 128>,
+    /// Meaningful only for `uuid_rows`.
+    high_words: SharedArray<u64, 128>,
+    uuid_rows: RowSet,
+}
+
+impl IdColumn {
+    fn get_id(&self, row: Row) -> PointId {
+        let get_word = |words: &SharedArray<u64, 128>| *words.get(row).expect("row has an id");
+        let low_word = get_word(&self.low_words);
+        match self.uuid_rows.contains(row) {
+            true => PointId::Uuid(Uuid::from_u64_pair(get_word(&self.high_words), low_word)),
+            false => PointId::Integer(low_word),
+        }
+    }
+
+    fn set_id(&mut self, row: Row, id: PointId) {
+        let low_word = self.low_words.get_mut(row);
+        match id {
+            PointId::Integer(value) => {
+                self.uuid_rows.remove(row);
+                *low_word = value;
+            }
+            PointId::Uuid(uuid) => {
+                self.uuid_rows.insert(row);
+                (*self.high_words.get_mut(row), *low_word) = uuid.as_u64_pair();
+            }
+        }
+    }
+}
+
+/// A search reads the id of `row`, which is a cache miss, only if `id_prefix` matches.
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+struct LeafEntry {
+    id_prefix: u64,
+    row: Row,
+}
+
+impl LeafEntry {
+    fn new(id: PointId, row: Row) -> Self {
+        let id_prefix = compute_id_prefix(id);
+        Self { id_prefix, row }
+    }
+}
+
+/// A greater id has an equal or greater prefix.
+fn compute_id_prefix(id: PointId) -> u64 {
+    const UUID_BIT: u64 = 1 << 63;
+    match id {
+        PointId::Integer(value) => value >> 1,
+        PointId::Uuid(uuid) => UUID_BIT | uuid.as_u64_pair().0 >> 1,
+    }
+}
 
 #[derive(Clone, Default)]
 pub(crate) struct PointTable {
     pub live_rows: RowSet,
-    ids: SharedArray<Option<PointId>, 64>,
+    ids: IdColumn,
     versions: SharedArray<u64, 128>,
-    /// The live rows in id order, at 4 to 8 bytes each: ids are compared through `ids`. No leaf
-    /// is empty. A key is at most every id of its leaf and exceeds every id of earlier leaves.
-    leaves: OrdMap<PointId, Arc<[Row]>>,
+    /// The live rows in id order. No leaf is empty. A key is at most every id of its leaf and
+    /// exceeds every id of earlier leaves.
+    leaves: OrdMap<PointId, Arc<[LeafEntry]>>,
+    /// Inclusive bounds on the hashes of all ids. Shards own disjoint hash ranges, so a lookup
+    /// rejects the id of another shard without a search.
+    hash_bounds: Option<(u64, u64)>,
 }
 
 impl PointTable {
     pub fn get_id(&self, row: Row) -> PointId {
-        self.ids.get(row).copied().flatten().expect("row is live")
+        self.ids.get_id(row)
     }
 
     pub fn get_version(&self, row: Row) -> u64 {
@@ -32,8 +94,10 @@ impl PointTable {
     }
 
     pub fn find_row(&self, id: PointId) -> Option<Row> {
+        self.hash_bounds
+            .filter(|&(min, max)| (min..=max).contains(&id.compute_hash()))?;
         let (_, leaf) = self.find_leaf(id);
-        Some(leaf[self.search_leaf(leaf, id).ok()?])
+        Some(leaf[self.search_leaf(leaf, id).ok()?].row)
     }
 
     /// The rows whose id is at least `start_id`, in id order.
@@ -44,49 +108,27 @@ impl PointTable {
         leaf[position..]
             .iter()
             .chain(later_leaves.flat_map(|(_, leaf)| leaf.iter()))
-            .copied()
+            .map(|entry| entry.row)
     }
 
-    pub fn insert_point(&mut self, row: Row, id: PointId, version: u64) {
+    /// Returns the previous row of `id`, which is no longer live.
+    pub fn insert_point(&mut self, row: Row, id: PointId, version: u64) -> Option<Row> {
         self.load_point(row, id, version);
-        let (key, leaf) = self.find_leaf(id);
-        let position = self.search_leaf(leaf, id).expect_err("id is absent");
-        let rows = [&leaf[..position], &[row], &leaf[position..]].concat();
-        if id < key {
-            self.leaves.remove(&key);
-        }
-        let split_position = if rows.len() > MAX_LEAF_ROWS {
-            rows.len() / 2
-        } else {
-            rows.len()
-        };
-        let (lower_rows, upper_rows) = rows.split_at(split_position);
-        self.leaves.insert(key.min(id), lower_rows.into());
-        if let Some(&first_row) = upper_rows.first() {
-            self.leaves
-                .insert(self.get_id(first_row), upper_rows.into());
-        }
+        self.replace_entry(id, Some(row))
     }
 
     pub fn remove_point(&mut self, id: PointId) -> Option<Row> {
-        let (key, leaf) = self.find_leaf(id);
-        let position = self.search_leaf(leaf, id).ok()?;
-        let row = leaf[position];
-        let rows = [&leaf[..position], &leaf[position + 1..]].concat();
-        if rows.is_empty() {
-            self.leaves.remove(&key);
-        } else {
-            self.leaves.insert(key, rows.into());
-        }
-        self.live_rows.remove(row);
-        Some(row)
+        self.replace_entry(id, None)
     }
 
     /// Adds a point that lookups by id find only after `sort_loaded_points`.
     pub fn load_point(&mut self, row: Row, id: PointId, version: u64) {
         assert!(self.live_rows.insert(row), "row {row} is already live");
-        *self.ids.get_mut(row) = Some(id);
+        self.ids.set_id(row, id);
         self.set_version(row, version);
+        let hash = id.compute_hash();
+        let (min, max) = self.hash_bounds.unwrap_or((hash, hash));
+        self.hash_bounds = Some((min.min(hash), max.max(hash)));
     }
 
     pub fn sort_loaded_points(&mut self) {
@@ -96,25 +138,49 @@ impl PointTable {
             .map(|row| (self.get_id(row), row))
             .collect();
         points.sort_unstable();
-        self.leaves = points
-            .chunks(MAX_LEAF_ROWS)
-            .map(|leaf| {
-                (
-                    leaf[0].0,
-                    leaf.iter().map(|&(_, row)| row).collect::<Arc<[Row]>>(),
-                )
-            })
-            .collect();
+        let create_leaf = |points: &[(PointId, Row)]| {
+            let entries = points.iter().map(|&(id, row)| LeafEntry::new(id, row));
+            (points[0].0, Arc::from_iter(entries))
+        };
+        self.leaves = points.chunks(MAX_LEAF_LEN).map(create_leaf).collect();
     }
 
     pub fn has_distinct_ids(&self) -> bool {
-        let rows = self.leaves.values().flat_map(|leaf| leaf.iter());
-        rows.map(|&row| self.get_id(row))
+        let entries = self.leaves.values().flat_map(|leaf| leaf.iter());
+        entries
+            .map(|entry| self.get_id(entry.row))
             .is_sorted_by(|left, right| left < right)
     }
 
+    /// Maps `id` to `row`, or to nothing, and returns its previous row.
+    fn replace_entry(&mut self, id: PointId, row: Option<Row>) -> Option<Row> {
+        let (key, leaf) = self.find_leaf(id);
+        let (positions, previous_row) = match self.search_leaf(leaf, id) {
+            Ok(position) => (position..position + 1, Some(leaf[position].row)),
+            Err(_) if row.is_none() => return None,
+            Err(position) => (position..position, None),
+        };
+        let entries: Arc<[LeafEntry]> = (leaf[..positions.start].iter().copied())
+            .chain(row.map(|row| LeafEntry::new(id, row)))
+            .chain(leaf[positions.end..].iter().copied())
+            .collect();
+        if id < key || entries.is_empty() {
+            self.leaves.remove(&key);
+        }
+        if entries.len() > MAX_LEAF_LEN {
+            let (lower_entries, upper_entries) = entries.split_at(entries.len() / 2);
+            self.leaves.insert(key.min(id), lower_entries.into());
+            self.leaves
+                .insert(self.get_id(upper_entries[0].row), upper_entries.into());
+        } else if !entries.is_empty() {
+            self.leaves.insert(key.min(id), entries);
+        }
+        self.live_rows.remove(previous_row?);
+        previous_row
+    }
+
     /// The leaf in which `id` belongs, with its key. It is empty only if the table is.
-    fn find_leaf(&self, id: PointId) -> (PointId, &[Row]) {
+    fn find_leaf(&self, id: PointId) -> (PointId, &[LeafEntry]) {
         let entry = self
             .leaves
             .get_prev(&id)
@@ -122,7 +188,45 @@ impl PointTable {
         entry.map_or((id, &[]), |(key, leaf)| (*key, leaf))
     }
 
-    fn search_leaf(&self, leaf: &[Row], id: PointId) -> Result<usize, usize> {
-        leaf.binary_search_by_key(&id, |&row| self.get_id(row))
+    fn search_leaf(&self, leaf: &[LeafEntry], id: PointId) -> Result<usize, usize> {
+        let prefix = compute_id_prefix(id);
+        leaf.binary_search_by(|&LeafEntry { id_prefix, row }| {
+            (id_prefix.cmp(&prefix)).then_with(|| self.get_id(row).cmp(&id))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn table_matches_a_map_when_ids_share_prefixes_and_rows_are_reused() {
+        let mut generator = ChaCha8Rng::seed_from_u64(1);
+        let (mut table, mut expected) = (PointTable::default(), BTreeMap::new());
+        for _ in 0..5_000 {
+            let number = generator.random_range(0..20);
+            let id = match generator.random_range(0..4) {
+                0 => PointId::Integer(number),
+                1 => PointId::Integer(u64::MAX - number),
+                2 => PointId::Uuid(Uuid::from_u64_pair(0, number)),
+                _ => PointId::Uuid(Uuid::from_u64_pair(u64::MAX - number, 7)),
+            };
+            assert_eq!(table.find_row(id), expected.get(&id).copied());
+            if generator.random_bool(0.5) {
+                let row = (0..).find(|&row| !table.live_rows.contains(row)).unwrap();
+                assert_eq!(table.insert_point(row, id, 0), expected.insert(id, row));
+            } else {
+                assert_eq!(table.remove_point(id), expected.remove(&id));
+            }
+            let points = table.iterate_rows(id).map(|row| (table.get_id(row), row));
+            assert!(points.eq(expected.range(id..).map(|(&id, &row)| (id, row))));
+            assert_eq!(table.live_rows.len(), expected.len());
+        }
     }
 }

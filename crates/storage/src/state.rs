@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use bytes::Bytes;
-use liveshard_model::{JsonObject, Payload, PointId};
+use liveshard_index::EncodedVector;
+use liveshard_model::{ContentHash, PathStep, Payload, PointId};
 use liveshard_payload_index::extract_values;
 use liveshard_rows::Row;
 use roaring::RoaringBitmap;
@@ -11,10 +12,13 @@ use tokio::time::Instant;
 
 use crate::{
     PointWrite, StorageContext, View, checkpoint::CheckpointQueue, memtable_budget::MemtableUsage,
-    records::Layout, vector_column::convert_to_record, view::FieldIndexes,
+    records::Layout, transaction::Mutation, vector_column::convert_to_record, view::FieldIndexes,
 };
 
 const PAYLOAD_LOG_NUMBER: usize = 0;
+
+/// The encoded vectors of one write, by column index and codebook.
+type NewPostings = BTreeMap<(usize, ContentHash), Vec<(Row, EncodedVector)>>;
 
 /// An upsert always takes a new row, so the postings of a row never change their meaning.
 pub(crate) struct RowAllocator {
@@ -102,12 +106,41 @@ impl State {
         Arc::make_mut(&mut self.view)
     }
 
-    pub fn upsert_point(&mut self, point: PointWrite, version: u64) {
-        self.delete_point(point.id);
+    /// `version` is the log index of the write that `mutations` result from.
+    pub fn apply_mutations(&mut self, mutations: impl IntoIterator<Item = Mutation>, version: u64) {
+        let mut postings = NewPostings::new();
+        for mutation in mutations {
+            match mutation {
+                Mutation::Upsert(point) => self.upsert_point(point, version, &mut postings),
+                Mutation::Delete(id) => {
+                    if let Some(row) = self.get_view_mut().points.remove_point(id) {
+                        self.retire_row(row);
+                    }
+                }
+                Mutation::ReplacePayload(row, payload) => {
+                    self.replace_payload(row, payload, version)
+                }
+            }
+        }
+        for ((column_index, codebook_hash), vectors) in postings {
+            let codebook = self
+                .context
+                .get_codebook_store()
+                .get_codebook(codebook_hash);
+            let column = self.get_view_mut().get_column_mut(column_index);
+            column.attach_vectors(codebook.as_ref(), vectors);
+        }
+        self.checkpoints.has_new_writes = true;
+        self.last_write_time = Instant::now();
+        self.update_memtable_usage();
+    }
+
+    fn upsert_point(&mut self, point: PointWrite, version: u64, postings: &mut NewPostings) {
         let row = self.row_allocator.allocate_row();
-        self.get_view_mut()
-            .points
-            .insert_point(row, point.id, version);
+        let points = &mut self.get_view_mut().points;
+        if let Some(previous_row) = points.insert_point(row, point.id, version) {
+            self.retire_row(previous_row);
+        }
         self.append_payload(row, point.payload);
         self.checkpoints.changes.vector_rows.insert(row);
         for (name, write) in point.vectors {
@@ -116,27 +149,19 @@ impl State {
             });
             let column_index = column_index.expect("a logged vector matches the schema");
             self.append_record(column_index + 1, row, convert_to_record(write.vector));
-            let codebook_store = self.context.get_codebook_store();
-            let encoding = write
-                .encoding
-                .and_then(|(hash, encoded)| Some((codebook_store.get_codebook(hash)?, encoded)));
             let column = self.get_view_mut().get_column_mut(column_index);
             column.rows.insert(row);
-            if let Some((codebook, encoded)) = encoding {
-                let group = column.open_group(&codebook);
-                group.rows.insert(row);
-                group.buffer.push_vector(row, &encoded);
+            if let Some((codebook_hash, encoded)) = write.encoding {
+                let vectors = postings.entry((column_index, codebook_hash)).or_default();
+                vectors.push((row, encoded));
             } else {
                 column.unindexed_rows.insert(row);
             }
         }
     }
 
-    /// Ignores an unknown id.
-    pub fn delete_point(&mut self, id: PointId) {
-        let Some(row) = self.get_view_mut().points.remove_point(id) else {
-            return;
-        };
+    /// `row` has just left the point table.
+    fn retire_row(&mut self, row: Row) {
         self.remove_record(PAYLOAD_LOG_NUMBER, row);
         self.index_payload(row, &Payload::default());
         for column_index in 0..self.view.columns.len() {
@@ -154,7 +179,7 @@ impl State {
     }
 
     /// Keeps the row, and so its vectors and postings.
-    pub fn replace_payload(&mut self, row: Row, payload: Payload, version: u64) {
+    fn replace_payload(&mut self, row: Row, payload: Payload, version: u64) {
         self.get_view_mut().points.set_version(row, version);
         self.remove_record(PAYLOAD_LOG_NUMBER, row);
         self.append_payload(row, payload);
@@ -224,7 +249,10 @@ pub(crate) fn update_field_indexes(field_indexes: &mut FieldIndexes, row: Row, p
     if field_indexes.is_empty() {
         return;
     }
-    let object: JsonObject = payload.to_object();
+    let object = payload.parse_selected_keys(|key| {
+        let mut first_steps = field_indexes.iter().map(|(path, _)| path.steps.first());
+        first_steps.any(|step| matches!(step, Some(PathStep::Key(name)) if name == key))
+    });
     for (path, index) in field_indexes {
         index.set_row_values(row, &extract_values(path, index.get_field_type(), &object));
     }

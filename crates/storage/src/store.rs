@@ -5,7 +5,6 @@ use std::{path::Path, sync::Arc};
 use bytes::Bytes;
 use liveshard_model::{Error, PointChange, Result, VectorSchema};
 use liveshard_runtime::{BulkClass, Executor};
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -15,7 +14,6 @@ use crate::{
     maintenance::run_scheduler,
     memtable_budget::MemoryPressure,
     replica::Replica,
-    state::State,
     transaction::{Mutation, Transaction, find_input_rows},
 };
 
@@ -88,14 +86,14 @@ impl ReplicaStore {
         match write {
             ShardWrite::Upsert(points) => {
                 self.wait_for_memory().await?;
-                self.change_points(points, |state, point| state.upsert_point(point, log_index));
+                self.apply_mutations(points.into_iter().map(Mutation::Upsert), log_index);
             }
             ShardWrite::Change {
                 ids,
                 filter: None,
                 change: PointChange::Delete,
             } => {
-                self.change_points(ids, State::delete_point);
+                self.apply_mutations(ids.into_iter().map(Mutation::Delete), log_index);
             }
             write => return self.apply_transaction(log_index, write).await,
         }
@@ -202,15 +200,12 @@ impl ReplicaStore {
         self.replica.state.lock().view.clone()
     }
 
-    /// Applies `change` to all `points` under one lock, so that no view has a part of them.
-    fn change_points<T>(&self, points: Vec<T>, mut change: impl FnMut(&mut State, T)) {
-        let mut state = self.replica.state.lock();
-        for point in points {
-            change(&mut state, point);
-        }
-        state.checkpoints.has_new_writes = true;
-        state.last_write_time = Instant::now();
-        state.update_memtable_usage();
+    /// Applies all `mutations` under one lock, so that no view has a part of them.
+    fn apply_mutations(&self, mutations: impl IntoIterator<Item = Mutation>, log_index: u64) {
+        self.replica
+            .state
+            .lock()
+            .apply_mutations(mutations, log_index);
     }
 
     async fn wait_for_memory(&self) -> Result<()> {
@@ -290,16 +285,10 @@ impl ReplicaStore {
             let vectors = self.retry_read(|| column.read_vectors(&rows)).await?;
             transaction.copy_vectors(column.get_name(), &rows, &vectors);
         }
-        self.change_points(
-            transaction.into_mutations(),
-            |state, mutation| match mutation {
-                Mutation::Delete(id) => state.delete_point(id),
-                Mutation::Upsert(point) => state.upsert_point(point, log_index),
-                Mutation::ReplacePayload(row, payload) => {
-                    state.replace_payload(row, payload, log_index)
-                }
-            },
-        );
+        let mutations = transaction.into_mutations();
+        // A second reference would make the mutations copy unpublished memory.
+        drop(view);
+        self.apply_mutations(mutations, log_index);
         Ok(WriteOutcome::Applied)
     }
 

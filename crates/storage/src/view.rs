@@ -120,8 +120,8 @@ impl View {
                 .collect(),
             indexed_vector_count: groups().map(|group| group.rows.len() as u64).sum(),
             segment_count: groups()
-                .flat_map(|group| group.iterate_postings())
-                .count()
+                .map(|group| group.segments.len() + group.iterate_buffers().count())
+                .sum::<usize>()
                 .max(1) as u64,
             indexed_point_counts: self
                 .field_indexes

@@ -139,16 +139,10 @@ fn encode_vectors(vectors: NamedVectors) -> proto::VectorsOutput {
 }
 
 pub fn encode_record(record: Record) -> proto::RetrievedPoint {
-    let fields = record
-        .payload
-        .map(|payload| payload.to_object())
-        .unwrap_or_default();
+    let payload = record.payload.map(|payload| payload.parse_object());
     proto::RetrievedPoint {
         id: Some(encode_id(record.id)),
-        payload: fields
-            .into_iter()
-            .map(|(key, value)| (key, value.into()))
-            .collect(),
+        payload: payload.unwrap_or_default(),
         vectors: record.vectors.map(encode_vectors),
         order_value: record.order_value.map(|value| proto::OrderValue {
             variant: Some(match value {
