@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use liveshard_rows::Row;
 
+use crate::segment::SegmentBuilder;
 use crate::{EncodedVector, PostingSegment};
 
 /// A level is merged into the next one at this row count. The last count bounds the work of a push.
@@ -45,14 +46,14 @@ impl PostingBuffer {
             .rev()
             .filter_map(Option::take)
             .collect();
-        let mut rows = Vec::with_capacity(merged_row_count);
+        let mut builder = SegmentBuilder::with_capacity(merged_row_count);
         for source in &sources {
-            source.append_row_codes(&mut rows);
+            builder.add_segment(source, |_| true);
         }
         for (row, vector) in vectors {
-            rows.push(vector.to_row_codes(row));
+            builder.add_vector(row, vector);
         }
-        let segment = Arc::new(PostingSegment::from_rows(rows));
+        let segment = Arc::new(builder.into_segment());
         match self.levels.get_mut(level) {
             Some(target) => *target = Some(segment),
             None => Arc::make_mut(&mut self.full_segments).push(segment),

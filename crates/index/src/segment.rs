@@ -3,6 +3,7 @@
 //! Entries are sorted by list. The entries of one list form a *run*. Most lists of a small segment
 //! are empty, so only runs take space, and a bitmap with ranks maps a list to its run.
 
+mod builder;
 mod validation;
 
 use std::ops::Range;
@@ -14,9 +15,9 @@ use memmap2::{Advice, MmapMut};
 
 use crate::centroids::ListId;
 use crate::codes::CodeLayout;
-use crate::encoding::RowCodes;
 use crate::kernels::BLOCK_DIMENSION;
 use crate::{EncodedVector, FormatError};
+pub use builder::SegmentBuilder;
 
 const MAGIC: [u8; 4] = *b"LSPS";
 const FORMAT_VERSION: u32 = 1;
@@ -171,13 +172,18 @@ impl<'a> Sections<'a> {
     /// Requires that the segment has `row`.
     #[inline]
     pub fn find_ordinal(&self, row: Row) -> usize {
-        // Word indexes are distinct, which leaves one word to search if the rows are dense.
-        let last = self.row_words.len() - 1;
-        let start = last.saturating_sub((self.row_words[last].word_index - row / 64) as usize);
-        let end = last.min((row / 64 - self.row_words[0].word_index) as usize);
-        let words = &self.row_words[start..=end];
-        words[words.partition_point(|word| word.word_index < row / 64)].get_ordinal(row)
+        find_ordinal(self.row_words, row)
     }
+}
+
+#[inline]
+fn find_ordinal(row_words: &[RowWord], row: Row) -> usize {
+    // Word indexes are distinct, which leaves one word to search if the rows are dense.
+    let last = row_words.len() - 1;
+    let start = last.saturating_sub((row_words[last].word_index - row / 64) as usize);
+    let end = last.min((row / 64 - row_words[0].word_index) as usize);
+    let words = &row_words[start..=end];
+    words[words.partition_point(|word| word.word_index < row / 64)].get_ordinal(row)
 }
 
 /// Immutable postings of distinct, arbitrarily sparse rows under one codebook.
@@ -189,23 +195,21 @@ pub struct PostingSegment {
 
 impl PostingSegment {
     pub fn from_vectors<'a>(vectors: impl IntoIterator<Item = (Row, &'a EncodedVector)>) -> Self {
-        Self::from_rows(
-            vectors
-                .into_iter()
-                .map(|(row, vector)| vector.to_row_codes(row))
-                .collect(),
-        )
+        let mut builder = SegmentBuilder::with_capacity(0);
+        for (row, vector) in vectors {
+            builder.add_vector(row, vector);
+        }
+        builder.into_segment()
     }
 
     /// Combines segments of one codebook, retaining the rows for which `is_retained` is true.
     pub fn merge_segments(segments: &[&Self], is_retained: impl Fn(Row) -> bool) -> Self {
-        let mut rows =
-            Vec::with_capacity(segments.iter().map(|segment| segment.get_row_count()).sum());
+        let row_counts = segments.iter().map(|segment| segment.get_row_count());
+        let mut builder = SegmentBuilder::with_capacity(row_counts.sum());
         for segment in segments {
-            segment.append_row_codes(&mut rows);
+            builder.add_segment(segment, &is_retained);
         }
-        rows.retain(|codes| is_retained(codes.row));
-        Self::from_rows(rows)
+        builder.into_segment()
     }
 
     /// In ascending order.
@@ -282,117 +286,6 @@ impl PostingSegment {
             refinement_bytes: self.header.refinement_bytes as usize,
         }
     }
-
-    pub(crate) fn append_row_codes<'a>(&'a self, output: &mut Vec<RowCodes<'a>>) {
-        let sections = self.get_sections();
-        let start = output.len();
-        output.extend(
-            self.iterate_rows()
-                .enumerate()
-                .map(|(ordinal, row)| RowCodes {
-                    row,
-                    layout: self.header.layout,
-                    lists: [0; 2],
-                    entries: [&[]; 2],
-                    refinement: sections.get_refinement(ordinal),
-                }),
-        );
-        for (run_index, &list) in sections.run_lists.iter().enumerate() {
-            for entry_index in sections.get_run_entries(run_index) {
-                let ordinal = sections.find_ordinal(sections.entry_rows[entry_index]);
-                let codes = &mut output[start + ordinal];
-                let slot = usize::from(sections.primary_entries[ordinal] as usize != entry_index);
-                codes.lists[slot] = list;
-                codes.entries[slot] = sections.get_entry(entry_index);
-            }
-        }
-    }
-
-    pub(crate) fn from_rows(mut rows: Vec<RowCodes>) -> Self {
-        rows.sort_by_key(|codes| codes.row);
-        let layout = rows
-            .first()
-            .map_or(CodeLayout::zeroed(), |codes| codes.layout);
-        let row_words = build_row_words(&rows);
-
-        // From the top, a key holds an entry's list, its row's ordinal and its slot in `RowCodes`.
-        let lists = rows.iter().flat_map(|codes| codes.lists);
-        let mut keys: Vec<u64> = lists
-            .zip(0..)
-            .map(|(list, index)| u64::from(list) << 32 | index)
-            .collect();
-        keys.sort_unstable();
-        let unpack_key = |key: u64| {
-            (
-                (key >> 32) as ListId,
-                key as u32 as usize / 2,
-                key as usize % 2,
-            )
-        };
-
-        let (mut run_lists, mut run_starts) = (Vec::new(), Vec::<u32>::new());
-        let mut primary_entries = vec![0; rows.len()];
-        let mut entry_rows = Vec::with_capacity(keys.len());
-        for (&key, entry_index) in keys.iter().zip(0..) {
-            let (list, ordinal, slot) = unpack_key(key);
-            if run_lists.last() != Some(&list) {
-                run_lists.push(list);
-                run_starts.push(entry_index);
-            }
-            if slot == 0 {
-                primary_entries[ordinal] = entry_index;
-            }
-            entry_rows.push(rows[ordinal].row);
-        }
-        run_starts.push(
-            keys.len()
-                .try_into()
-                .expect("a segment has fewer than 2^31 rows"),
-        );
-        let list_words = build_list_words(&run_lists);
-
-        let header = Header {
-            magic: MAGIC,
-            format_version: FORMAT_VERSION,
-            layout,
-            refinement_bytes: layout.get_refinement_bytes() as u32,
-            row_count: rows.len() as u32,
-            row_word_count: row_words.len() as u32,
-            list_word_count: list_words.len() as u32,
-            run_count: run_lists.len() as u32,
-            padding: [0; 8],
-        };
-        let bytes = create_aligned_bytes(header.get_section_sizes().iter().sum(), |mut output| {
-            let mut append_bytes = |bytes: &[u8]| {
-                let target = output.split_off_mut(..bytes.len());
-                target
-                    .expect("all rows have one code layout")
-                    .copy_from_slice(bytes);
-            };
-            append_bytes(bytemuck::bytes_of(&header));
-            for &key in &keys {
-                let (_, ordinal, slot) = unpack_key(key);
-                let entry = rows[ordinal].entries[slot];
-                append_bytes(&entry[..entry.len() - size_of::<Row>()]);
-                append_bytes(&rows[ordinal].row.to_le_bytes());
-            }
-            append_bytes(cast_slice(&row_words));
-            append_bytes(cast_slice(&list_words));
-            append_bytes(cast_slice(&run_starts));
-            append_bytes(cast_slice(&entry_rows));
-            append_bytes(cast_slice(&primary_entries));
-            append_bytes(cast_slice(&run_lists));
-            for codes in &rows {
-                assert_eq!(
-                    codes.layout, layout,
-                    "row {} has another code layout",
-                    codes.row
-                );
-                append_bytes(codes.refinement);
-            }
-        });
-        Self { header, bytes }
-    }
 }
 
 impl std::fmt::Debug for PostingSegment {
@@ -402,45 +295,6 @@ impl std::fmt::Debug for PostingSegment {
             .field(&self.header)
             .finish()
     }
-}
-
-fn build_row_words(sorted_rows: &[RowCodes]) -> Vec<RowWord> {
-    let mut rank = 0;
-    let build_word = |rows: &[RowCodes]| {
-        let bits = rows
-            .iter()
-            .fold(0_u64, |bits, codes| bits | 1 << (codes.row % 64));
-        assert_eq!(
-            bits.count_ones() as usize,
-            rows.len(),
-            "a row near {} occurs twice",
-            rows[0].row
-        );
-        let word = RowWord {
-            bits,
-            word_index: rows[0].row / 64,
-            rank,
-        };
-        rank += rows.len() as u32;
-        word
-    };
-    sorted_rows
-        .chunk_by(|left, right| left.row / 64 == right.row / 64)
-        .map(build_word)
-        .collect()
-}
-
-fn build_list_words(run_lists: &[ListId]) -> Vec<ListWord> {
-    let word_count = run_lists
-        .last()
-        .map_or(1, |&list| usize::from(list / 32) + 2);
-    let mut words = vec![ListWord::zeroed(); word_count];
-    for (run_index, list) in run_lists.iter().enumerate().rev() {
-        let word = &mut words[usize::from(list / 32)];
-        word.bits |= 1 << (list % 32);
-        word.rank = run_index as u32;
-    }
-    words
 }
 
 fn create_aligned_bytes(byte_count: usize, fill_bytes: impl FnOnce(&mut [u8])) -> Bytes {

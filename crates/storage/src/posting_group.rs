@@ -25,7 +25,7 @@ pub(crate) struct Segment {
 
 impl Segment {
     pub fn new(postings: PostingSegment, runtime: &Runtime) -> Arc<Self> {
-        let rows = postings.iterate_rows().collect();
+        let rows = RoaringBitmap::from_sorted_iter(postings.iterate_rows()).expect("rows ascend");
         Arc::new(Self {
             postings: Some(postings),
             rows,

@@ -3,7 +3,7 @@
 use bytemuck::cast_slice;
 use liveshard_rows::Row;
 
-use super::{PostingSegment, Sections, build_list_words};
+use super::{PostingSegment, Sections, builder::build_list_words};
 use crate::codes::{EntryTrailer, read_trailer};
 use crate::{Codebook, FormatError};
 

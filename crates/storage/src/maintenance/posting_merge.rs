@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// Under writes, each segment is more than this many times as large as all smaller ones together.
-const SIZE_RATIO: u64 = 16;
+const SIZE_RATIO: u64 = 4;
 /// A segment is rewritten when more than one in this many rows of its group is dead.
 const GARBAGE_DIVISOR: u64 = 8;
 /// The size ratio after `StorageOptions::idle_delay` without writes.

@@ -1,0 +1,190 @@
+//! Builds a segment from encoded vectors and from other segments.
+
+use bytemuck::{Zeroable, bytes_of, cast_slice};
+use liveshard_rows::Row;
+
+use super::{
+    FORMAT_VERSION, Header, ListWord, MAGIC, PostingSegment, RowWord, create_aligned_bytes,
+    find_ordinal,
+};
+use crate::EncodedVector;
+use crate::centroids::ListId;
+use crate::codes::CodeLayout;
+
+struct InputRow<'a> {
+    row: Row,
+    refinement: &'a [u8],
+}
+
+struct InputEntry<'a> {
+    list: ListId,
+    row: Row,
+    is_primary: bool,
+    bytes: &'a [u8],
+}
+
+/// A segment contributes its rows and entries in sorted order. The stable sort merges such runs,
+/// so a merge reads and writes memory sequentially.
+pub struct SegmentBuilder<'a> {
+    layout: Option<CodeLayout>,
+    rows: Vec<InputRow<'a>>,
+    entries: Vec<InputEntry<'a>>,
+}
+
+impl<'a> SegmentBuilder<'a> {
+    pub fn with_capacity(row_count: usize) -> Self {
+        Self {
+            layout: None,
+            rows: Vec::with_capacity(row_count),
+            entries: Vec::with_capacity(2 * row_count),
+        }
+    }
+
+    pub fn add_vector(&mut self, row: Row, vector: &'a EncodedVector) {
+        let codes = vector.to_row_codes(row);
+        self.set_layout(codes.layout);
+        let refinement = codes.refinement;
+        self.rows.push(InputRow { row, refinement });
+        self.entries.extend([0, 1].map(|slot| InputEntry {
+            list: codes.lists[slot],
+            row: codes.row,
+            is_primary: slot == 0,
+            bytes: codes.entries[slot],
+        }));
+    }
+
+    pub fn add_segment(&mut self, segment: &'a PostingSegment, is_retained: impl Fn(Row) -> bool) {
+        let (sections, initial_row_count) = (segment.get_sections(), self.rows.len());
+        for (ordinal, row) in segment.iterate_rows().enumerate() {
+            if is_retained(row) {
+                let refinement = sections.get_refinement(ordinal);
+                self.rows.push(InputRow { row, refinement });
+            }
+        }
+        let retained_count = self.rows.len() - initial_row_count;
+        if retained_count == 0 {
+            return;
+        }
+        self.set_layout(segment.header.layout);
+        let mut primary_flags = vec![false; sections.entry_rows.len()];
+        for &entry_index in sections.primary_entries {
+            primary_flags[entry_index as usize] = true;
+        }
+        for (run_index, &list) in sections.run_lists.iter().enumerate() {
+            for entry_index in sections.get_run_entries(run_index) {
+                let row = sections.entry_rows[entry_index];
+                if retained_count == segment.get_row_count() || is_retained(row) {
+                    self.entries.push(InputEntry {
+                        list,
+                        row,
+                        is_primary: primary_flags[entry_index],
+                        bytes: sections.get_entry(entry_index),
+                    });
+                }
+            }
+        }
+    }
+
+    fn set_layout(&mut self, layout: CodeLayout) {
+        let expected = *self.layout.get_or_insert(layout);
+        assert_eq!(layout, expected, "the rows have different code layouts");
+    }
+
+    pub fn into_segment(self) -> PostingSegment {
+        let (mut rows, mut entries) = (self.rows, self.entries);
+        rows.sort_by_key(|input| input.row);
+        entries.sort_by_key(|entry| u64::from(entry.list) << 32 | u64::from(entry.row));
+        let row_words = build_row_words(&rows);
+
+        let (mut run_lists, mut run_starts) = (Vec::new(), Vec::<u32>::new());
+        let mut primary_entries = vec![0; rows.len()];
+        for (entry, entry_index) in entries.iter().zip(0..) {
+            if run_lists.last() != Some(&entry.list) {
+                run_lists.push(entry.list);
+                run_starts.push(entry_index);
+            }
+            if entry.is_primary {
+                primary_entries[find_ordinal(&row_words, entry.row)] = entry_index;
+            }
+        }
+        let entry_count = u32::try_from(entries.len());
+        run_starts.push(entry_count.expect("a segment has fewer than 2^31 rows"));
+        let entry_rows: Vec<Row> = entries.iter().map(|entry| entry.row).collect();
+        let list_words = build_list_words(&run_lists);
+
+        let layout = self.layout.unwrap_or(CodeLayout::zeroed());
+        let header = Header {
+            magic: MAGIC,
+            format_version: FORMAT_VERSION,
+            layout,
+            refinement_bytes: layout.get_refinement_bytes() as u32,
+            row_count: rows.len() as u32,
+            row_word_count: row_words.len() as u32,
+            list_word_count: list_words.len() as u32,
+            run_count: run_lists.len() as u32,
+            ..Header::zeroed()
+        };
+        let bytes = create_aligned_bytes(header.get_section_sizes().iter().sum(), |mut output| {
+            let mut append_bytes = |bytes: &[u8]| {
+                let target = output.split_off_mut(..bytes.len());
+                target
+                    .expect("the header describes the sections")
+                    .copy_from_slice(bytes);
+            };
+            append_bytes(bytes_of(&header));
+            for InputEntry { row, bytes, .. } in entries {
+                append_bytes(&bytes[..bytes.len() - size_of::<Row>()]);
+                append_bytes(&row.to_le_bytes());
+            }
+            append_bytes(cast_slice(&row_words));
+            append_bytes(cast_slice(&list_words));
+            append_bytes(cast_slice(&run_starts));
+            append_bytes(cast_slice(&entry_rows));
+            append_bytes(cast_slice(&primary_entries));
+            append_bytes(cast_slice(&run_lists));
+            for input in rows {
+                append_bytes(input.refinement);
+            }
+        });
+        PostingSegment { header, bytes }
+    }
+}
+
+fn build_row_words(sorted_rows: &[InputRow]) -> Vec<RowWord> {
+    let mut rank = 0;
+    let build_word = |rows: &[InputRow]| {
+        let bits = rows
+            .iter()
+            .fold(0_u64, |bits, codes| bits | 1 << (codes.row % 64));
+        assert_eq!(
+            bits.count_ones() as usize,
+            rows.len(),
+            "a row near {} occurs twice",
+            rows[0].row
+        );
+        let word = RowWord {
+            bits,
+            word_index: rows[0].row / 64,
+            rank,
+        };
+        rank += rows.len() as u32;
+        word
+    };
+    sorted_rows
+        .chunk_by(|left, right| left.row / 64 == right.row / 64)
+        .map(build_word)
+        .collect()
+}
+
+pub(super) fn build_list_words(run_lists: &[ListId]) -> Vec<ListWord> {
+    let word_count = run_lists
+        .last()
+        .map_or(1, |&list| usize::from(list / 32) + 2);
+    let mut words = vec![ListWord::zeroed(); word_count];
+    for (run_index, list) in run_lists.iter().enumerate().rev() {
+        let word = &mut words[usize::from(list / 32)];
+        word.bits |= 1 << (list % 32);
+        word.rank = run_index as u32;
+    }
+    words
+}
