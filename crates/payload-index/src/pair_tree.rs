@@ -6,7 +6,7 @@
 
 use std::{ops::Range, ops::RangeInclusive, sync::Arc};
 
-use liveshard_rows::prefetch_slice;
+use liveshard_rows::{prefetch_reference_count, prefetch_slice};
 
 use crate::field_values::Key;
 
@@ -24,7 +24,7 @@ pub(crate) struct PairTree<V> {
     node: Arc<Node<V>>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 enum Node<V> {
     Leaf(Leaf<V>),
     /// `separators[i]` is greater than every pair of `children[i]` and not greater than any pair
@@ -33,6 +33,35 @@ enum Node<V> {
         separators: Vec<(Key, V)>,
         children: Vec<PairTree<V>>,
     },
+}
+
+/// A node is cloned just before it changes, and is then rarely in the CPU cache.
+impl<V: Copy> Clone for Node<V> {
+    fn clone(&self) -> Self {
+        match self {
+            Self::Leaf(leaf) => {
+                prefetch_slice(&leaf.values);
+                prefetch_slice(&leaf.offsets);
+                Self::Leaf(Leaf {
+                    keys: copy_with_spare_capacity(&leaf.keys),
+                    offsets: copy_with_spare_capacity(&leaf.offsets),
+                    values: copy_with_spare_capacity(&leaf.values),
+                })
+            }
+            Self::Branch {
+                separators,
+                children,
+            } => {
+                for child in children {
+                    prefetch_reference_count(&child.node);
+                }
+                Self::Branch {
+                    separators: separators.clone(),
+                    children: children.clone(),
+                }
+            }
+        }
+    }
 }
 
 impl<V: Default> Default for Node<V> {
@@ -292,6 +321,13 @@ impl<V: Copy + Ord> Leaf<V> {
 
 /// Leaf arrays grow and shrink by this many elements, since doubling would waste a third of them.
 const CAPACITY_INCREMENT: usize = 16;
+
+/// The next insertion does not reallocate the result.
+fn copy_with_spare_capacity<T: Copy>(elements: &[T]) -> Vec<T> {
+    let mut copy = Vec::with_capacity(elements.len() + 1);
+    copy.extend_from_slice(elements);
+    copy
+}
 
 fn insert_element<T>(elements: &mut Vec<T>, index: usize, element: T) {
     if elements.len() == elements.capacity() {

@@ -1,5 +1,7 @@
 //! Cache prefetching, which lets the misses of independent reads overlap.
 
+use std::sync::Arc;
+
 pub const CACHE_LINE_BYTES: usize = 64;
 
 /// Starts loading the cache line at `address`, which need not be valid.
@@ -26,4 +28,11 @@ pub fn prefetch_slice<T>(values: &[T]) {
         offset += CACHE_LINE_BYTES;
     }
     prefetch_address(start.wrapping_add(size_of_val(values)).wrapping_sub(1));
+}
+
+/// An atomic increment waits for its cache line before the next one starts, so call this for all
+/// pointers of a tree node before cloning them. The two counts of an `Arc` precede its value.
+#[inline(always)]
+pub fn prefetch_reference_count<T>(pointer: &Arc<T>) {
+    prefetch_address(Arc::as_ptr(pointer).cast::<usize>().wrapping_sub(2));
 }

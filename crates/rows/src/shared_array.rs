@@ -2,10 +2,26 @@
 
 use std::sync::Arc;
 
+use crate::prefetch_reference_count;
+
 /// Copying a branch increments one reference count per child, so branches are narrow.
 const FANOUT: usize = 32;
 
-type Branch<T> = [Option<Arc<T>>; FANOUT];
+#[derive(Debug)]
+struct Branch<T>([Option<Arc<T>>; FANOUT]);
+
+impl<T> Default for Branch<T> {
+    fn default() -> Self {
+        Self(Default::default())
+    }
+}
+
+impl<T> Clone for Branch<T> {
+    fn clone(&self) -> Self {
+        self.0.iter().flatten().for_each(prefetch_reference_count);
+        Self(self.0.clone())
+    }
+}
 
 /// The tree is only as deep as its last leaf requires, because each level can cost a cache miss.
 #[derive(Clone, Debug)]
@@ -28,9 +44,9 @@ impl<T> Root<T> {
     fn get_lower_branch(&self, lower_index: usize) -> Option<&Branch<T>> {
         match self {
             Self::Lower(lower) => lower.as_deref().filter(|_| lower_index == 0),
-            Self::Upper(upper) => upper.as_deref()?.get(lower_index)?.as_deref(),
+            Self::Upper(upper) => upper.as_deref()?.0.get(lower_index)?.as_deref(),
             Self::Unbounded(uppers) => {
-                uppers.get(lower_index / FANOUT)?.as_deref()?[lower_index % FANOUT].as_deref()
+                uppers.get(lower_index / FANOUT)?.as_deref()?.0[lower_index % FANOUT].as_deref()
             }
         }
     }
@@ -41,7 +57,7 @@ impl<T> Root<T> {
             && let Self::Lower(lower) = self
         {
             let mut upper = Branch::default();
-            upper[0] = lower.take();
+            upper.0[0] = lower.take();
             *self = Self::Upper(Some(Arc::new(upper)));
         }
         if lower_index >= FANOUT
@@ -58,7 +74,7 @@ impl<T> Root<T> {
                 &mut uppers[lower_index / FANOUT]
             }
         };
-        &mut Arc::make_mut(upper.get_or_insert_default())[lower_index % FANOUT]
+        &mut Arc::make_mut(upper.get_or_insert_default()).0[lower_index % FANOUT]
     }
 
     fn count_lower_slots(&self) -> usize {
@@ -90,7 +106,7 @@ impl<T: Clone + Default, const LEAF_LEN: usize> SharedArray<T, LEAF_LEN> {
     #[inline]
     pub fn get_leaf(&self, leaf_index: usize) -> Option<&[T; LEAF_LEN]> {
         let lower = self.root.get_lower_branch(leaf_index / FANOUT)?;
-        lower[leaf_index % FANOUT].as_deref()
+        lower.0[leaf_index % FANOUT].as_deref()
     }
 
     /// Allocates or unshares the leaf that holds `index`.
@@ -112,14 +128,14 @@ impl<T: Clone + Default, const LEAF_LEN: usize> SharedArray<T, LEAF_LEN> {
 
     fn get_leaf_slot(&mut self, leaf_index: usize) -> &mut Option<Arc<[T; LEAF_LEN]>> {
         let lower = self.root.get_lower_slot(leaf_index / FANOUT);
-        &mut Arc::make_mut(lower.get_or_insert_default())[leaf_index % FANOUT]
+        &mut Arc::make_mut(lower.get_or_insert_default()).0[leaf_index % FANOUT]
     }
 
     /// The allocated leaves in ascending order, each with the index of its first element.
     pub fn iterate_leaves(&self) -> impl Iterator<Item = (u32, &[T; LEAF_LEN])> {
         (0..self.root.count_lower_slots())
             .filter_map(|lower_index| {
-                Some((lower_index * FANOUT..).zip(self.root.get_lower_branch(lower_index)?))
+                Some((lower_index * FANOUT..).zip(&self.root.get_lower_branch(lower_index)?.0))
             })
             .flatten()
             .filter_map(|(index, leaf)| Some(((index * LEAF_LEN) as u32, leaf.as_deref()?)))
