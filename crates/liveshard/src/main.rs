@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "never simulated")]
 
+mod allocator;
 mod backup_store;
 mod cluster_monitor;
 mod cpu_monitor;
@@ -19,9 +20,6 @@ mod settings;
 mod terminal;
 
 use clap::Parser;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(version, about)]

@@ -312,22 +312,30 @@ fn validate_payload(payload: &Payload, size_limit: limits::Limit) -> Result<()> 
 }
 
 /// Works on the text, because a payload of unknown depth may exceed the parser's recursion limit.
-fn measure_depth(json: &[u8]) -> usize {
-    let (mut depth, mut max_depth, mut is_in_string) = (0, 0, false);
-    let mut bytes = json.iter();
-    while let Some(byte) = bytes.next() {
+fn measure_depth(mut json: &[u8]) -> usize {
+    let (mut depth, mut max_depth) = (0, 0);
+    while let Some(byte) = json.split_off_first() {
         match byte {
-            b'\\' => {
-                bytes.next();
-            }
-            b'"' => is_in_string = !is_in_string,
-            b'{' | b'[' if !is_in_string => {
+            b'"' => skip_string(&mut json),
+            b'{' | b'[' => {
                 depth += 1;
                 max_depth = max_depth.max(depth);
             }
-            b'}' | b']' if !is_in_string => depth -= 1,
+            b'}' | b']' => depth -= 1,
             _ => {}
         }
     }
     max_depth
+}
+
+/// Advances `json`, which starts inside a string, past the closing quote.
+fn skip_string(json: &mut &[u8]) {
+    while let Some(position) = memchr::memchr2(b'"', b'\\', json) {
+        let is_escape = json[position] == b'\\';
+        *json = &json[position + 1..];
+        if !is_escape {
+            return;
+        }
+        json.split_off_first();
+    }
 }

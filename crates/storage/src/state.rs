@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
-use bytes::Bytes;
 use liveshard_index::EncodedVector;
 use liveshard_model::{ContentHash, PathStep, Payload, PointId};
 use liveshard_payload_index::extract_values;
@@ -12,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::{
     PointWrite, StorageContext, View, checkpoint::CheckpointQueue, memtable_budget::MemtableUsage,
-    records::Layout, transaction::Mutation, vector_column::convert_to_record, view::FieldIndexes,
+    records::Layout, transaction::Mutation, view::FieldIndexes,
 };
 
 const PAYLOAD_LOG_NUMBER: usize = 0;
@@ -148,7 +147,7 @@ impl State {
                 column.get_name() == name && column.get_params().dimension == write.vector.len()
             });
             let column_index = column_index.expect("a logged vector matches the schema");
-            self.append_record(column_index + 1, row, convert_to_record(write.vector));
+            self.append_record(column_index + 1, row, bytemuck::cast_slice(&write.vector));
             let column = self.get_view_mut().get_column_mut(column_index);
             column.rows.insert(row);
             if let Some((codebook_hash, encoded)) = write.encoding {
@@ -187,7 +186,7 @@ impl State {
 
     pub fn seal_buffers(&mut self) {
         let view = Arc::make_mut(&mut self.view);
-        for (log_number, layout) in self.layouts.iter().enumerate() {
+        for (log_number, layout) in self.layouts.iter_mut().enumerate() {
             layout.seal_partial_buffer(view.get_log_mut(log_number));
         }
     }
@@ -211,11 +210,7 @@ impl State {
 
     fn append_payload(&mut self, row: Row, payload: Payload) {
         self.index_payload(row, &payload);
-        self.append_record(
-            PAYLOAD_LOG_NUMBER,
-            row,
-            Bytes::copy_from_slice(payload.as_bytes()),
-        );
+        self.append_record(PAYLOAD_LOG_NUMBER, row, payload.as_bytes());
     }
 
     fn index_payload(&mut self, row: Row, payload: &Payload) {
@@ -226,7 +221,7 @@ impl State {
         }
     }
 
-    fn append_record(&mut self, log_number: usize, row: Row, record: Bytes) {
+    fn append_record(&mut self, log_number: usize, row: Row, record: &[u8]) {
         let size_bytes = record.len();
         let log = Arc::make_mut(&mut self.view).get_log_mut(log_number);
         let is_cut =

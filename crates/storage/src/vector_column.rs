@@ -37,7 +37,7 @@ impl Deref for StoredVector {
 }
 
 /// The result shares the memory of `vector`.
-pub(crate) fn convert_to_record(vector: Vector) -> Bytes {
+fn convert_to_record(vector: Vector) -> Bytes {
     struct Owner(Vector);
     impl AsRef<[u8]> for Owner {
         fn as_ref(&self) -> &[u8] {

@@ -6,7 +6,7 @@
 
 use std::{mem, sync::Arc};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use liveshard_rows::Row;
 use roaring::RoaringTreemap;
 
@@ -18,6 +18,9 @@ use crate::StorageOptions;
 const FILE_SIZE_DIVISOR: u64 = 16;
 /// An extent is collected when more than one in this many of its records is dead.
 const GARBAGE_DIVISOR: u64 = 4;
+/// Buffered records share allocations of this size. Separate ones would lie between the long-lived
+/// tree nodes, and leave unusable gaps after each flush; see `journal/memory.md`.
+const BUFFER_BLOCK_BYTES: usize = 128 << 10;
 
 /// The planned content of one file.
 #[derive(Clone)]
@@ -68,6 +71,8 @@ pub(crate) struct Layout {
     /// The live records of each extent, then those of the tail.
     live_sequences: Vec<RoaringTreemap>,
     live_count: u64,
+    /// The unused part of the allocation that holds the latest buffered records.
+    buffer_block: BytesMut,
 }
 
 impl Layout {
@@ -75,6 +80,7 @@ impl Layout {
         let mut layout = Self {
             live_sequences: vec![RoaringTreemap::new(); snapshot.extents.len() + 1],
             live_count: 0,
+            buffer_block: BytesMut::new(),
             snapshot,
         };
         for sequence in live_sequences {
@@ -90,11 +96,11 @@ impl Layout {
         &mut self,
         log: &mut RecordLog,
         row: Row,
-        record: Bytes,
+        record: &[u8],
         options: &StorageOptions,
     ) -> bool {
         self.snapshot.tail_bytes += record.len() as u64;
-        let sequence = log.append_record(row, record);
+        let sequence = log.append_record(row, self.copy_record(record));
         let tail_position = self.snapshot.extents.len();
         self.live_sequences[tail_position].insert(sequence);
         self.live_count += 1;
@@ -115,8 +121,21 @@ impl Layout {
         is_complete
     }
 
+    fn copy_record(&mut self, record: &[u8]) -> Bytes {
+        if self.buffer_block.capacity() < record.len() {
+            // Large records get their own allocation, so at most 1/8 of a block stays unused.
+            if record.len() > BUFFER_BLOCK_BYTES / 8 {
+                return Bytes::copy_from_slice(record);
+            }
+            self.buffer_block = BytesMut::with_capacity(BUFFER_BLOCK_BYTES);
+        }
+        self.buffer_block.extend_from_slice(record);
+        self.buffer_block.split().freeze()
+    }
+
     /// Seals the active buffer before the next cut. Its file is replaced at that cut.
-    pub fn seal_partial_buffer(&self, log: &mut RecordLog) {
+    pub fn seal_partial_buffer(&mut self, log: &mut RecordLog) {
+        self.buffer_block = BytesMut::new();
         let buffered_sequences = log.active_buffer.sequences.clone();
         if !buffered_sequences.is_empty() {
             let mut sequences = self.live_sequences[self.snapshot.extents.len()].clone();
