@@ -56,9 +56,11 @@ impl Shard {
     }
 
     fn compile_filter(&self, filter: &Filter) -> CompiledFilter {
-        CompiledFilter::new(filter, &|path| {
+        let mut compiled = CompiledFilter::new(filter, &|path| {
             self.indexes.get(path).map(FieldIndex::get_field_type)
-        })
+        });
+        compiled.sort_conditions(self);
+        compiled
     }
 
     fn check_filter(&self, filter: &Filter, compiled: &CompiledFilter) -> Matches {
@@ -76,6 +78,8 @@ impl Shard {
                 assert_eq!(is_possible, expected, "row {row}: {payload:?}, {filter:?}");
             }
         }
+        let flat_rows = bound.find_possible_rows().to_row_set();
+        assert_eq!(Vec::from_iter(flat_rows.iter()), possible_rows);
         let matches = bound.find_matches();
         assert_eq!(matches.possible_rows.len(), possible_rows.len());
         assert_eq!(Vec::from_iter(matches.possible_rows.iter()), possible_rows);
@@ -381,6 +385,14 @@ fn only_rows_that_indexes_cannot_decide_are_unverified() {
         }),
     );
     let size = create_condition("size", Predicate::MatchAny([MatchValue::Integer(5)].into()));
+    let small_offer = create_condition(
+        "offers[].size",
+        Predicate::Range(Range {
+            gte: Some(10.0),
+            lt: Some(20.0),
+            ..Range::default()
+        }),
+    );
     let offer = Condition::Nested {
         key: "offers".parse().unwrap(),
         filter: require_all(vec![size]),
@@ -393,6 +405,7 @@ fn only_rows_that_indexes_cannot_decide_are_unverified() {
             0,
         ),
         (vec![price.clone()], 10_001, 1),
+        (vec![price.clone(), small_offer], 100, 0),
         (vec![brand.clone(), price], 1_000, 0),
         (
             vec![brand, create_condition("color", Predicate::IsNull)],

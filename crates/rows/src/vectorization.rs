@@ -58,3 +58,18 @@ pub fn retain_branchless<T: Copy>(values: &mut Vec<T>, mut is_retained: impl FnM
     }
     values.truncate(len);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn extension_in_blocks_appends_exactly_the_requested_values() {
+        let (mut values, mut expected) = (Vec::new(), Vec::new());
+        for count in 0..40 {
+            extend_in_blocks(&mut values, count, |index| 100 * count + index);
+            expected.extend(100 * count..101 * count);
+            assert_eq!(values, expected);
+        }
+    }
+}

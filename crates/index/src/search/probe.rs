@@ -35,8 +35,9 @@ impl<'a, 'b> Prober<'a, 'b> {
         let list_count = self.scanner.codebook.get_list_count();
         let first_count = self.choose_first_probe_count().min(list_count);
         let mut probe_count = first_count;
+        let lists_per_match = list_count as f32 / self.scanner.sources.match_count as f32;
         // The expected final probe count, as a multiple of `probe_count`.
-        let mut expected_growth = 2.0;
+        let mut expected_growth = 2.5 * lists_per_match.max(1.0).cbrt();
         let mut previous_ratio = 0.0;
         while self.is_probing_cheaper(expected_growth * probe_count as f32, max_cost_ns)? {
             let lists = self.add_probes(probe_count);
@@ -93,12 +94,17 @@ impl<'a, 'b> Prober<'a, 'b> {
             (codebook.get_list_count() as f32, sources.match_count as f32);
         let entries_per_list = 2.0 * sources.row_count as f32 / list_count;
         let segment_count = sources.segments.len() as f32;
-        let list_ns = 3.0 * centroid_ns
+        let run_ns = if self.scanner.is_prefiltered {
+            25.0
+        } else {
+            10.0
+        };
+        let list_ns = 10.0 * centroid_ns
             + segment_count
-            + 10.0 * segment_count.min(entries_per_list)
-            + entries_per_list * (0.6 + sources.get_selectivity() * entry_ns);
+            + run_ns * segment_count.min(entries_per_list)
+            + entries_per_list * (0.8 + sources.get_selectivity() * entry_ns);
         let scan_ns = match_count * (7.0 + entry_ns) + entry_ns * list_count.min(3.0 * match_count);
-        let probing_ns = probe_count * list_ns;
+        let probing_ns = probe_count.min(list_count) * list_ns;
         if let Some(filter) = self.scanner.filter {
             // Knowing the matches would avoid the work that was spent on rejected rows.
             let call_count = self.scanner.filter_call_count as f32;
@@ -112,7 +118,10 @@ impl<'a, 'b> Prober<'a, 'b> {
         if probing_ns.min(scan_ns) > max_cost_ns as f32 {
             return Err(AbandonReason::CostLimitExceeded);
         }
-        Ok(probing_ns < scan_ns || self.scanner.filter.is_some())
+        // A scan would start over, and probing often converges earlier than a late ratio suggests.
+        let spent_ns = self.scanner.probe_table.probes.len() as f32 * list_ns;
+        let restart_factor = if spent_ns > 0.0 { 1.6 } else { 1.0 };
+        Ok(probing_ns - spent_ns < restart_factor * scan_ns || self.scanner.filter.is_some())
     }
 
     /// Extends the scanner's probes to `probe_count`, and returns the added lists.

@@ -15,6 +15,10 @@ use crate::{
 /// The initial effort gives about 0.97 on embeddings. A higher target would react to sampling noise.
 const TARGET_RECALL: f32 = 0.963;
 
+/// A collection is harder than its sample. The initial effort allows for one that is this many times
+/// as large. See `journal/vector-search-effort.md`.
+const UNCORRECTED_SIZE_RATIO: f32 = 4.0;
+
 const QUERY_COUNT: usize = 256;
 const JOB_QUERY_COUNT: usize = 16;
 const LIMIT: usize = 10;
@@ -79,6 +83,11 @@ pub async fn calibrate_codebook(
             recall = benchmark.measure_recall(effort, runner).await;
         }
     }
+    let sample = &benchmark.set.sample;
+    let size_ratio = sample.collection_vector_count as f32 / sample.get_vector_count() as f32;
+    effort.late_fraction /= (size_ratio / UNCORRECTED_SIZE_RATIO)
+        .clamp(1.0, 100.0)
+        .powf(0.1);
     // This job also frees the sample.
     runner
         .run_job(move || {

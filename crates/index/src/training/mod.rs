@@ -115,20 +115,31 @@ pub async fn train_codebook(sample: TrainingSample, runner: &impl JobRunner) -> 
                 .await,
         );
     }
-    let mut centroids = create_initial_centroids(&set, runner).await;
+    let centroids = create_initial_centroids(&set, runner).await;
+    let dimension = set.space.get_padded_dimension();
+    let find_groups = move || {
+        let list_count = centroids.len() / dimension;
+        let group_count = list_count.min(3 * list_count.isqrt());
+        (
+            Arc::new(run_kmeans(&centroids, dimension, group_count)),
+            centroids,
+        )
+    };
+    let (group_centroids, centroids) = runner.run_job(find_groups).await;
+    let start_table_job = |centroids: Vec<f32>| {
+        let (set, group_centroids) = (set.clone(), group_centroids.clone());
+        runner.run_job(move || build_table(&centroids, &group_centroids, &set.space))
+    };
+    let mut table = start_table_job(centroids).await;
     for _ in 0..LLOYD_ITERATION_COUNT {
-        let job_set = set.clone();
-        let table = runner
-            .run_job(move || build_table(&centroids, &job_set.space))
-            .await;
-        centroids = run_lloyd_iteration(&set, table, runner).await;
+        table = start_table_job(run_lloyd_iteration(&set, table, runner).await).await;
     }
     let job_set = set.clone();
     let codebook = runner
         .run_job(move || {
             Codebook::new(
                 job_set.space.clone(),
-                build_table(&centroids, &job_set.space),
+                table,
                 job_set.choose_length_thresholds(),
             )
         })
@@ -217,17 +228,16 @@ async fn run_lloyd_iteration(
     .await
 }
 
-/// Groups nearby centroids.
-fn build_table(centroids: &[f32], space: &Space) -> CentroidTable {
+/// Assigns each of `centroids` to its nearest group.
+fn build_table(centroids: &[f32], group_centroids: &[f32], space: &Space) -> CentroidTable {
     let dimension = space.get_padded_dimension();
     let list_count = centroids.len() / dimension;
     if list_count == 1 {
         // Every vector needs two lists.
         return CentroidTable::from_groups(&[centroids.repeat(2)], &space.origin);
     }
-    let group_centroids = run_kmeans(centroids, dimension, 3 * list_count.isqrt());
     let mut groups = vec![Vec::new(); group_centroids.len() / dimension];
-    let assignments = assign_points(centroids, &group_centroids, dimension);
+    let assignments = assign_points(centroids, group_centroids, dimension);
     for (centroid, group) in centroids.chunks_exact(dimension).zip(assignments) {
         groups[group].extend_from_slice(centroid);
     }
