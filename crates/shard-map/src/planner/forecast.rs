@@ -6,8 +6,8 @@ use liveshard_model::{Result, ShardHealth};
 
 use super::scheduler::plan_starts;
 use crate::{
-    Command, Node, NodeState, Observations, Planner, Shard, ShardMap, TransferEvent,
-    TransferRequest, apply_command,
+    Command, ControllerPolicy, Node, NodeState, Observations, Planner, Shard, ShardMap,
+    TransferEvent, TransferRequest, apply_command,
 };
 
 /// The most peer ids that a placement problem lists per reason.
@@ -26,6 +26,11 @@ impl Planner<'_> {
     pub fn forecast_transfers(&self) -> Result<Forecast> {
         let (mut map, mut observations) = (self.map.clone(), self.observations.clone());
         let mut requests = Vec::new();
+        // Each scheduler pass visits all shards, so the limit would multiply the cost.
+        let policy = ControllerPolicy {
+            max_transfers_per_node: usize::MAX,
+            ..self.policy
+        };
         loop {
             let mut commands = Vec::new();
             for transfer in map.iter_transfers() {
@@ -52,7 +57,7 @@ impl Planner<'_> {
                 commands = plan_starts(Planner {
                     map: &map,
                     observations: &observations,
-                    policy: self.policy,
+                    policy,
                 });
             }
             if commands.is_empty() {

@@ -273,3 +273,27 @@ fn forecast_lists_the_moves_of_a_drain_or_why_it_cannot_proceed() {
         .collect();
     assert_eq!(endpoints, [(NodeId(1), down_id)].into());
 }
+
+#[test]
+fn forecast_of_the_largest_collection_spreads_a_rack_over_its_replacement() {
+    let mut fixture = Fixture::new(6, 3).with_collection(MAX_SHARD_COUNT, 3);
+    let new_ids = [6, 7].map(|index| fixture.join_node(create_location(index, 3)));
+    run_operation(
+        &mut fixture,
+        OperationCommand::SetDraining {
+            node_ids: [NodeId(1), NodeId(4)].into(),
+            is_draining: true,
+        },
+    );
+    let requests = fixture.get_planner().forecast_transfers().unwrap().requests;
+    let count_requests = |id| {
+        requests
+            .iter()
+            .filter(|request| request.added_node_id == Some(id))
+            .count()
+    };
+    assert_eq!(
+        new_ids.map(count_requests),
+        [MAX_SHARD_COUNT as usize / 2; 2]
+    );
+}

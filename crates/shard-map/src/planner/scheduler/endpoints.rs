@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, num::NonZeroUsize, time::Duration};
 
 use itertools::Itertools;
-use liveshard_model::NodeId;
+use liveshard_model::{CollectionId, NodeId};
 
 use super::Scheduler;
 use crate::{NodeState, Shard, planner::transfers::list_new_node_ids};
@@ -14,6 +14,14 @@ const TARGET_CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// After this many consecutive failures on its best target, a shard accepts a worse one.
 const MAX_TARGET_FAILURE_COUNT: u32 = 3;
+
+/// Shards with equal keys have the same aligned target.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct AlignmentKey {
+    collection_id: CollectionId,
+    replica_node_ids: Vec<NodeId>,
+    candidate_ids: Vec<NodeId>,
+}
 
 impl Scheduler<'_> {
     /// Among equally loaded replicas, the preferred leader is the last choice.
@@ -27,7 +35,7 @@ impl Scheduler<'_> {
     /// fewest replicas. While they are all busy the shard waits, because its placement outlasts
     /// the delay.
     pub(super) fn select_target(
-        &self,
+        &mut self,
         shard: &Shard,
         removed_node_id: Option<NodeId>,
     ) -> Option<NodeId> {
@@ -58,10 +66,25 @@ impl Scheduler<'_> {
             .min_by_key(|&id| self.get_load(id).incoming_count)
     }
 
+    /// Caches `compute_aligned_target`, which visits all shards of the collection.
+    fn select_aligned_target(&mut self, shard: &Shard, candidate_ids: &[NodeId]) -> Option<NodeId> {
+        let key = AlignmentKey {
+            collection_id: shard.key.collection_id,
+            replica_node_ids: shard.list_node_ids().into_iter().sorted().collect(),
+            candidate_ids: candidate_ids.to_vec(),
+        };
+        if let Some(&target_id) = self.aligned_targets.get(&key) {
+            return target_id;
+        }
+        let target_id = self.compute_aligned_target(shard, candidate_ids);
+        self.aligned_targets.insert(key, target_id);
+        target_id
+    }
+
     /// Returns the new node that shares the most shards with the replicas of `shard` and has less
     /// than its share of the drained replicas. This keeps replica sets aligned when nodes are
     /// replaced. See `journal/rebalancing.md`.
-    fn select_aligned_target(&self, shard: &Shard, candidate_ids: &[NodeId]) -> Option<NodeId> {
+    fn compute_aligned_target(&self, shard: &Shard, candidate_ids: &[NodeId]) -> Option<NodeId> {
         #[derive(Default)]
         struct Counts {
             replica_count: usize,

@@ -25,6 +25,8 @@ struct Scheduler<'a> {
     busy_shards: BTreeSet<ShardKey>,
     /// Includes the transfers that the current pass has started.
     running_requests: BTreeMap<ShardKey, TransferRequest>,
+    /// Valid until `running_requests` changes.
+    aligned_targets: BTreeMap<endpoints::AlignmentKey, Option<NodeId>>,
     commands: Vec<Command>,
 }
 
@@ -67,6 +69,7 @@ impl<'a> Scheduler<'a> {
             loads: BTreeMap::new(),
             busy_shards: BTreeSet::new(),
             running_requests: BTreeMap::new(),
+            aligned_targets: BTreeMap::new(),
             commands: Vec::new(),
         };
         for replica in planner.map.iter_shards().flat_map(|shard| &shard.replicas) {
@@ -248,6 +251,7 @@ impl<'a> Scheduler<'a> {
 
     fn add_load(&mut self, request: &TransferRequest) {
         self.running_requests.insert(request.shard_key, *request);
+        self.aligned_targets.clear();
         if let Some(node_id) = request.added_node_id {
             let byte_count = self.planner.estimate_required_bytes(request.shard_key);
             let load = self.edit_load(node_id);
