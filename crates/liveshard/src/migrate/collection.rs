@@ -4,9 +4,11 @@ use std::{collections::BTreeMap, num::NonZeroUsize};
 
 use anyhow::{Context, Result, ensure};
 use reqwest::Method;
-use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
-use serde_json::{Value, json, value::to_raw_value};
-use serde_untagged::UntaggedEnumVisitor;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::{
+    Value, json,
+    value::{RawValue, to_raw_value},
+};
 use uuid::Uuid;
 
 use crate::rest_client::RestClient;
@@ -22,37 +24,23 @@ pub enum PointId {
     Uuid(Uuid),
 }
 
-#[derive(Serialize)]
-#[serde(untagged)]
-pub enum Vectors {
-    Unnamed(Vec<f32>),
-    Named(BTreeMap<String, Vec<f32>>),
-}
-
-/// The derived implementation would buffer every component, and parse it as `f64`.
-impl<'de> Deserialize<'de> for Vectors {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        UntaggedEnumVisitor::new()
-            .seq(|components| components.deserialize().map(Self::Unnamed))
-            .map(|vectors| vectors.deserialize().map(Self::Named))
-            .deserialize(deserializer)
-    }
-}
-
 #[derive(Serialize, Deserialize)]
 pub struct Point {
     pub id: PointId,
-    pub vector: Vectors,
+    /// Unparsed, because converting the numbers would take most of the CPU time of a pass.
+    pub vector: Box<RawValue>,
     #[serde(default)]
     pub payload: Value,
 }
 
 impl Point {
     /// The name of an unnamed vector is empty.
-    pub fn get_vector(&self, name: &str) -> Option<&Vec<f32>> {
-        match &self.vector {
-            Vectors::Unnamed(vector) => name.is_empty().then_some(vector),
-            Vectors::Named(vectors) => vectors.get(name),
+    pub fn parse_vectors(&self) -> serde_json::Result<BTreeMap<String, Vec<f32>>> {
+        match self.vector.get() {
+            text if text.starts_with('[') => {
+                Ok([(String::new(), serde_json::from_str(text)?)].into())
+            }
+            text => serde_json::from_str(text),
         }
     }
 }

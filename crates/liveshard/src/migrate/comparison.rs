@@ -14,18 +14,24 @@ impl Comparator {
         Self { schema }
     }
 
-    pub fn are_points_equal(&self, source: &Point, target: &Point) -> bool {
-        source.payload == target.payload
-            && self.schema.iter().all(|(name, params)| {
-                match (source.get_vector(name), target.get_vector(name)) {
-                    (Some(source), Some(target)) if params.distance == "Cosine" => {
-                        std::iter::zip(source, target).all(|(expected, actual)| {
-                            (expected - actual).abs() <= expected.abs() * COSINE_TOLERANCE
-                        })
-                    }
-                    (source, target) => source == target,
+    pub fn are_points_equal(&self, source: &Point, target: &Point) -> serde_json::Result<bool> {
+        Ok(source.payload == target.payload
+            && (source.vector.get() == target.vector.get()
+                || self.are_vectors_equal(source, target)?))
+    }
+
+    fn are_vectors_equal(&self, source: &Point, target: &Point) -> serde_json::Result<bool> {
+        let (source, target) = (source.parse_vectors()?, target.parse_vectors()?);
+        Ok(self.schema.iter().all(
+            |(name, params)| match (source.get(name), target.get(name)) {
+                (Some(source), Some(target)) if params.distance == "Cosine" => {
+                    std::iter::zip(source, target).all(|(expected, actual)| {
+                        (expected - actual).abs() <= expected.abs() * COSINE_TOLERANCE
+                    })
                 }
-            })
+                (source, target) => source == target,
+            },
+        ))
     }
 }
 
@@ -41,7 +47,9 @@ mod tests {
             let schema = from_value(json!({"": {"size": 2, "distance": distance}})).unwrap();
             let [source, target] = [json!([0.6, 0.8]), target_vector]
                 .map(|vector| from_value(json!({"id": 1, "vector": vector})).unwrap());
-            Comparator::new(schema).are_points_equal(&source, &target)
+            Comparator::new(schema)
+                .are_points_equal(&source, &target)
+                .unwrap()
         };
         assert!(are_equal("Dot", json!({"": [0.6, 0.8]})));
         assert!(!are_equal("Dot", json!([0.600_001, 0.8])));

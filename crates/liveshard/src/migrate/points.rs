@@ -110,7 +110,9 @@ impl Synchronizer {
             for point in target_page.points.iter().filter(is_in_range) {
                 match differing_points.get(&point.id) {
                     None => extra_ids.push(point.id),
-                    Some(source_point) if self.comparator.are_points_equal(source_point, point) => {
+                    Some(source_point)
+                        if self.comparator.are_points_equal(source_point, point)? =>
+                    {
                         differing_points.remove(&point.id);
                         summary.equal_point_count += 1;
                     }
