@@ -1,6 +1,6 @@
-# Batches, conditional writes, `order_by`, facets and groups
+# Application features
 
-The options below were compared by reasoning. None of these features has been benchmarked.
+Options without figures were compared by reasoning.
 
 ## Writes that depend on stored points
 
@@ -23,6 +23,51 @@ a new row. Its other vectors are copied, and scanned exactly until they are inde
 | Facets | Top values per node: inexact. Resolving only the winners' hashes in a second call: it would see other views. | Each node returns all its counts, and reads one payload per distinct value. This is slow for a field that is nearly unique. |
 | Groups | A fixed number of rounds: groups stay incomplete | Rounds whose filter admits only points that can change the result |
 | `mmr` | Selection per shard: depends on the sharding | Selection at the coordinator |
+
+## Prefetch, samples and geo conditions
+
+We added the optional features that need no new stored structure. Sparse vectors and multi-vectors need their own
+columns, indexes and log commands, and remain errors.
+
+| Feature | Rejected | Chosen |
+|---|---|---|
+| `prefetch` | Stages inside each shard: one round trip, but the result depends on the sharding | Each stage is an ordinary query on all shards. Rescoring is an exact search with a `has_id` filter. |
+| Fusion, `formula` | Reading the winners' payloads afterwards: another round trip, and other versions than were filtered | The prefetches return the payloads, also of hits that lose |
+| `sample` | The lowest seeded hashes of all matching ids: one id lookup per match. A random start in id order: not uniform. | Each node samples positions in its match bitsets, and the coordinator draws in proportion to the match counts |
+| Geo index | Z-order keys: a rectangle needs a recursive decomposition | Latitude bands of 1/32 degree, then longitude: one key range per band in the existing index. Payloads decide the candidates. |
+
+## Scores from several examples
+
+`best_score`, `sum_scores`, `discover` and `context` have no single query vector. A full scan is exact but linear.
+Instead, each node searches near a few anchor vectors and scores the union exactly. A sum of dot products is one dot
+product, so `sum_scores` needs one anchor.
+
+The table is for 100,000 real 384-d embeddings in one shard, 50 queries per cell, 3 positive and 2 negative examples
+or 3 pairs. Examples are among the 500 neighbors of one point ("related") or random. Times are medians from one run of
+a debug build on a machine with a load of about 100, so only their ratios have meaning.
+
+| Query | Candidates per anchor beyond `limit` | Recall@10, related; random | Time relative to a full scan |
+|---|---|---|---|
+| `best_score` | 256 | 1.0; 1.0 | 0.14 |
+| `sum_scores` | 256 | 1.0; 1.0 | 0.07 to 0.10 |
+| `context` | 256 | 1.0; 1.0 | 0.15 to 0.18 |
+| `discover` | 256 | 0.916; 0.856 | 0.20 |
+| `discover` | **1,024** | 0.996; 0.990 | 0.42 to 0.59 |
+
+## Limits must apply during parsing
+
+We had assumed that the body limit also bounds the memory of parsing. An empty query has 2 bytes in protobuf and 3 in
+JSON, and hundreds of times that when decoded. A batch of 500,000 empty queries (1 MB through gRPC) was refused only
+after 1.5 s, and the node's peak memory was 1.27 GB. The message limit allows 64 times as many.
+
+- A lower message limit would refuse real upserts.
+- Counting length-delimited fields without the schema cannot distinguish a million points from a million queries.
+- **Chosen:** gRPC messages from 16 KiB are scanned with their descriptors before decoding, and the JSON parser stops
+  storing queries at the limit. The same batch is refused in 5 ms (REST: 41 ms instead of 587), and the peak over all
+  limit tests is 267 MB. Lists of small elements, such as payload arrays, still expand by an estimated 30 to 40 times.
+
+The generated tonic servers offer no hook before decoding, and report undecodable input as `INTERNAL`, so
+`grpc/call.rs` replaces them.
 
 ## Qdrant's own test suites
 

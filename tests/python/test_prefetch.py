@@ -120,7 +120,7 @@ def test_invalid_stages_name_their_cause(client: QdrantClient, name: str) -> Non
         (400, "fusion weights", models.RrfQuery(rrf={"weights": [1]}), prefetches),
         (400, "`discount`", models.FormulaQuery(formula="discount"), prefetches),
         (400, "non-finite", models.FormulaQuery(formula={"ln": 0}), prefetches),
-        (422, "prefetches in a query must be 64 or smaller", RANK_FUSION, prefetches * 33),
+        (400, "prefetches in a query must be 64 or smaller", RANK_FUSION, prefetches * 33),
     ]:
         with expect_error(status, text):
             client.query_points(name, query, prefetch=prefetch)

@@ -39,6 +39,7 @@ CONDITIONS = [
     {"nested": {"key": "offers", "filter": {"must": IS_AVAILABLE_IN_M}}},
     {"is_empty": {"key": "colors"}},
     {"is_null": {"key": "note"}},
+    {"slice": {"total": 3, "index": 1}},
     {"has_id": [1, 2, 3, 100_000]},
     {"must": [IS_CHEAP], "should": [IS_ACME, IS_ON_SALE]},
     {"must_not": [IS_ACME, IS_CHEAP]},

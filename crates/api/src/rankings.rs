@@ -53,13 +53,13 @@ pub fn build_mmr(
     }
 }
 
-pub fn build_rank_fusion(k: Option<u32>, weights: Vec<f32>) -> QueryTarget {
+pub fn build_rank_fusion(k: Option<u32>, weights: Option<Vec<f32>>) -> QueryTarget {
     let k = k.unwrap_or(DEFAULT_RANK_CONSTANT);
     let method = FusionMethod::ReciprocalRank { k };
     QueryTarget::Fusion(Fusion { method, weights })
 }
 
-pub fn build_score_fusion(weights: Vec<f32>) -> QueryTarget {
+pub fn build_score_fusion(weights: Option<Vec<f32>>) -> QueryTarget {
     let method = FusionMethod::ScoreDistribution;
     QueryTarget::Fusion(Fusion { method, weights })
 }

@@ -152,15 +152,9 @@ pub async fn run_scroll(
         ));
     }
     let request = QueryRequest {
-        target: QueryTarget::FieldOrder(order_by),
-        prefetches: Vec::new(),
-        vector_name: VectorName::new(),
         filter: scroll.filter,
-        limit: scroll.limit,
-        offset: 0,
-        score_threshold: None,
-        effort: Default::default(),
         projection: scroll.projection,
+        ..QueryRequest::new(QueryTarget::FieldOrder(order_by), scroll.limit)
     };
     let hits = service.query_points(name, vec![request]).await?.remove(0);
     Ok(ScrollPage {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher24;
 
 use crate::{GeoArea, JsonPath, PointId, TextParams, VectorName};
 
@@ -52,6 +53,26 @@ pub enum Condition {
         filter: Filter,
     },
     Filter(Filter),
+    Slice(Slice),
+}
+
+/// One of `count` disjoint parts of the id space.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Slice {
+    #[serde(rename = "total")]
+    pub count: u32,
+    pub index: u32,
+}
+
+impl Slice {
+    /// The hash is Qdrant's, so that a slice has the same points in both systems.
+    pub fn contains_id(self, id: PointId) -> bool {
+        let hash = match id {
+            PointId::Integer(number) => SipHasher24::new().hash(&number.to_le_bytes()),
+            PointId::Uuid(uuid) => SipHasher24::new().hash(uuid.as_bytes()),
+        };
+        hash.checked_rem(self.count.into()) == Some(self.index.into())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

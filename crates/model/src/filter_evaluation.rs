@@ -91,7 +91,10 @@ impl Filter {
                     filter.bind_text_params_under(&extend_nested_prefix(prefix, key), schema);
                 }
                 Condition::Filter(filter) => filter.bind_text_params_under(prefix, schema),
-                Condition::Field { .. } | Condition::HasId(_) | Condition::HasVector(_) => {}
+                Condition::Field { .. }
+                | Condition::HasId(_)
+                | Condition::HasVector(_)
+                | Condition::Slice(_) => {}
             }
         }
     }
@@ -107,7 +110,7 @@ impl Filter {
                 _ => 0,
             },
             Condition::HasId(ids) => ids.len(),
-            Condition::HasVector(_) => 0,
+            Condition::HasVector(_) | Condition::Slice(_) => 0,
             Condition::Nested { filter, .. } | Condition::Filter(filter) => filter.count_terms(),
         };
         self.iterate_conditions()
@@ -122,7 +125,7 @@ impl Filter {
             Condition::Nested { filter, .. } | Condition::Filter(filter) => {
                 filter.has_vector_condition()
             }
-            Condition::Field { .. } | Condition::HasId(_) => false,
+            Condition::Field { .. } | Condition::HasId(_) | Condition::Slice(_) => false,
         })
     }
 
@@ -165,6 +168,7 @@ impl Condition {
         match self {
             Self::Field { key, predicate } => predicate.matches_values(&key.find_values(payload)),
             Self::HasId(ids) => ids.contains(&id),
+            Self::Slice(slice) => slice.contains_id(id),
             Self::HasVector(name) => has_vector(name),
             Self::Nested { key, filter } => {
                 let steps = extend_nested_prefix(&[], key);

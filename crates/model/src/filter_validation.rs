@@ -1,7 +1,7 @@
 //! Validation of filters.
 
 use crate::{
-    CollectionConfig, Condition, Error, Filter, MinShould, Predicate, Range, Result, limits,
+    CollectionConfig, Condition, Error, Filter, MinShould, Predicate, Range, Result, Slice, limits,
 };
 
 impl CollectionConfig {
@@ -43,7 +43,12 @@ fn validate_filter(filter: &Filter, depth: usize, condition_count: &mut usize) -
                     _ => {}
                 }
             }
-            Condition::HasId(_) | Condition::HasVector(_) => {}
+            Condition::Slice(Slice { count, index }) if index >= count => {
+                return Err(Error::OutOfRange(format!(
+                    "slice.index must be below slice.total ({count}), got {index}"
+                )));
+            }
+            Condition::HasId(_) | Condition::HasVector(_) | Condition::Slice(_) => {}
             Condition::Nested { key, filter } => {
                 key.validate()?;
                 validate_filter(filter, depth + 1, condition_count)?;

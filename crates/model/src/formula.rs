@@ -153,7 +153,9 @@ impl Formula {
         };
         let value = evaluation.evaluate_expression(&self.expression)?;
         if (value as f32).is_infinite() {
-            return Err(evaluation.build_error(format_args!("{value:e} is not a finite float32")));
+            return Err(evaluation.build_error(format_args!(
+                "rounding {value:e} to float32 produced a non-finite number"
+            )));
         }
         Ok(value as f32)
     }
@@ -197,7 +199,7 @@ impl Evaluation<'_> {
         let result = operator.compute_value(&values);
         if !result.is_finite() {
             return Err(self.build_error(format_args!(
-                "{operator:?} of {values:?} is a non-finite number"
+                "{operator:?} of {values:?} produced a non-finite number"
             )));
         }
         Ok(result)
@@ -220,7 +222,8 @@ impl Evaluation<'_> {
         number.ok_or_else(|| {
             let actual = serde_json::json!(values).to_string();
             self.build_error(format_args!(
-                "expected {expected} for `{variable}` in the payload or in `defaults`, got {actual:.100}"
+                "expected {expected} for `{variable}` in the payload and/or in the formula \
+                 defaults, got {actual:.100}"
             ))
         })
     }

@@ -64,6 +64,8 @@ pub const REWRITTEN_VECTOR_BYTE_COUNT: Limit = Limit::new(
     512 << 20,
 );
 pub const PREFETCH_COUNT: Limit = Limit::new("the number of prefetches in a query", 0, 64);
+pub const BATCH_PREFETCH_COUNT: Limit =
+    Limit::new("the number of prefetches in a batch", 0, 100_000);
 pub const INHERITED_TERM_COUNT: Limit = Limit::new(
     "the product of the number of prefetches and the number of conditions, ids and match values \
      in the filter that they inherit",

@@ -25,6 +25,21 @@ pub struct QueryRequest {
 }
 
 impl QueryRequest {
+    /// A query of all points by the unnamed vector, which returns only ids and scores.
+    pub fn new(target: QueryTarget, limit: usize) -> Self {
+        Self {
+            target,
+            prefetches: Vec::new(),
+            vector_name: VectorName::new(),
+            filter: Filter::default(),
+            limit,
+            offset: 0,
+            score_threshold: None,
+            effort: SearchEffort::Default,
+            projection: Projection::default(),
+        }
+    }
+
     /// Returns the target and the vector name of this query and of its direct and indirect prefetches.
     pub fn iterate_targets_mut(&mut self) -> impl Iterator<Item = (&mut QueryTarget, &str)> + Send {
         let (mut root, mut prefetches) = (Some(self), Vec::new());
@@ -33,6 +48,10 @@ impl QueryRequest {
             prefetches.extend(&mut stage.prefetches);
             Some((&mut stage.target, stage.vector_name.as_str()))
         })
+    }
+
+    pub(crate) fn count_prefetches(&self) -> usize {
+        self.sum_stages(|stage| stage.prefetches.len())
     }
 
     /// Sums `get_value` over this query and its direct and indirect prefetches.
@@ -110,8 +129,8 @@ pub enum ExampleScoring {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Fusion {
     pub method: FusionMethod,
-    /// One per prefetch, or empty if all are 1.
-    pub weights: Vec<f32>,
+    /// One per prefetch, or `None` if all are 1.
+    pub weights: Option<Vec<f32>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

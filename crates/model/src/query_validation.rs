@@ -9,6 +9,8 @@ use crate::{
 impl CollectionConfig {
     pub fn prepare_queries(&self, requests: &mut [QueryRequest]) -> Result<()> {
         limits::BATCH_QUERY_COUNT.check_value(requests.len())?;
+        let prefetch_counts = requests.iter().map(QueryRequest::count_prefetches);
+        limits::BATCH_PREFETCH_COUNT.check_value(prefetch_counts.sum())?;
         requests
             .iter_mut()
             .try_for_each(|request| self.prepare_query(request))?;
@@ -52,7 +54,7 @@ impl CollectionConfig {
     }
 
     fn prepare_prefetches(&self, request: &mut QueryRequest) -> Result<()> {
-        let prefetch_count = request.sum_stages(|stage| stage.prefetches.len());
+        let prefetch_count = request.count_prefetches();
         limits::PREFETCH_COUNT.check_value(prefetch_count)?;
         limits::INHERITED_TERM_COUNT.check_value(prefetch_count * request.filter.count_terms())?;
         self.prepare_queries(&mut request.prefetches)
@@ -60,6 +62,8 @@ impl CollectionConfig {
 
     fn prepare_target(&self, request: &mut QueryRequest) -> Result<()> {
         match &mut request.target {
+            // Every request has its own order, so an offset could only shorten the sample.
+            QueryTarget::RandomOrder if request.prefetches.is_empty() => request.offset = 0,
             QueryTarget::Nearest(_) | QueryTarget::IdOrder | QueryTarget::RandomOrder => {}
             QueryTarget::Fusion(fusion) => validate_fusion(fusion, request.prefetches.len())?,
             QueryTarget::Formula(formula) => {
@@ -174,7 +178,9 @@ fn validate_fusion(fusion: &Fusion, prefetch_count: usize) -> Result<()> {
     if let FusionMethod::ReciprocalRank { k } = fusion.method {
         limits::RANK_CONSTANT.check_value(k as usize)?;
     }
-    let weights = &fusion.weights;
+    let Some(weights) = &fusion.weights else {
+        return Ok(());
+    };
     if let Some(weight) = weights
         .iter()
         .find(|weight| !(0.0..=limits::MAX_FUSION_WEIGHT).contains(*weight))
@@ -184,7 +190,7 @@ fn validate_fusion(fusion: &Fusion, prefetch_count: usize) -> Result<()> {
             limits::MAX_FUSION_WEIGHT
         )));
     }
-    if !weights.is_empty() && weights.len() != prefetch_count {
+    if weights.len() != prefetch_count {
         return Err(Error::InvalidInput(format!(
             "the number of fusion weights must be that of the prefetches ({prefetch_count}), got {}",
             weights.len()

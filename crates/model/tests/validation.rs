@@ -114,17 +114,10 @@ fn deepest_accepted_update_leaves_a_parseable_payload() {
 #[test]
 fn invalid_queries_name_the_limit() {
     let validate_query = |edit_request: &dyn Fn(&mut QueryRequest)| {
-        let mut request = QueryRequest {
-            target: QueryTarget::Nearest(VectorInput::Point(PointId::Integer(1))),
-            prefetches: Vec::new(),
-            vector_name: String::new(),
-            filter: Filter::default(),
-            limit: 10,
-            offset: 0,
-            score_threshold: None,
-            effort: SearchEffort::Default,
-            projection: Projection::default(),
-        };
+        let mut request = QueryRequest::new(
+            QueryTarget::Nearest(VectorInput::Point(PointId::Integer(1))),
+            10,
+        );
         edit_request(&mut request);
         create_config(Distance::Dot).prepare_queries(&mut [request])
     };

@@ -128,6 +128,7 @@ fn compile_condition(condition: &Condition, get_field_type: GetFieldType) -> Exp
         Condition::Field { key, predicate } => compile_field(key.clone(), predicate),
         Condition::HasId(ids) => Expression::Leaf(Test::HasId(ids.clone())),
         Condition::HasVector(name) => Expression::Leaf(Test::HasVector(name.clone())),
+        Condition::Slice(_) => Expression::UNKNOWN,
         Condition::Filter(filter) => compile_filter(filter, get_field_type),
         // An index on `key[].field` holds the values of all elements together, so it can only rule
         // out the rows in which no element has a required value.

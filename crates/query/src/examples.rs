@@ -27,6 +27,9 @@ const MAX_SCANNED_POINT_COUNT: f64 = 4_096.0;
 /// The number of candidates per anchor beyond `limit`.
 const EXTRA_CANDIDATE_COUNT: usize = 256;
 
+/// With a target, the best points lie at the boundaries of the pairs, away from the anchors.
+const EXTRA_DISCOVERY_CANDIDATE_COUNT: usize = 1_024;
+
 #[derive(Serialize, Deserialize)]
 pub struct ExampleRequest {
     pub examples: Examples<Vector>,
@@ -204,12 +207,16 @@ impl ExampleRequest {
     }
 
     fn build_search(&self, vector: Vector) -> SearchRequest {
+        let extra_count = match self.examples.target {
+            Some(_) => EXTRA_DISCOVERY_CANDIDATE_COUNT,
+            None => EXTRA_CANDIDATE_COUNT,
+        };
         SearchRequest {
             vector,
             vector_name: self.vector_name.clone(),
             distance: self.distance,
             filter: self.filter.clone(),
-            limit: self.limit + EXTRA_CANDIDATE_COUNT,
+            limit: self.limit + extra_count,
             score_threshold: None,
             effort: self.effort,
             probe_plan: None,

@@ -14,7 +14,10 @@ pub fn fuse_rankings(
     fusion: &Fusion,
 ) -> Result<Vec<ScoredRecord>> {
     for (index, hits) in rankings.iter_mut().enumerate() {
-        let weight = fusion.weights.get(index).copied().unwrap_or(1.0);
+        let weight = fusion
+            .weights
+            .as_ref()
+            .map_or(1.0, |weights| weights[index]);
         match fusion.method {
             FusionMethod::ReciprocalRank { k } => {
                 for (hit, rank) in hits.iter_mut().zip(1u32..) {

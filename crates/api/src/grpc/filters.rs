@@ -4,15 +4,12 @@ use std::collections::BTreeSet;
 
 use liveshard_model::{
     Condition, Error, Filter, GeoArea, GeoPoint, MatchValue, MinShould, Predicate, Range, Result,
-    TextMode,
+    Slice, TextMode,
 };
 use qdrant_client::qdrant::{self as proto, condition::ConditionOneOf};
 
 use super::values::decode_ids;
-use crate::{
-    errors::{build_unsupported_error, require_field},
-    requests::build_field_condition,
-};
+use crate::{errors::require_field, requests::build_field_condition};
 
 pub fn decode_optional_filter(filter: Option<proto::Filter>) -> Result<Filter> {
     decode_filter(filter.unwrap_or_default())
@@ -57,7 +54,10 @@ pub fn decode_condition(condition: proto::Condition) -> Result<Condition> {
                 key: nested.key.parse()?,
                 filter: decode_filter(require_field(nested.filter, "nested.filter")?)?,
             },
-            ConditionOneOf::Slice(_) => return Err(build_unsupported_error("`slice` conditions")),
+            ConditionOneOf::Slice(slice) => Condition::Slice(Slice {
+                count: slice.total,
+                index: slice.index,
+            }),
         },
     )
 }

@@ -17,10 +17,8 @@ use tonic_health::pb::{
     health_server::{Health, HealthServer},
 };
 
+use super::QDRANT_DESCRIPTORS;
 use crate::server::MAX_PUBLIC_BODY_BYTES;
-
-/// Written by `tools/update-grpc-descriptors`.
-const QDRANT_DESCRIPTORS: &[u8] = include_bytes!("qdrant.binpb");
 
 /// The empty name stands for the whole server.
 const SERVICE_NAMES: [&str; 5] = [

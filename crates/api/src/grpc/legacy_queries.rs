@@ -23,6 +23,16 @@ macro_rules! convert_request {
     };
 }
 
+macro_rules! convert_recommend_input {
+    ($request:ident) => {
+        proto::RecommendInput {
+            positive: convert_examples($request.positive, $request.positive_vectors)?,
+            negative: convert_examples($request.negative, $request.negative_vectors)?,
+            strategy: $request.strategy,
+        }
+    };
+}
+
 /// Defines handlers that convert the request, run a query handler, and return its `result`.
 macro_rules! define_handlers {
     ($($name:ident($request:ident) -> $response:ident = $handler:ident($convert:ident);)*) => {$(
@@ -87,15 +97,10 @@ fn convert_search_groups(request: proto::SearchPointGroups) -> Result<proto::Que
 }
 
 fn convert_recommendation(request: proto::RecommendPoints) -> Result<proto::QueryPoints> {
-    let input = proto::RecommendInput {
-        positive: convert_examples(request.positive, request.positive_vectors)?,
-        negative: convert_examples(request.negative, request.negative_vectors)?,
-        strategy: request.strategy,
-    };
     Ok(convert_request!(
         request,
         QueryPoints {
-            query: Some(input.into()),
+            query: Some(convert_recommend_input!(request).into()),
             using: request.using,
             score_threshold: request.score_threshold,
             lookup_from: request.lookup_from,
@@ -117,15 +122,10 @@ fn convert_recommendation_batch(
 fn convert_recommendation_groups(
     request: proto::RecommendPointGroups,
 ) -> Result<proto::QueryPointGroups> {
-    let input = proto::RecommendInput {
-        positive: convert_examples(request.positive, request.positive_vectors)?,
-        negative: convert_examples(request.negative, request.negative_vectors)?,
-        strategy: request.strategy,
-    };
     Ok(convert_request!(
         request,
         QueryPointGroups {
-            query: Some(input.into()),
+            query: Some(convert_recommend_input!(request).into()),
             using: request.using,
             score_threshold: request.score_threshold,
             lookup_from: request.lookup_from,

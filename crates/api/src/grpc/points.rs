@@ -1,7 +1,7 @@
 //! Write handlers of the `Points` service.
 
 use liveshard_model::{
-    Error, Payload, PayloadUpdate, PointChange, PointSelector, Result, Service, WriteRequest,
+    Payload, PayloadUpdate, PointChange, PointSelector, Result, Service, WriteRequest,
 };
 use qdrant_client::qdrant::{
     self as proto, PointsOperationResponse,
@@ -11,7 +11,7 @@ use qdrant_client::qdrant::{
 
 use super::{
     filters::decode_filter,
-    values::{decode_ids, decode_payload, decode_point},
+    values::{decode_enum, decode_ids, decode_payload, decode_point},
 };
 use crate::{
     admin::payload_indexes,
@@ -162,15 +162,10 @@ fn decode_operation(operation: Operation) -> Result<WriteRequest> {
 
 fn decode_upsert(message: operation::PointStructList) -> Result<WriteRequest> {
     reject_feature(message.shard_key_selector.is_some(), SHARD_KEYS)?;
-    let mode = match message.update_mode.unwrap_or_default().try_into() {
-        Ok(proto::UpdateMode::Upsert) => UpdateMode::Upsert,
-        Ok(proto::UpdateMode::InsertOnly) => UpdateMode::InsertOnly,
-        Ok(proto::UpdateMode::UpdateOnly) => UpdateMode::UpdateOnly,
-        Err(error) => {
-            return Err(Error::InvalidInput(format!(
-                "invalid `update_mode`: {error}"
-            )));
-        }
+    let mode = match decode_enum(message.update_mode.unwrap_or_default(), "update_mode")? {
+        proto::UpdateMode::Upsert => UpdateMode::Upsert,
+        proto::UpdateMode::InsertOnly => UpdateMode::InsertOnly,
+        proto::UpdateMode::UpdateOnly => UpdateMode::UpdateOnly,
     };
     let points = message.points.into_iter().map(decode_point);
     let filter = message.update_filter.map(decode_filter).transpose()?;

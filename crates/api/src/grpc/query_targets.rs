@@ -18,6 +18,7 @@ use crate::{
 };
 
 pub fn decode_target(query: proto::Query) -> Result<QueryTarget> {
+    let decode_weights = |weights: Vec<f32>| (!weights.is_empty()).then_some(weights);
     let reject_kind = |kind| Err(build_unsupported_error(format_args!("`{kind}` queries")));
     match require_field(query.variant, "query.variant")? {
         Variant::Nearest(input) => decode_input(input).map(QueryTarget::Nearest),
@@ -33,11 +34,11 @@ pub fn decode_target(query: proto::Query) -> Result<QueryTarget> {
             decode_enum(number, "sample").map(|proto::Sample::Random| QueryTarget::RandomOrder)
         }
         Variant::Fusion(number) => Ok(match decode_enum(number, "fusion")? {
-            proto::Fusion::Rrf => build_rank_fusion(None, Vec::new()),
-            proto::Fusion::Dbsf => build_score_fusion(Vec::new()),
+            proto::Fusion::Rrf => build_rank_fusion(None, None),
+            proto::Fusion::Dbsf => build_score_fusion(None),
         }),
-        Variant::Rrf(fusion) => Ok(build_rank_fusion(fusion.k, fusion.weights)),
-        Variant::Dbsf(fusion) => Ok(build_score_fusion(fusion.weights)),
+        Variant::Rrf(fusion) => Ok(build_rank_fusion(fusion.k, decode_weights(fusion.weights))),
+        Variant::Dbsf(fusion) => Ok(build_score_fusion(decode_weights(fusion.weights))),
         Variant::Formula(formula) => decode_formula(formula),
         Variant::Discover(query) => {
             let target = decode_input(require_field(query.target, "target")?)?;

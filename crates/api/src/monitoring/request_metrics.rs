@@ -41,7 +41,7 @@ impl Operation {
             .unwrap_or_default();
         let mut segments = suffix.split('/');
         match (segments.next(), segments.next()) {
-            (Some("points"), Some("query" | "search")) => Self::Search,
+            (Some("points"), Some("discover" | "query" | "recommend" | "search")) => Self::Search,
             (Some("points"), None) if method == Method::PUT => Self::Write,
             (Some("points"), Some("batch" | "delete" | "payload" | "vectors")) => Self::Write,
             (Some("points"), None | Some("count" | "scroll" | "{id}")) | (Some("facet"), _) => {
@@ -53,7 +53,10 @@ impl Operation {
 
     fn from_grpc_path(path: &str) -> Self {
         match path.strip_prefix("/qdrant.Points/").unwrap_or_default() {
-            "Query" | "QueryBatch" | "QueryGroups" | "Search" | "SearchBatch" => Self::Search,
+            "Discover" | "DiscoverBatch" | "Query" | "QueryBatch" | "QueryGroups" | "Recommend"
+            | "RecommendBatch" | "RecommendGroups" | "Search" | "SearchBatch" | "SearchGroups" => {
+                Self::Search
+            }
             "Count" | "Facet" | "Get" | "Scroll" => Self::Read,
             "ClearPayload" | "Delete" | "DeletePayload" | "DeleteVectors" | "OverwritePayload"
             | "SetPayload" | "UpdateBatch" | "UpdateVectors" | "Upsert" => Self::Write,

@@ -1,21 +1,17 @@
-//! The input of a handler, and the envelope around its result.
+//! The input of a handler.
 
-use std::{fmt::Display, str::FromStr, sync::Arc, time::Instant};
+use std::{fmt::Display, str::FromStr, sync::Arc};
 
 use axum::{
-    Json,
     body::Body,
-    extract::{FromRequestParts, Query, RawPathParams, Request, State},
-    http::{HeaderValue, StatusCode, Uri, header},
-    response::{IntoResponse, Response},
-    routing::{MethodFilter, MethodRouter, on},
+    extract::{FromRequestParts, Query, RawPathParams, Request},
+    http::Uri,
 };
 use futures::TryStreamExt;
 use liveshard_model::{Error, Result, Service};
-use serde::{Serialize, de::DeserializeOwned};
-use serde_json::json;
+use serde::de::DeserializeOwned;
 
-use crate::{admin::json_form::JsonForm, errors::RETRY_AFTER_SECONDS, requests::run_conversion};
+use crate::{admin::json_form::JsonForm, errors::build_parse_error, requests::run_conversion};
 
 /// Applies after decompression.
 const MAX_BODY_BYTES: usize = 32 << 20;
@@ -27,7 +23,11 @@ pub const MAX_DISCARDED_BODY_BYTES: usize = 256 << 20;
 /// A larger body is parsed on a blocking thread.
 const MAX_INLINE_BODY_BYTES: usize = 128 << 10;
 
-const INITIAL_RESPONSE_BYTES: usize = 1024;
+/// The limit of `serde_json`.
+const MAX_JSON_DEPTH: usize = 127;
+
+/// Windows tools write it at the start of UTF-8 files.
+const BYTE_ORDER_MARK: char = '\u{feff}';
 
 pub struct Call {
     pub service: Arc<dyn Service>,
@@ -97,7 +97,7 @@ impl Call {
     }
 }
 
-async fn read_body(body: Body) -> Result<Vec<u8>> {
+pub async fn read_body(body: Body) -> Result<Vec<u8>> {
     let mut chunks = body
         .into_data_stream()
         .map_err(|error| Error::InvalidInput(format!("cannot read the request body: {error}")));
@@ -127,83 +127,17 @@ fn parse_param<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T> {
 fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     let text = str::from_utf8(body)
         .map_err(|error| Error::InvalidInput(format!("invalid JSON body: {error}")))?;
+    let text = text.trim_start_matches(BYTE_ORDER_MARK);
     serde_json::from_str(text).map_err(|error| {
         // Path tracking costs time per vector component, so only a failed parse uses it.
         let tracked =
             serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_str(text));
-        Error::InvalidInput(match tracked {
+        let description = match tracked {
             Err(tracked) if tracked.path().iter().len() > 0 => {
                 format!("invalid JSON body at `{}`: {error}", tracked.path())
             }
             _ => format!("invalid JSON body: {error}"),
-        })
+        };
+        build_parse_error(description, MAX_JSON_DEPTH)
     })
-}
-
-/// Serves `method` with `handler`, whose result is wrapped in Qdrant's response envelope.
-pub fn bind_handler<T, F>(
-    method: MethodFilter,
-    handler: impl Fn(Call) -> F + Clone + Send + Sync + 'static,
-) -> MethodRouter<Arc<dyn Service>>
-where
-    T: Serialize,
-    F: Future<Output = Result<T>> + Send,
-{
-    on(method, move |State(service), request: Request| async move {
-        let start_time = Instant::now();
-        let result = async { handler(Call::from_request(service, request).await?).await }.await;
-        let time = start_time.elapsed().as_secs_f64();
-        result
-            .and_then(|result| encode_result(result, time))
-            .unwrap_or_else(|error| encode_error(&error, time))
-    })
-}
-
-pub fn encode_result<T: Serialize>(result: T, time: f64) -> Result<Response> {
-    #[derive(Serialize)]
-    struct Envelope<T> {
-        result: T,
-        status: &'static str,
-        time: f64,
-    }
-
-    let mut body = Vec::with_capacity(INITIAL_RESPONSE_BYTES);
-    serde_json::to_writer(
-        &mut body,
-        &Envelope {
-            result,
-            status: "ok",
-            time,
-        },
-    )
-    .map_err(|error| Error::Internal(format!("cannot serialize the response: {error}")))?;
-    let content_type = HeaderValue::from_static("application/json");
-    Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
-}
-
-pub fn encode_error(error: &Error, time: f64) -> Response {
-    let status = match error {
-        // `Unsupported` is not 501, because proxies and clients treat 5xx as a server failure.
-        Error::InvalidInput(_) | Error::Unsupported(_) => StatusCode::BAD_REQUEST,
-        Error::OutOfRange(_) => StatusCode::UNPROCESSABLE_ENTITY,
-        Error::NotFound(_) => StatusCode::NOT_FOUND,
-        Error::AlreadyExists(_) => StatusCode::CONFLICT,
-        Error::Overloaded(_) => StatusCode::TOO_MANY_REQUESTS,
-        Error::DiskFull(_) => StatusCode::INSUFFICIENT_STORAGE,
-        Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
-        Error::UnknownOutcome(_) => StatusCode::GATEWAY_TIMEOUT,
-        Error::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,
-    };
-    build_error_response(status, error.to_string(), time)
-}
-
-pub fn build_error_response(status: StatusCode, message: String, time: f64) -> Response {
-    let body = json!({"status": {"error": message}, "time": time});
-    let mut response = (status, Json(body)).into_response();
-    if status == StatusCode::TOO_MANY_REQUESTS {
-        response
-            .headers_mut()
-            .insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS.into());
-    }
-    response
 }

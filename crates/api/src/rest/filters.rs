@@ -1,8 +1,7 @@
 //! The JSON form of filters. The JSON parser bounds their depth at 128 arrays and objects.
 
 use liveshard_model::{
-    Condition, Error, Filter, GeoArea, JsonPath, MatchValue, MinShould, PointId, Predicate, Range,
-    Result, TextMode, parse_datetime,
+    Condition, Error, Filter, GeoArea, JsonPath, MinShould, PointId, Predicate, Result, Slice,
 };
 use serde::{
     Deserialize, Deserializer,
@@ -12,12 +11,10 @@ use serde_untagged::UntaggedEnumVisitor;
 
 use super::{
     geo_areas::{CircleBody, PolygonBody, RectangleBody},
+    predicates::{Bound, MatchBody, RangeBody},
     values::{Wire, deserialize_by_shape, unwrap_list, unwrap_optional},
 };
-use crate::{
-    errors::{reject_feature, require_field},
-    requests::build_field_condition,
-};
+use crate::{errors::require_field, requests::build_field_condition};
 
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a filter")]
@@ -89,6 +86,7 @@ struct ConditionBody {
     is_null: Option<PresenceTest>,
     has_id: Option<Vec<Wire<PointId>>>,
     has_vector: Option<String>,
+    slice: Option<Slice>,
     nested: Option<NestedBody>,
     filter: FilterBody,
     /// A key that a filter cannot have. It prevents a misspelled condition from being read as the
@@ -126,11 +124,8 @@ pub fn read_condition<'de, A: MapAccess<'de>>(
             "has_id" => read_field(&mut object, &key, &mut body.has_id)?,
             "has_vector" => read_field(&mut object, &key, &mut body.has_vector)?,
             "nested" => read_field(&mut object, &key, &mut body.nested)?,
-            _ => {
-                let is_set = object.next_value::<Option<IgnoredAny>>()?.is_some();
-                reject_feature(is_set && key == "slice", "`slice` conditions")
-                    .map_err(de::Error::custom)?;
-            }
+            "slice" => read_field(&mut object, &key, &mut body.slice)?,
+            _ => IgnoredAny = object.next_value()?,
         }
         if !FILTER_KEYS.contains(&&*key) {
             body.non_filter_key = Some(key);
@@ -184,6 +179,7 @@ impl ConditionBody {
 
         conditions.extend(self.has_id.map(|ids| Condition::HasId(unwrap_list(ids))));
         conditions.extend(self.has_vector.map(Condition::HasVector));
+        conditions.extend(self.slice.map(Condition::Slice));
         conditions.extend(self.nested.map(|nested| Condition::Nested {
             key: nested.key.0,
             filter: nested.filter.0,
@@ -225,121 +221,6 @@ impl<'de> Deserialize<'de> for PresenceTest {
         UntaggedEnumVisitor::new()
             .bool(|expected| Ok(Self::Flag(expected)))
             .map(|object| Ok(Self::Key(object.deserialize::<KeyBody>()?.key.0)))
-            .deserialize(deserializer)
-    }
-}
-
-#[derive(Deserialize)]
-struct MatchBody {
-    value: Option<Wire<MatchValue>>,
-    any: Option<Vec<Wire<MatchValue>>>,
-    except: Option<Vec<Wire<MatchValue>>>,
-    text: Option<String>,
-    text_any: Option<String>,
-    phrase: Option<String>,
-    prefix: Option<String>,
-    substring: Option<String>,
-}
-
-impl MatchBody {
-    fn into_predicate(self) -> Result<Predicate> {
-        let build_text = |text: Option<String>, mode| Some(Predicate::from_text(text?, mode));
-        let mut predicates = [
-            self.value
-                .map(|value| Predicate::MatchAny([value.0].into())),
-            self.any.map(unwrap_list).map(Predicate::MatchAny),
-            self.except.map(unwrap_list).map(Predicate::MatchExcept),
-            build_text(self.text, TextMode::AllTokens),
-            build_text(self.text_any, TextMode::AnyToken),
-            build_text(self.phrase, TextMode::Phrase),
-            self.prefix.map(Predicate::MatchPrefix),
-            self.substring.map(Predicate::MatchSubstring),
-        ]
-        .into_iter()
-        .flatten();
-        match (predicates.next(), predicates.next()) {
-            (Some(predicate), None) => Ok(predicate),
-            _ => Err(Error::InvalidInput(
-                "`match` needs exactly one of `value`, `any`, `except`, `text`, `text_any`, \
-                 `phrase`, `prefix` and `substring`"
-                    .into(),
-            )),
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for Wire<MatchValue> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        UntaggedEnumVisitor::new()
-            .expecting("a string, a signed 64-bit integer or a boolean")
-            .bool(|boolean| Ok(MatchValue::Bool(boolean)))
-            .i64(|integer| Ok(MatchValue::Integer(integer)))
-            .string(|keyword| Ok(MatchValue::Keyword(keyword.into())))
-            .deserialize(deserializer)
-            .map(Wire)
-    }
-}
-
-/// Unknown fields are rejected, because ignoring a misspelled bound would widen the range.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "a range")]
-struct RangeBody<T> {
-    gt: Option<T>,
-    gte: Option<T>,
-    lt: Option<T>,
-    lte: Option<T>,
-}
-
-impl<T> RangeBody<T> {
-    fn convert_bounds<U>(self, convert: impl Fn(T) -> Result<U>) -> Result<Range<U>> {
-        Ok(Range {
-            gt: self.gt.map(&convert).transpose()?,
-            gte: self.gte.map(&convert).transpose()?,
-            lt: self.lt.map(&convert).transpose()?,
-            lte: self.lte.map(&convert).transpose()?,
-        })
-    }
-}
-
-impl RangeBody<Bound> {
-    fn into_predicate(self) -> Result<Predicate> {
-        let build_error = || Error::InvalidInput("`range` mixes numbers and datetimes".into());
-        match self.gt.or(self.gte).or(self.lt).or(self.lte) {
-            Some(Bound::Datetime(_)) => self
-                .convert_bounds(|bound| match bound {
-                    Bound::Datetime(microseconds) => Ok(microseconds),
-                    Bound::Number(_) => Err(build_error()),
-                })
-                .map(Predicate::DatetimeRange),
-            _ => self
-                .convert_bounds(|bound| match bound {
-                    Bound::Number(number) => Ok(number),
-                    Bound::Datetime(_) => Err(build_error()),
-                })
-                .map(Predicate::Range),
-        }
-    }
-}
-
-#[derive(Clone, Copy)]
-enum Bound {
-    Number(f64),
-    Datetime(i64),
-}
-
-impl<'de> Deserialize<'de> for Bound {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        const EXPECTED: &str = "a number or an RFC 3339 datetime";
-        UntaggedEnumVisitor::new()
-            .expecting(EXPECTED)
-            .i64(|number| Ok(Self::Number(number as f64)))
-            .u64(|number| Ok(Self::Number(number as f64)))
-            .f64(|number| Ok(Self::Number(number)))
-            .string(|text| {
-                parse_datetime(text)
-                    .map(Self::Datetime)
-                    .ok_or_else(|| de::Error::invalid_value(de::Unexpected::Str(text), &EXPECTED))
-            })
             .deserialize(deserializer)
     }
 }

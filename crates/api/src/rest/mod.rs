@@ -1,6 +1,7 @@
 //! The REST server.
 
 mod assets;
+mod backups;
 mod call;
 mod cluster;
 mod collections;
@@ -12,10 +13,12 @@ mod monitoring;
 mod openapi_tests;
 mod operator;
 mod points;
+mod predicates;
 mod queries;
 mod query_targets;
 mod reads;
 mod records;
+mod responses;
 mod routes;
 mod snapshots;
 mod values;
@@ -35,7 +38,7 @@ use tower_http::{
     decompression::RequestDecompressionLayer,
 };
 
-pub(crate) use self::call::build_error_response;
+pub(crate) use self::responses::build_error_response;
 use crate::server::{Protocol, Server, serve_connections};
 
 /// Clients advertise gzip by default. This threshold keeps it off typical search responses.

@@ -11,7 +11,7 @@ use axum::{
 };
 use liveshard_model::Service;
 
-use super::call::{bind_handler, encode_error};
+use super::responses::{bind_handler, encode_error};
 use crate::{Server, monitoring::encode_cluster_metrics};
 
 const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";

@@ -2,14 +2,11 @@
 
 use liveshard_model::{
     Filter, JsonPath, MatchValue, PayloadSelector, Projection, QueryRequest, QueryTarget, Result,
-    VectorInput, VectorSelector,
+    VectorInput, VectorSelector, limits,
 };
 use serde::{
     Deserialize, Deserializer, Serialize,
-    de::{
-        IgnoredAny,
-        value::{MapAccessDeserializer, SeqAccessDeserializer},
-    },
+    de::{Error, IgnoredAny, SeqAccess, value::MapAccessDeserializer},
 };
 use serde_untagged::UntaggedEnumVisitor;
 
@@ -56,10 +53,48 @@ pub struct QueryBody {
     with_lookup: Option<Wire<GroupLookup>>,
 }
 
+impl QueryBody {
+    fn count_stages(&self) -> usize {
+        let prefetches = self.prefetch.iter().flat_map(|list| &list.0);
+        1 + prefetches.map(Self::count_stages).sum::<usize>()
+    }
+}
+
 deserialize_by_shape! {
     Wire<Vec<QueryBody>>, "a prefetch or an array of prefetches",
-    array(array) => Vec::deserialize(SeqAccessDeserializer::new(array)).map(Wire),
+    array(array) => read_queries(array, limits::PREFETCH_COUNT, QueryBody::count_stages).map(Wire),
     object(object) => Ok(Wire(vec![QueryBody::deserialize(MapAccessDeserializer::new(object))?])),
+}
+
+struct BatchQueries(Vec<QueryBody>);
+
+deserialize_by_shape! {
+    BatchQueries, "an array of queries",
+    array(array) => read_queries(array, limits::BATCH_QUERY_COUNT, |_| 1).map(BatchQueries),
+    object(_) => Err(Error::custom("expected an array of queries, got an object")),
+}
+
+/// Stops storing elements at `limit`, because a `QueryBody` has hundreds of times the size of `{}`.
+fn read_queries<'de, A: SeqAccess<'de>>(
+    mut array: A,
+    limit: limits::Limit,
+    get_count: fn(&QueryBody) -> usize,
+) -> Result<Vec<QueryBody>, A::Error> {
+    let (mut queries, mut total_count) = (Vec::new(), 0);
+    while total_count <= limit.max {
+        let Some(query) = array.next_element()? else {
+            return Ok(queries);
+        };
+        total_count += get_count(&query);
+        queries.push(query);
+    }
+    while let Some(IgnoredAny) = array.next_element()? {
+        total_count += 1;
+    }
+    limit
+        .check_value(total_count)
+        .map(|()| queries)
+        .map_err(Error::custom)
 }
 
 #[derive(Deserialize)]
@@ -189,7 +224,7 @@ pub async fn run_query(mut call: Call, decode: QueryDecoder) -> Result<Vec<Recor
 pub async fn run_batch(mut call: Call, decode: QueryDecoder) -> Result<Vec<Vec<RecordBody>>> {
     #[derive(Deserialize)]
     struct BatchBody {
-        searches: Vec<QueryBody>,
+        searches: BatchQueries,
         on_error: Option<String>,
     }
 
@@ -198,6 +233,7 @@ pub async fn run_batch(mut call: Call, decode: QueryDecoder) -> Result<Vec<Vec<R
     reject_feature(is_partial, PARTIAL_BATCHES)?;
     let requests = body
         .searches
+        .0
         .into_iter()
         .map(decode)
         .collect::<Result<_>>()?;

@@ -156,14 +156,14 @@ fn read_target<'de, A: MapAccess<'de>>(
         "order_by" => convert_value(object, |Wire(order)| Ok(QueryTarget::FieldOrder(order))),
         "sample" => convert_value(object, |SampleName::Random| Ok(QueryTarget::RandomOrder)),
         "fusion" => convert_value(object, |name| match name {
-            FusionName::Rrf => Ok(build_rank_fusion(None, Vec::new())),
-            FusionName::Dbsf => Ok(build_score_fusion(Vec::new())),
+            FusionName::Rrf => Ok(build_rank_fusion(None, None)),
+            FusionName::Dbsf => Ok(build_score_fusion(None)),
         }),
         "rrf" => convert_value(object, |body: FusionBody| {
-            Ok(build_rank_fusion(body.k, body.weights.unwrap_or_default()))
+            Ok(build_rank_fusion(body.k, body.weights))
         }),
         "dbsf" => convert_value(object, |body: FusionBody| {
-            Ok(build_score_fusion(body.weights.unwrap_or_default()))
+            Ok(build_score_fusion(body.weights))
         }),
         "formula" => convert_value(object, |Wire(expression)| {
             build_formula(expression, JsonObject::new())

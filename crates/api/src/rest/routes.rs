@@ -12,24 +12,27 @@ use liveshard_model::Service;
 use serde_json::{Value, json};
 
 use super::{
-    assets,
-    call::{bind_handler, encode_error},
-    cluster, collections, monitoring, operator,
+    assets, backups, cluster, collections, monitoring, operator,
     points::{self, Operation::*, apply_operation},
     queries::{
         self, decode_discovery, decode_query, decode_recommendation, decode_search, run_batch,
         run_groups, run_query,
     },
-    reads, snapshots,
+    reads,
+    responses::{bind_handler, reject_request},
+    snapshots,
 };
 use crate::{
     PROTOCOL_VERSION, SERVER_TITLE, Server,
-    errors::{SHARD_KEYS, build_unsupported_error},
+    errors::{
+        DISTANCE_MATRICES, NODE_SNAPSHOTS, SHARD_KEYS, VECTOR_SCHEMA_CHANGES,
+        build_unsupported_error,
+    },
 };
 
 /// Each path, and every path below it, reports its feature as unsupported.
 const UNSUPPORTED_PATHS: &[(&str, &str)] = &[
-    ("/snapshots", "whole-node snapshots"),
+    ("/snapshots", NODE_SNAPSHOTS),
     ("/telemetry", "telemetry"),
     ("/issues", "issue reports"),
     ("/quotas", "quotas"),
@@ -37,10 +40,10 @@ const UNSUPPORTED_PATHS: &[(&str, &str)] = &[
     ("/cluster/telemetry", "telemetry"),
     ("/cluster/recover", "manual consensus recovery"),
     ("/collections/{name}/optimizations", "optimization reports"),
-    ("/collections/{name}/vectors", "vector schema changes"),
+    ("/collections/{name}/vectors", VECTOR_SCHEMA_CHANGES),
     (
         "/collections/{name}/points/search/matrix",
-        "distance matrices",
+        DISTANCE_MATRICES,
     ),
     ("/collections/{name}/shards/delete", SHARD_KEYS),
     (
@@ -67,6 +70,14 @@ pub fn build_router(server: Arc<Server>) -> Router<Arc<dyn Service>> {
         POST "/collections/{name}/cluster" => cluster::change_shard;
         POST "/collections/{name}/shards/{id}/recover" => cluster::recover_shard;
         POST "/cluster/metadata/recover" => cluster::recover_metadata;
+
+        POST "/collections/{name}/backups" => backups::create_backup;
+        GET "/backups" => backups::list_backups;
+        DELETE "/backups/{backup}" => backups::delete_backup;
+        POST "/backups/{backup}/verify" => backups::verify_backup;
+        POST "/backups/{backup}/restore" => backups::restore_backup;
+        GET "/restores" => backups::list_restores;
+        DELETE "/restores/{id}" => backups::abort_restore;
 
         GET "/collections" => collections::list_collections;
         GET "/collections/{name}" => collections::get_collection;
@@ -117,23 +128,37 @@ pub fn build_router(server: Arc<Server>) -> Router<Arc<dyn Service>> {
             => |call| run_batch(call, decode_discovery);
     };
 
-    let reject_request = |feature: &'static str| {
-        any(move || async move { encode_error(&build_unsupported_error(feature), 0.0) })
+    let reject_feature = |feature: &'static str| {
+        any(move |request| {
+            reject_request(
+                request,
+                StatusCode::BAD_REQUEST,
+                build_unsupported_error(feature),
+            )
+        })
     };
     for (path, feature) in UNSUPPORTED_PATHS {
         router = router
-            .route(path, reject_request(feature))
-            .route(&format!("{path}/{{*suffix}}"), reject_request(feature));
+            .route(path, reject_feature(feature))
+            .route(&format!("{path}/{{*suffix}}"), reject_feature(feature));
     }
     router
         .merge(assets::build_router())
         .merge(monitoring::build_router(server))
         .merge(snapshots::build_router())
-        .route("/collections/{name}/shards", reject_request(SHARD_KEYS))
+        .route("/collections/{name}/shards", reject_feature(SHARD_KEYS))
         .route("/", get(get_version))
         .route("/healthz", get("healthz check passed"))
         .route("/livez", get("healthz check passed"))
         .route("/readyz", get(check_readiness))
+        .fallback(|request| reject_request(request, StatusCode::NOT_FOUND, "unknown path"))
+        .method_not_allowed_fallback(|request| {
+            reject_request(
+                request,
+                StatusCode::METHOD_NOT_ALLOWED,
+                "the path does not accept this method",
+            )
+        })
 }
 
 async fn get_version() -> Json<Value> {

@@ -1,4 +1,4 @@
-//! Handlers of snapshots, backups and restores.
+//! Handlers of collection and shard snapshots.
 
 use std::{
     sync::Arc,
@@ -19,7 +19,10 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
 
-use super::call::{Call, MAX_DISCARDED_BODY_BYTES, bind_handler, encode_error, encode_result};
+use super::{
+    call::{Call, MAX_DISCARDED_BODY_BYTES},
+    responses::{bind_handler, encode_error, encode_result},
+};
 
 pub const ARCHIVE_CONTENT_TYPE: &str = "application/octet-stream";
 const UPLOAD_FIELD_NAME: &str = "snapshot";
@@ -58,28 +61,6 @@ pub fn build_router() -> Router<Arc<dyn Service>> {
             );
     }
     router
-        .route(
-            "/collections/{name}/backups",
-            bind_handler(Method::POST, create_backup),
-        )
-        .route("/backups", bind_handler(Method::GET, list_backups))
-        .route(
-            "/backups/{backup}",
-            bind_handler(Method::DELETE, delete_backup),
-        )
-        .route(
-            "/backups/{backup}/verify",
-            bind_handler(Method::POST, verify_backup),
-        )
-        .route(
-            "/backups/{backup}/restore",
-            bind_handler(Method::POST, restore_backup),
-        )
-        .route("/restores", bind_handler(Method::GET, list_restores))
-        .route(
-            "/restores/{id}",
-            bind_handler(Method::DELETE, abort_restore),
-        )
 }
 
 /// Like `bind_handler`, but `handler` reads the body itself and selects the form of the response.
@@ -132,7 +113,7 @@ fn parse_scope(call: &Call) -> Result<SnapshotScope> {
 }
 
 /// `wait` defaults to true here, unlike for point writes.
-fn is_asynchronous(call: &Call) -> Result<bool> {
+pub fn is_asynchronous(call: &Call) -> Result<bool> {
     Ok(call.find_query_param("wait")?.is_some() && !call.parse_flag("wait")?)
 }
 
@@ -143,7 +124,7 @@ fn build_success_reply(call: &Call) -> Result<Reply> {
     })
 }
 
-fn format_time(unix_time: Duration) -> String {
+pub fn format_time(unix_time: Duration) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + unix_time).to_string()
 }
 
@@ -153,20 +134,6 @@ fn encode_snapshot(info: SnapshotInfo) -> Value {
         "creation_time": format_time(info.creation_time).trim_end_matches('Z'),
         "size": info.size_bytes,
         "checksum": info.checksum,
-    })
-}
-
-fn encode_backup(info: BackupInfo) -> Value {
-    json!({
-        "name": info.name,
-        "collection_name": info.collection_name,
-        "creation_time": format_time(info.creation_time),
-        "status": if info.is_complete { "complete" } else { "incomplete" },
-        "shard_number": info.shard_count,
-        "points_count": info.point_count,
-        "size_bytes": info.size_bytes,
-        "uploaded_bytes": info.uploaded_bytes,
-        "remaining_bytes": info.remaining_bytes,
     })
 }
 
@@ -294,89 +261,4 @@ async fn restore_snapshot(
         .restore_snapshot(parse_scope(call)?, input, options)
         .await?;
     build_success_reply(call)
-}
-
-async fn create_backup(call: Call) -> Result<Value> {
-    let (name, is_full) = (call.get_collection_name(), call.parse_flag("full")?);
-    let request = match call.parse_flag("dry_run")? {
-        true => call.service.preview_backup(name, is_full),
-        false => call
-            .service
-            .create_backup(name, is_full, is_asynchronous(&call)?),
-    };
-    request.await.map(encode_backup)
-}
-
-async fn list_backups(call: Call) -> Result<Value> {
-    let infos = call.service.list_backups().await?;
-    Ok(infos.into_iter().map(encode_backup).collect())
-}
-
-async fn delete_backup(call: Call) -> Result<bool> {
-    call.service
-        .delete_backup(call.get_path_param("backup"))
-        .await?;
-    Ok(true)
-}
-
-async fn verify_backup(call: Call) -> Result<Value> {
-    let errors = call
-        .service
-        .verify_backup(call.get_path_param("backup"))
-        .await?;
-    Ok(json!({"valid": errors.is_empty(), "errors": errors}))
-}
-
-async fn restore_backup(mut call: Call) -> Result<Value> {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct RestoreRequest {
-        collection_name: String,
-        replication_factor: Option<u32>,
-    }
-
-    let body: RestoreRequest = call.parse_body().await?;
-    let scope = SnapshotScope::from_collection(&body.collection_name);
-    let input = RestoreInput::Backup {
-        name: call.get_path_param("backup").to_owned(),
-    };
-    let options = RestoreOptions {
-        replication_factor: body.replication_factor,
-        is_asynchronous: is_asynchronous(&call)?,
-        ..RestoreOptions::default()
-    };
-    Ok(json!({"id": call.service.restore_snapshot(scope, input, options).await?}))
-}
-
-async fn list_restores(call: Call) -> Result<Value> {
-    let encode_restore = |info: RestoreInfo| {
-        let (status, error) = match info.outcome {
-            None => ("running", None),
-            Some(Ok(())) => ("completed", None),
-            Some(Err(error)) => ("aborted", Some(error.to_string())),
-        };
-        json!({
-            "id": info.id,
-            "collection_name": info.scope.collection_name,
-            "shard_id": info.scope.shard_id,
-            "status": status,
-            "error": error,
-            "staged_bytes": info.progress.staged_byte_count,
-            "total_bytes": info.progress.total_byte_count,
-        })
-    };
-    Ok(call
-        .service
-        .list_restores()
-        .await?
-        .into_iter()
-        .map(encode_restore)
-        .collect())
-}
-
-async fn abort_restore(call: Call) -> Result<bool> {
-    call.service
-        .abort_restore(MapVersion(call.parse_path_param("id")?))
-        .await?;
-    Ok(true)
 }

@@ -125,3 +125,53 @@ async fn grpc_names_unsupported_features() {
     assert_status(result, Code::Unimplemented, "snapshots");
     assert_eq!(*harness.service.calls.lock(), []);
 }
+
+#[tokio::test]
+async fn unknown_routes_and_long_inputs_have_short_messages() {
+    let harness = Harness::new().await;
+    for (route, expected_status, expected_text) in [
+        ("GET /nothing", 404, "GET /nothing: unknown path"),
+        ("PATCH C/points", 405, "does not accept this method"),
+        (
+            "POST C/points",
+            400,
+            "expected an unsigned integer or a UUID",
+        ),
+    ] {
+        let body = json!({"ids": ["é".repeat(1 << 20)]});
+        let (status, envelope) = harness.send_request(route, body).await;
+        let text = envelope["status"]["error"].as_str().unwrap();
+        assert_eq!(status, expected_status);
+        assert!(text.contains(expected_text) && text.len() < 2048, "{text}");
+    }
+}
+
+/// The recording service checks no limit, so these errors come from the parsers.
+#[tokio::test]
+async fn long_lists_of_queries_are_refused_by_the_parsers() {
+    let mut harness = Harness::new().await;
+    let searches = vec![json!({}); 20_000];
+    harness
+        .assert_rejection(
+            "POST C/points/search/batch",
+            json!({"searches": searches}),
+            "must be 10000 or smaller, got 20000",
+        )
+        .await;
+    let prefetches = vec![json!({"prefetch": searches[..40]}); 2];
+    harness
+        .assert_rejection(
+            "POST C/points/query",
+            json!({"prefetch": prefetches}),
+            "must be 64 or smaller, got 82",
+        )
+        .await;
+    let operations = vec![proto::PointsUpdateOperation::default(); 200_000];
+    let request = proto::UpdateBatchPointsBuilder::new("c", operations).build();
+    let result = harness.points.update_batch(request).await;
+    assert_status(
+        result,
+        Code::InvalidArgument,
+        "operations in a batch must be 100000 or smaller",
+    );
+}

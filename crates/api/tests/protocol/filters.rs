@@ -198,7 +198,7 @@ async fn malformed_rest_conditions_never_reach_a_delete() {
             r#"{"key":"a","match":{"phrase":"x","text":"x"}}"#,
             "exactly one",
         ),
-        (r#"{"slice":{"total":2,"index":0}}"#, "`slice`"),
+        (r#"{"slice":{"total":2}}"#, "`index`"),
         ("[]", "expected a condition"),
         ("null", "expected a condition"),
     ] {
@@ -258,11 +258,7 @@ async fn deeply_nested_filters_are_rejected() {
     let condition = (0..200).fold(proto::Condition::has_id([1]), |inner, _| {
         proto::Filter::must([inner]).into()
     });
-    let status = harness
-        .points
-        .count(build_count(condition))
-        .await
-        .unwrap_err();
-    assert!(status.message().contains("recursion limit"), "{status}");
+    let result = harness.points.count(build_count(condition)).await;
+    assert_status(result, Code::InvalidArgument, "recursion limit of 100");
     assert_eq!(*harness.service.calls.lock(), []);
 }

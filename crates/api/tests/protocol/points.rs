@@ -17,17 +17,7 @@ fn build_grpc_payload(json: &Value) -> qdrant_client::Payload {
 }
 
 fn build_query(target: QueryTarget) -> QueryRequest {
-    QueryRequest {
-        target,
-        prefetches: Vec::new(),
-        vector_name: String::new(),
-        filter: Filter::default(),
-        limit: 10,
-        offset: 0,
-        score_threshold: None,
-        effort: SearchEffort::Default,
-        projection: Projection::default(),
-    }
+    QueryRequest::new(target, 10)
 }
 
 #[tokio::test]

@@ -291,7 +291,7 @@ async fn query_without_vector(
     request: QueryRequest,
 ) -> TargetResult<Vec<ScoredRecord>> {
     let limit = request.offset + request.limit;
-    let (records, offset) = match &request.target {
+    let records = match &request.target {
         QueryTarget::IdOrder => {
             let scroll = ScrollRequest {
                 filter: request.filter,
@@ -299,10 +299,7 @@ async fn query_without_vector(
                 limit,
                 projection: request.projection,
             };
-            (
-                read_page(context, target, scroll).await?.records,
-                request.offset,
-            )
+            read_page(context, target, scroll).await?.records
         }
         QueryTarget::FieldOrder(order_by) => {
             let operation = OrderPoints(OrderRequest {
@@ -313,27 +310,23 @@ async fn query_without_vector(
                 projection: request.projection,
             });
             let outputs = read_all_shards(context, target, operation).await?;
-            (
-                merge_ordered_records(outputs, order_by, limit),
-                request.offset,
-            )
+            merge_ordered_records(outputs, order_by, limit)
         }
-        // An offset has no meaning, because every request has its own order.
         QueryTarget::RandomOrder => {
             let operation = Sample(SampleRequest {
                 filter: request.filter,
-                limit: request.limit,
+                limit,
                 projection: request.projection,
             });
             let samples = read_all_shards(context, target, operation).await?;
-            (merge_samples(&context.runtime, samples, request.limit), 0)
+            merge_samples(&context.runtime, samples, limit)
         }
         other => unreachable!("{other:?} needs a vector or prefetches"),
     };
     let score = CONSTANT_SCORE;
     Ok(records
         .into_iter()
-        .skip(offset)
+        .skip(request.offset)
         .map(|record| ScoredRecord { score, record })
         .collect())
 }
