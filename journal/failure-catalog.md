@@ -55,6 +55,3 @@ which failed the attempt if no other peer had that file; the chunk is now reques
   tests of F11 and F12 omit those cases. `crates/transfer/src/peer/tests.rs` covers them.
 - The metadata group cannot abort a joint configuration in which most new voters have stalled,
   because the abort must commit in that group. It tolerates one; see `membership.md`.
-- With seed 201, the linearizability search of `f05_writes_continue_at_every_step_of_a_leader_move` does
-  not finish. A separate check of its 7,596 operations, which ordered the writes by their log indexes,
-  found no violation. The checker could use those indexes to prune its search.

@@ -22,16 +22,35 @@ They were compared by reasoning; only the chosen ones were built.
 | --- | --- |
 | Inode and change time of a marker file | A block-level or file system snapshot preserves both, and so does moving a directory back. |
 | Boot id stored on the disk | A copy can be restored without a reboot. |
-| A clean-shutdown mark | An image of a stopped node has the mark too. It is sound only if any two starts from that image meet a common witness, and it does not cover SIGKILL. |
+| A shutdown mark, or a final stamp that half of the peers acknowledge | An image of a stopped node has the mark too, and the first start from it may have reached only A. |
+| **A shutdown mark that names the dead peer (chosen)** | Covers an orderly reboot; see below. |
 | More witnesses | Three nodes have no more. Stamps also arrive after the acknowledgement, unless every write waits for a third node. |
 | B durably refuses A until C has recorded the end of that refusal | Sound, but A and B cannot form a quorum after a partition if C has died meanwhile. |
 | **The durable WAL sequence in shared memory (chosen)** | Exact for every restart without a reboot. One 8-byte write to `/dev/shm` per group commit. |
-| **No timeout without that proof (chosen)** | Loses nothing. A reboot beside a permanently dead node needs one action by an operator. |
+| **No timeout without that proof (chosen)** | Loses nothing. A power loss beside a permanently dead node needs one action by an operator. |
 | Trust the disk, as plain Raft does | `--assume-current-disk`, off by default. It suits containers whose volumes are never restored. |
 
 Waiting for a node is pointless once its data is known to be gone. So a removed node is not awaited, and
 neither is one for which a forced removal or a replacing join is in progress. The request counts before it
 commits, because the metadata voters may be among those that wait.
+
+The original design let the stamps decide once a voter had been dead for the rebuild delay. That rule was
+dropped, because it contradicts G1 and G8, and no guarantee promises availability with two faults.
+
+## An orderly reboot
+
+A node that stops in order beside one dead peer writes a mark that names it. A start from that mark may waive
+only that peer, whatever its boot record says, so some other peer hears from it before it votes. If all other
+peers have run since the mark and have heard no later process, there was none. They answer from memory, so a
+restarted peer confirms nothing, and no peer has to write to its disk first.
+
+The restriction costs availability if the dead peer returns and another dies before the start. The mark is
+therefore written only once the peer has been down for the rebuild delay, and not during a shutdown of the
+whole cluster.
+
+The test of this mark found an unrelated stall. A leader with a hung disk could not commit, because its third
+voter needed entries from that disk, and a handover waited for the commit. After 250 ms it now signals a
+successor that has the whole log.
 
 ## Details that the first draft lacked
 

@@ -108,6 +108,10 @@ That was not enough. A stall releases up to 32 concurrent requests, many on one 
 for over 20 s of CPU and used over 1.5 GB. Two exact reductions removed those cases. A read is dropped if it
 encloses an equal read, and a value cannot be overwritten while reads of it remain.
 
+With 26 clients, 18 of the seeds 0 to 400 of the F05 tests still did not finish in 10 s, against 0.5 s for a
+typical one. The search now first tries the writes in the order of the log indexes that their responses
+returned, and all 401 finish. That order is only a hint: if it fails, the full search decides.
+
 The first version also reported false violations: a filtered deletion can match an upsert that no read
 returned. A property test now compares the checker with a search of all orders on 30,000 histories.
 

@@ -219,10 +219,12 @@ async fn serve_until_exit(options: &ServeOptions, server: Arc<Server>) -> Result
         tracing::warn!("requests are still running after {DRAIN_TIMEOUT:?}");
     };
     tokio::select! {
-        exit = node.run_until_exit(runtime.clone(), options.to_node_options()) => Ok(Some(exit?)),
-        result = async { tokio::try_join!(rest, grpc) } => Ok(result.map(|_| None)?),
-        () = stop_on_signal => Ok(None),
+        exit = node.run_until_exit(runtime.clone(), options.to_node_options()) => return Ok(Some(exit?)),
+        result = async { tokio::try_join!(rest, grpc) } => result.map(drop)?,
+        () = stop_on_signal => {}
     }
+    node.finish_shutdown().await;
+    Ok(None)
 }
 
 /// A gRPC client sends requests to every node that accepts its connection, and a starting node

@@ -139,6 +139,15 @@ impl Node {
         }
     }
 
+    /// The last call before the process ends. Writes may fail afterwards.
+    pub async fn finish_shutdown(&self) {
+        const DISK_TIMEOUT: Duration = Duration::from_secs(2);
+        if let Some(context) = self.context.get() {
+            let _ =
+                tokio::time::timeout(DISK_TIMEOUT, context.replication.write_shutdown_mark()).await;
+        }
+    }
+
     /// `None` until the node has joined its cluster and recovered its WAL.
     pub fn get_cluster(&self) -> Option<&Cluster> {
         Some(&self.context.get()?.cluster)

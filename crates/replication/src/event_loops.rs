@@ -109,6 +109,9 @@ impl Replication {
         durable_sequences.mark_changed();
         while durable_sequences.changed().await.is_ok() {
             let durable_sequence = *durable_sequences.borrow_and_update();
+            if context.stamps.is_sealed.load(Ordering::SeqCst) {
+                return;
+            }
             if let Some(record) = &context.stamps.boot_record {
                 record.record_sequence(durable_sequence);
             }

@@ -280,6 +280,13 @@ impl Replication {
         }
     }
 
+    /// Lets the next process continue without a dead peer, also after a reboot (G8). The groups may
+    /// acknowledge nothing afterwards.
+    pub async fn write_shutdown_mark(&self) {
+        let context = &self.0.context;
+        context.stamps.write_shutdown_mark(&context.runtime).await;
+    }
+
     /// Resolves once a peer has proved that this node's disk is older than one that it used before
     /// (G8). From then on, also after restarts, its replicas are stopped. The caller must discard
     /// the data directory and join as a new node.

@@ -7,23 +7,29 @@
 //! If that peer was unreachable, a group may need the node for its quorum by the time it is told.
 //! The node then continues, and waives no voter until all its replicas have caught up.
 
+mod waivers;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     path::Path,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     time::Duration,
 };
 
-use liveshard_model::{NodeId, ReplicaId};
+use liveshard_model::NodeId;
 use liveshard_runtime::{FileFormat, Runtime};
 use liveshard_transport::{Message, TrafficClass, Transport};
 use liveshard_wal::{Wal, WalSequence};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
 use tokio_util::sync::CancellationToken;
 
+use self::waivers::ShutdownMark;
 use crate::{
     ReplicationOptions,
     boot_record::{BootRecord, StartIds},
@@ -72,6 +78,8 @@ impl Message for Announcement {
 pub(crate) struct Verdict {
     process_id: u64,
     is_behind: bool,
+    /// The highest id of another process of the recipient that the sender has heard since its start.
+    last_other_process_id: Option<u64>,
     /// The awaited nodes that the sender knows to be lost.
     lost_nodes: BTreeSet<NodeId>,
 }
@@ -88,18 +96,31 @@ struct StampFile {
     process_id: u64,
     is_behind: bool,
     peers: BTreeMap<NodeId, PeerRecord>,
+    shutdown_mark: Option<ShutdownMark>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct PeerRecord {
     process_id: u64,
     durable_sequence: WalSequence,
+    /// The two highest process ids that this process has heard, in descending order.
+    #[serde(skip)]
+    heard_process_ids: [Option<u64>; 2],
+}
+
+impl PeerRecord {
+    fn record_process_id(&mut self, process_id: u64) {
+        let ([first, second], id) = (self.heard_process_ids, Some(process_id));
+        if id != first {
+            self.heard_process_ids = [first.max(id), second.max(first.min(id))];
+        }
+    }
 }
 
 #[derive(Default)]
 struct Verification {
-    /// The peers that have accepted this process's stamp, each with its latest `Verdict::lost_nodes`.
-    witnesses: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    /// The peers that have accepted this process's stamp, each with its latest verdict.
+    witnesses: BTreeMap<NodeId, Verdict>,
     awaited_nodes: BTreeSet<NodeId>,
     announced_sequence: WalSequence,
     /// Whether a replica may have relied on the stamps instead of a voter's report.
@@ -110,13 +131,19 @@ pub(crate) struct Stamps {
     transport: Transport,
     wal: Wal,
     options: ReplicationOptions,
+    start_time: Instant,
     /// `None` if the machine has no usable shared memory.
     pub boot_record: Option<BootRecord>,
     /// Whether the logs and votes of a node will never return.
     pub is_node_lost: OnceLock<Box<dyn Fn(NodeId) -> bool + Send + Sync>>,
     process_id: u64,
     start_sequence: WalSequence,
+    /// That of the previous process.
+    shutdown_mark: Option<ShutdownMark>,
+    /// Once set, no further WAL record is reported as durable to a group.
+    pub is_sealed: AtomicBool,
     file: Mutex<StampFile>,
+    save_permit: Semaphore,
     verification: Mutex<Verification>,
     /// Locked after `verification`.
     rollback: Mutex<Option<Rollback>>,
@@ -139,19 +166,24 @@ impl Stamps {
             process_id,
         };
         file.process_id = process_id;
+        let shutdown_mark = file.shutdown_mark.take();
         save_file(runtime, &file).await;
-        let boot_record = BootRecord::open(runtime, wal, ids).inspect_err(|error| {
+        let boot_record = BootRecord::open(runtime, wal, ids, shutdown_mark.is_none()).inspect_err(|error| {
             tracing::warn!(%error, "cannot write the boot record in /dev/shm, so the next restart counts as a reboot")
         });
         let stamps = Arc::new(Self {
             transport: transport.clone(),
             wal: wal.clone(),
             options: options.clone(),
+            start_time: Instant::now(),
             boot_record: boot_record.ok(),
             is_node_lost: OnceLock::new(),
             process_id: file.process_id,
             start_sequence: wal.get_durable_sequence(),
+            shutdown_mark,
+            is_sealed: AtomicBool::new(false),
             file: Mutex::new(file.clone()),
+            save_permit: Semaphore::new(1),
             verification: Mutex::default(),
             rollback: Mutex::default(),
             found_behind: CancellationToken::new(),
@@ -197,6 +229,7 @@ impl Stamps {
         if stamp.rollback == Some(Rollback::Repaired) && record.process_id != stamp.process_id {
             *record = PeerRecord::default();
         }
+        record.record_process_id(stamp.process_id);
         if record.process_id == stamp.process_id || record.durable_sequence <= stamp.start_sequence
         {
             record.process_id = stamp.process_id;
@@ -211,6 +244,7 @@ impl Stamps {
         let verdict = Verdict {
             process_id: stamp.process_id,
             is_behind: true,
+            last_other_process_id: None,
             lost_nodes: BTreeSet::new(),
         };
         self.transport.send_message(from, &verdict);
@@ -242,56 +276,6 @@ impl Stamps {
         }
     }
 
-    /// Returns whether `replica_id`, which has waited for `wait_time`, may recover without `node_id`.
-    /// No wait suffices for a node that is down: it may have the only copy of acknowledged writes.
-    pub fn request_waiver(
-        &self,
-        replica_id: ReplicaId,
-        node_id: NodeId,
-        wait_time: Duration,
-    ) -> bool {
-        let peers = self.transport.list_peers();
-        let is_down = |node_id| self.transport.get_peer_status(node_id).is_down;
-        let mut verification = self.verification.lock();
-        let mut silent_peers = peers
-            .iter()
-            .copied()
-            .filter(|peer| !verification.witnesses.contains_key(peer));
-        let is_waived = if self.found_behind.is_cancelled() || self.is_catching_up() {
-            false
-        } else if node_id == self.transport.get_node_id() {
-            // To an isolated node all peers are down, so their silence alone proves nothing.
-            2 * silent_peers.clone().count() <= peers.len() + 1 && silent_peers.all(is_down)
-        } else {
-            let is_intact = self.is_replica_intact(replica_id);
-            let is_dispensable = if is_down(node_id) {
-                is_intact
-                    || verification
-                        .witnesses
-                        .values()
-                        .any(|lost_nodes| lost_nodes.contains(&node_id))
-                    || self.is_lost(node_id)
-            } else if verification.witnesses.contains_key(&node_id) {
-                is_intact || wait_time >= self.options.rebuild_delay
-            } else {
-                is_intact && wait_time >= self.options.rebuild_delay
-            };
-            is_dispensable && 2 * silent_peers.count() <= peers.len()
-        };
-        verification.has_waived_node |= is_waived;
-        is_waived
-    }
-
-    fn is_replica_intact(&self, replica_id: ReplicaId) -> bool {
-        self.options.assumes_current_disk
-            || (self.boot_record.as_ref())
-                .is_some_and(|record| record.is_replica_intact(replica_id))
-    }
-
-    fn is_lost(&self, node_id: NodeId) -> bool {
-        (self.is_node_lost.get()).is_some_and(|is_node_lost| is_node_lost(node_id))
-    }
-
     /// Equals the id in the own stamp, unless `exceed_process_id` has raised it.
     pub fn get_request_process_id(&self) -> u64 {
         self.file.lock().process_id
@@ -315,8 +299,11 @@ impl Stamps {
         }
         let mut lost_nodes = announcement.awaited_nodes;
         lost_nodes.retain(|node_id| self.is_lost(*node_id));
+        let process_id = announcement.stamp.process_id;
+        let heard_ids = self.file.lock().peers[&from].heard_process_ids;
         let verdict = Verdict {
-            process_id: announcement.stamp.process_id,
+            process_id,
+            last_other_process_id: heard_ids.into_iter().flatten().find(|&id| id != process_id),
             is_behind: false,
             lost_nodes,
         };
@@ -335,7 +322,7 @@ impl Stamps {
         }
         if !verdict.is_behind {
             let witnesses = &mut self.verification.lock().witnesses;
-            witnesses.insert(from, verdict.lost_nodes);
+            witnesses.insert(from, verdict);
         } else if self.rollback.lock().is_none() {
             tracing::error!(peer = %from, self.start_sequence, "the WAL is older than one that this node used before");
             if has_required_voter() && self.disable_waivers() {
@@ -360,6 +347,7 @@ impl Stamps {
             self.found_behind
                 .run_until_cancelled(sleep(SAVE_INTERVAL))
                 .await;
+            let _permit = self.save_permit.acquire().await;
             let file = self.file.lock().clone();
             if file == saved_file || save_file(&runtime, &file).await {
                 saved_file = file;

@@ -127,7 +127,10 @@ impl Run {
             ),
             Fault::GracefulRestart => {
                 let _ = host
-                    .run_request(|node| async move { node.prepare_shutdown().map(Ok).await })
+                    .run_request(|node| async move {
+                        node.prepare_shutdown().await;
+                        node.finish_shutdown().map(Ok).await
+                    })
                     .await;
                 self.crash_host(host).await;
             }

@@ -1,6 +1,8 @@
 //! A node restarts while another voter is unreachable (G8).
 
-use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT, checkers::LogMonitor};
+use liveshard_fault_tests::{
+    GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT, checkers::LogMonitor,
+};
 use liveshard_history::Write;
 use liveshard_model::{Error, Service};
 use liveshard_simulator::SimulatedNode;
@@ -113,4 +115,62 @@ fn rebooted_host_continues_if_its_disk_is_assumed_to_be_current() {
         dead.restart_process();
         workload.finish_and_check().await;
     });
+}
+
+async fn power_off_in_order(host: &Host) {
+    host.run_request(|node| async move {
+        node.prepare_shutdown().await;
+        node.finish_shutdown().await;
+        Ok(())
+    })
+    .await
+    .unwrap();
+    host.machine.cut_power();
+}
+
+#[test]
+fn hosts_reboot_in_order_beside_a_dead_one() {
+    run_seeds(async |simulation| {
+        let (_, workload, [dead, first, second]) = start_cluster(&simulation).await;
+        dead.machine.cut_power();
+        sleep(2 * REBUILD_DELAY).await;
+        for host in [&first, &second] {
+            power_off_in_order(host).await;
+            host.restart_process();
+            sleep(GUARANTEE_TIMEOUT).await;
+            write_key(&workload, host).await;
+        }
+        dead.restart_process();
+        finish_without_errors(&workload).await;
+    });
+}
+
+#[test]
+fn image_from_an_orderly_shutdown_is_not_accepted_twice() {
+    for is_witness_restarted in [false, true] {
+        run_seeds(async |simulation| {
+            let (_, workload, [dead, old, lagging]) = start_cluster(&simulation).await;
+            dead.machine.cut_power();
+            sleep(2 * REBUILD_DELAY).await;
+            power_off_in_order(&old).await;
+            let image = old.machine.get_disk().save_image();
+            lagging.machine.get_disk().hold_all_operations();
+            dead.restart_process();
+            old.restart_process();
+            sleep(REBUILD_DELAY).await;
+            write_key(&workload, &old).await;
+
+            dead.machine.cut_power();
+            old.machine.cut_power();
+            if is_witness_restarted {
+                lagging.restart_process();
+            }
+            lagging.machine.get_disk().release_operations();
+            old.machine.get_disk().restore_image(&image);
+            old.restart_process();
+            assert_remains_unavailable(&workload, [&old, &lagging]).await;
+            dead.restart_process();
+            workload.finish_and_check().await;
+        });
+    }
 }

@@ -1,7 +1,8 @@
 //! Leadership transfer.
 //!
 //! The leader pauses proposals, and signals its successor only when the whole log is committed and
-//! on the successor's disk. No proposal therefore ends with an unknown outcome.
+//! on the successor's disk. No proposal therefore ends with an unknown outcome, unless the commit
+//! waits for the leader's own stalled disk.
 
 use liveshard_model::ReplicaId;
 
@@ -73,7 +74,7 @@ impl Raft {
             self.start_handover(None);
         }
         let last_index = self.log.get_last_index();
-        if !self.is_handing_over() || self.log.get_commit_index() < last_index {
+        if !self.is_handing_over() {
             return;
         }
         let leadership = self.leadership.as_mut().expect("the replica leads");
@@ -81,6 +82,12 @@ impl Raft {
             .handover
             .as_mut()
             .expect("a handover is in progress");
+        let is_disk_stalled = self.condition.avoids_leadership
+            && self.log.durable_index < last_index
+            && handover.tick_count >= PAUSE_TICKS / 2;
+        if self.log.get_commit_index() < last_index && !is_disk_stalled {
+            return;
+        }
         let successor = handover.successor;
         let mut all_progress = leadership.progress.iter();
         if all_progress
