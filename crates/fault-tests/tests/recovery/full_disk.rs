@@ -185,3 +185,28 @@ fn outdated_replica_reclaims_the_files_that_its_manifest_does_not_list() {
         workload.finish_and_check().await;
     });
 }
+
+#[test]
+fn outdated_replica_takes_the_space_of_the_reserve_file() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 3).await;
+        let hosts = list_replica_hosts(&cluster);
+        simulation.get_network().isolate_nodes([&hosts[2].machine]);
+        workload.load_static_points(3000).await;
+        sleep(Duration::from_secs(20)).await;
+        let [current_bytes, outdated_bytes] = [0, 2].map(|index| {
+            let replica = hosts[index].find_replica(get_shard_key(&cluster)).unwrap();
+            replica
+                .get_store()
+                .get_checkpoint()
+                .get_manifest()
+                .get_size_bytes()
+        });
+        // So much is free that the node has no other reason to release space.
+        let disk = hosts[2].machine.get_disk();
+        disk.set_capacity(Some(disk.get_used_bytes() + current_bytes - outdated_bytes));
+        simulation.get_network().heal_partitions();
+        workload.finish_and_check().await;
+    });
+}

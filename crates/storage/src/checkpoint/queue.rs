@@ -7,7 +7,7 @@ use liveshard_model::{JsonPath, SpaceLevel};
 use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
 
-use crate::{Checkpoint, StorageContext, View, records::LayoutSnapshot, state::State};
+use crate::{Checkpoint, SpaceClaim, StorageContext, View, records::LayoutSnapshot, state::State};
 
 /// Without a cut of a vector log, a checkpoint is due after this many checkpoint intervals.
 const MAX_INTERVAL_COUNT: u64 = 4;
@@ -65,6 +65,8 @@ pub(crate) struct CheckpointQueue {
     pub is_running: bool,
     /// If the last checkpoint deferred its indexes, the free disk space in which they did not fit.
     pub insufficient_free_bytes: Option<u64>,
+    /// Keeps new points from taking the space of those indexes.
+    pub space_claim: Option<SpaceClaim>,
     pub is_interval_reached: bool,
     unsaved_bytes: u64,
     /// Up to a quarter below the configured interval, so that replicas take turns.
@@ -82,6 +84,7 @@ impl CheckpointQueue {
             request: None,
             is_running: false,
             insufficient_free_bytes: None,
+            space_claim: None,
             unsaved_bytes: 0,
             is_interval_reached: false,
             interval_bytes: interval_bytes

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
-use liveshard_model::{Error, JsonPath, Result, SpaceLevel};
+use liveshard_model::{Error, JsonPath, Result, SpaceLevel, compute_reserve_bytes};
 use roaring::RoaringBitmap;
 
 use super::{
@@ -20,8 +20,11 @@ use crate::{
 /// Saves the pending request, or else the indexes that were built since the last checkpoint.
 pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
     let previous = replica.checkpoint.load_full();
-    let space = replica.get_runtime().get_disk().get_space().await;
-    let free_bytes = space.map_or(0, |space| space.free_bytes);
+    let measure_free_bytes = || async {
+        let space = replica.get_runtime().get_disk().get_space().await;
+        space.map_or(0, |space| space.free_bytes)
+    };
+    let mut free_bytes = measure_free_bytes().await;
     let request = replica.submit_update(move |state| {
         // Each failed attempt fills the disk briefly, so deferred indexes wait for 1/8 more space.
         let may_fit = (state.checkpoints.insufficient_free_bytes)
@@ -57,7 +60,7 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
     // The request holds the only record of its changed rows, so it is retried until it succeeds.
     let (mut request, mut deferred_changes) = (Arc::new(request), None);
     let checkpoint = loop {
-        let error = match write_checkpoint(replica, &request, deferred_changes.as_mut()).await {
+        let error = match write_checkpoint(replica, &request, &mut deferred_changes).await {
             Ok(checkpoint) => break Arc::new(checkpoint),
             Err(error) => error,
         };
@@ -71,6 +74,10 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
         }
         wait_before_retry(replica, &error).await;
     };
+    if deferred_changes.is_some() {
+        // Concurrent writes may have taken the space only briefly.
+        free_bytes = free_bytes.min(measure_free_bytes().await);
+    }
     replica.checkpoint.store(checkpoint.clone());
     let has_garbage = checkpoint
         .row_tables
@@ -81,6 +88,9 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
         .submit_update(move |state| {
             state.checkpoints.insufficient_free_bytes =
                 deferred_changes.is_some().then_some(free_bytes);
+            state.checkpoints.space_claim = deferred_changes
+                .is_some()
+                .then(|| state.context.claim_space());
             if let Some(deferred) = deferred_changes {
                 // A pending request is the next checkpoint, and has already taken its changes.
                 let changes = match &mut state.checkpoints.request {
@@ -102,7 +112,7 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
 async fn write_checkpoint(
     replica: &Replica,
     request: &Arc<CheckpointRequest>,
-    deferred_changes: Option<&mut RowChanges>,
+    deferred_changes: &mut Option<RowChanges>,
 ) -> Result<Checkpoint> {
     let row_tables = write_row_tables(replica, request.clone(), deferred_changes).await?;
     let request = request.clone();
@@ -122,11 +132,12 @@ async fn write_checkpoint(
     Ok(checkpoint)
 }
 
-/// With `deferred_changes`, adds the rows of new posting files to it instead of writing them.
+/// With `deferred_changes`, adds the rows of new posting files to it instead of writing them. It
+/// starts to do so before such a file would take space from the reserve, which deletions need.
 async fn write_row_tables(
     replica: &Replica,
     request: Arc<CheckpointRequest>,
-    mut deferred_changes: Option<&mut RowChanges>,
+    deferred_changes: &mut Option<RowChanges>,
 ) -> Result<RowTables> {
     let (view, previous) = (request.view.clone(), replica.checkpoint.load_full());
     let is_space_low = replica.context.get_space_level() >= SpaceLevel::Low;
@@ -144,7 +155,7 @@ async fn write_row_tables(
     for plan in replica.run_in_background(job).await {
         let mut files = plan.retained_files;
         for rows in plan.new_files {
-            if let (TableKey::Postings { .. }, Some(deferred)) = (&plan.key, &mut deferred_changes)
+            if let (TableKey::Postings { .. }, Some(deferred)) = (&plan.key, &mut *deferred_changes)
             {
                 deferred.vector_rows |= rows;
                 continue;
@@ -153,6 +164,12 @@ async fn write_row_tables(
             let (content, valid_rows) = replica
                 .run_in_background(move || (key.encode_file(&view, &rows), rows))
                 .await;
+            if matches!(plan.key, TableKey::Postings { .. })
+                && !fits_above_reserve(replica, content.len() as u64).await?
+            {
+                deferred_changes.get_or_insert_default().vector_rows |= valid_rows;
+                continue;
+            }
             let file = replica.directory.write_file(content).await?;
             files.push(RowFile {
                 file,
@@ -163,6 +180,12 @@ async fn write_row_tables(
         row_tables.insert(plan.key, files);
     }
     Ok(row_tables)
+}
+
+async fn fits_above_reserve(replica: &Replica, size_bytes: u64) -> Result<bool> {
+    let space = replica.get_runtime().get_disk().get_space().await?;
+    let required_bytes = size_bytes + replica.context.get_unflushed_bytes();
+    Ok(space.free_bytes >= required_bytes + compute_reserve_bytes(space.total_bytes))
 }
 
 fn assemble_checkpoint(request: &CheckpointRequest, row_tables: RowTables) -> Checkpoint {
