@@ -51,8 +51,27 @@ to recall 0.95.
 | TurboQuant, 4 bits, `m` 32, `ef_construct` 200 | 171, 161 | 149, 128 |
 | None | 201, 203 | 135, 124 |
 
-Binary and scalar quantization are within the noise of each other. One-bit binary is the default, and takes the
-least memory. The ranking has not been repeated at full size or on an idle machine.
+Binary and scalar quantization were within the noise of each other, so binary became the default. **That was a wrong
+guess for large shards**, and made the first published ratio for one shard, 4.6, about twice too high. Small shards
+hide the weakness of 1-bit codes, because each shard rescores its own candidates.
+
+The ranking was repeated on one node with one shard, and with an unmodified build: fat LTO and the pinned revisions
+of `raft` and `tonic`. The tuner now also lowers oversampling by itself and bisects between its levels; before, it
+gave 8-bit codes the oversampling that 1-bit codes need. Each cell is the median of three 2-second windows at recall
+0.95 to 0.98, on two reserved CPUs of a machine at a load average above 100.
+
+| Data and quantization | Ingestion, CPU-s | Unfiltered | Price | Category | Brand | Combined | Top 100 | Recall 0.99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 300,000 real 384-d: binary | 528 | 423 | 164 | 179 | 914 | 929 | 69 | 129 |
+| **Scalar int8** | 791 | 694 | 370 | 608 | 494 | 767 | 265 | 299 |
+| TurboQuant, 2 bits | 859 | 748 | 338 | 615 | 548 | 900 | 148 | 328 |
+| TurboQuant, 4 bits | 878 | 1,030 | 392 | 516 | 516 | 605 | 159 | 320 |
+| 200,000 synthetic 1536-d: **binary** | 250 | 790 | 407 | 699 | 861 | 947 | 201 | 721 |
+| TurboQuant, 1 bit | 544 | 576 | 406 | 558 | 741 | 699 | 170 | 703 |
+
+No setting wins every column. Scalar int8 has the best geometric mean at 384 dimensions, narrowly, and binary at
+1536, so the benchmark chooses by dimension. The 1536-d runs with 2 and 4 bits were stopped while still indexing,
+after 780 CPU-seconds.
 
 ## Throttled disks
 

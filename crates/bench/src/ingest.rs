@@ -132,7 +132,7 @@ pub async fn create_collection(
         );
     }
     if options.deployment.system == System::Qdrant {
-        config.extend(qdrant::build_collection_settings());
+        config.extend(qdrant::build_collection_settings(dimension));
     }
     config.extend(collection.collection_config.clone());
 

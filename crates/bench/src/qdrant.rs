@@ -13,6 +13,8 @@ use crate::admin::{AdminClient, Placement};
 
 /// Qdrant's default, restored after the upload.
 pub const INDEXING_THRESHOLD_KB: u64 = 10_000;
+/// With fewer dimensions, 1-bit codes need so much rescoring that 8-bit codes are faster.
+const MIN_BINARY_DIMENSION: usize = 1024;
 
 pub struct QdrantLauncher {
     pub binary_path: PathBuf,
@@ -56,13 +58,15 @@ impl Launcher for QdrantLauncher {
 }
 
 /// The fastest collection settings found; `journal/benchmark-method.md` lists the alternatives.
-pub fn build_collection_settings() -> [(String, Value); 3] {
+pub fn build_collection_settings(dimension: usize) -> [(String, Value); 3] {
+    let quantization = if dimension >= MIN_BINARY_DIMENSION {
+        json!({ "binary": { "always_ram": true } })
+    } else {
+        json!({ "scalar": { "type": "int8", "always_ram": true } })
+    };
     [
         ("on_disk_payload".into(), json!(false)),
-        (
-            "quantization_config".into(),
-            json!({ "binary": { "always_ram": true } }),
-        ),
+        ("quantization_config".into(), quantization),
         // One indexed segment per shard, built after the upload.
         (
             "optimizers_config".into(),
