@@ -52,7 +52,7 @@ SCENARIOS = {
     "replace-rack": RACK_REPLACEMENT,
     "replace-rack-capped": f"{RACK_REPLACEMENT} {MEMORY_CAP} --page-cache-mib=200",
     "snapshot": f"--fault=restore-snapshot {ALL_SURVIVE}",
-    "backup": f"--fault=restore-backup {ALL_SURVIVE}",
+    "backup": f"--fault=restore-backup --points=120000 {ALL_SURVIVE}",
     "kill-source": f"{SECOND_FAILURE}=kill-source",
     "kill-target": f"{SECOND_FAILURE}=kill-target",
     "kill-leader": f"{SECOND_FAILURE}=kill-metadata-leader --failed-node=1",

@@ -16,7 +16,7 @@ use crate::statistics::to_milliseconds;
 /// A parameter whose small changes cause no work in either system.
 const CHANGED_PARAMETER: &str = "vacuum_min_vector_number";
 const FIRST_CHANGED_VALUE: u64 = 1_001;
-const CHANGE_INTERVAL: Duration = Duration::from_secs(1);
+const CHANGE_INTERVAL: Duration = Duration::from_secs(10);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(60);
 const CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 

@@ -11,19 +11,31 @@ use tokio::runtime::{Handle, RuntimeMetrics};
 
 /// The kernel reports CPU times in units of 10 ms.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+/// A mean over a longer time says little about the present load.
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+/// Assumed until the load is known, so that a transfer does not start with a burst.
+const INITIAL_LOAD: CpuLoad = CpuLoad {
+    foreground_share: 0.8,
+    total_share: 0.8,
+    own_share: 0.0,
+};
 
 /// Shares of the node's CPUs, from 0 to 1.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct CpuLoad {
     /// The foreground executor, including its waits for a CPU.
     pub foreground_share: f64,
     /// All processes and the kernel, except for the user time of low-priority threads.
     pub total_share: f64,
+    /// The work whose time is passed to [`CpuLoadMonitor::measure_load`].
+    pub own_share: f64,
 }
 
 pub(super) struct CpuLoadMonitor {
     foreground_metrics: RuntimeMetrics,
     counters: Counters,
+    /// Since `counters` were read.
+    own_cpu_time: Duration,
     load: CpuLoad,
 }
 
@@ -41,12 +53,14 @@ impl CpuLoadMonitor {
         Ok(Self {
             counters: read_counters(&foreground_metrics)?,
             foreground_metrics,
-            load: CpuLoad::default(),
+            own_cpu_time: Duration::ZERO,
+            load: INITIAL_LOAD,
         })
     }
 
     /// Returns the mean load between the last two samples, and takes a sample if one is due.
-    pub fn measure_load(&mut self) -> CpuLoad {
+    pub fn measure_load(&mut self, own_cpu_time: Duration) -> CpuLoad {
+        self.own_cpu_time += own_cpu_time;
         // A read fails while the process has no free file descriptor.
         if self.counters.time.elapsed() >= SAMPLE_INTERVAL
             && let Ok(new) = read_counters(&self.foreground_metrics)
@@ -54,12 +68,18 @@ impl CpuLoadMonitor {
             let old = &self.counters;
             // The kernel's iowait count can decrease.
             let tick_count = new.tick_count.saturating_sub(old.tick_count).max(1);
+            let available_time =
+                (new.time - old.time) * self.foreground_metrics.num_workers() as u32;
             self.load = CpuLoad {
+                own_share: std::mem::take(&mut self.own_cpu_time).div_duration_f64(available_time),
                 foreground_share: (new.foreground_busy_time - old.foreground_busy_time)
-                    .div_duration_f64(new.time - old.time),
+                    .div_duration_f64(available_time),
                 total_share: new.busy_tick_count.saturating_sub(old.busy_tick_count) as f64
                     / tick_count as f64,
             };
+            if new.time - old.time > MAX_SAMPLE_INTERVAL {
+                self.load = INITIAL_LOAD;
+            }
             self.counters = new;
         }
         self.load
@@ -72,7 +92,7 @@ fn read_counters(foreground_metrics: &RuntimeMetrics) -> io::Result<Counters> {
         (0..worker_count).map(|index| foreground_metrics.worker_total_busy_duration(index));
     let mut counters = Counters {
         time: Instant::now(),
-        foreground_busy_time: busy_times.sum::<Duration>() / worker_count as u32,
+        foreground_busy_time: busy_times.sum(),
         busy_tick_count: 0,
         tick_count: 0,
     };

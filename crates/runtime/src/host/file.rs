@@ -21,7 +21,7 @@ use rustix::{
 use super::{
     bulk_scheduler::BulkScheduler,
     pacer::{BulkOperation, ForegroundOperation},
-    thread_pool::{ThreadPool, ThreadPriority},
+    thread_pool::{ThreadPool, ThreadPriority, run_and_yield},
 };
 use crate::{
     AlignedBuffer, BLOCK_BYTES, BulkClass, File, IoPriority, OpenMode, OpenOptions,
@@ -31,6 +31,12 @@ use crate::{
 /// A larger read runs on an I/O thread even if it is cached, because copying it takes too long for
 /// an executor thread.
 const MAX_INLINE_READ_BYTES: usize = 1 << 20;
+
+/// Above this disk speed, a transfer's data is copied to the page cache ahead of its requests, so
+/// that the disk is not idle during the copy.
+const EARLY_COPY_BYTES_PER_SECOND: f64 = 150e6;
+/// The kernel may write back all bytes of one copy together, so this must fit in one request.
+const EARLY_COPY_STEP_BYTES: usize = 128 << 10;
 
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
@@ -48,7 +54,7 @@ pub(super) struct IoContext {
     commit_pool: ThreadPool,
     /// Bulk reads from the page cache.
     copy_pool: ThreadPool,
-    /// The same for [`BulkClass::Transfer`].
+    /// Copies from and to the page cache for [`BulkClass::Transfer`].
     transfer_copy_pool: ThreadPool,
     bulk_scheduler: BulkScheduler,
 }
@@ -170,6 +176,17 @@ impl HostFile {
         Ok(read.buffer.into_blocks().slice(read.requested_range))
     }
 
+    async fn copy_to_page_cache(&self, offset: u64, data: Bytes) -> io::Result<()> {
+        let file = self.get_file().clone();
+        let copy_data = move || {
+            let offsets = (offset..).step_by(EARLY_COPY_STEP_BYTES);
+            (data.chunks(EARLY_COPY_STEP_BYTES).zip(offsets)).try_for_each(|(data, offset)| {
+                run_and_yield(|| file.write_all_at(data, offset), std::thread::yield_now)
+            })
+        };
+        self.context.transfer_copy_pool.run_job(copy_data).await
+    }
+
     async fn run_operation<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&fs::File) -> T + Send + 'static,
@@ -244,9 +261,18 @@ impl File for HostFile {
                 .await;
         };
         let (is_direct, total_bytes) = (self.options.is_direct, data.len());
+        let is_copied_early = !is_direct
+            && class == BulkClass::Transfer
+            && self.context.bulk_scheduler.get_write_bytes_per_second()
+                > EARLY_COPY_BYTES_PER_SECOND;
+        if is_copied_early {
+            self.copy_to_page_cache(offset, data.clone()).await?;
+        }
         let write_range = move |file: &mut Arc<fs::File>, range: Range<usize>| {
             let (offset, data) = (offset + range.start as u64, &data[range]);
-            file.write_all_at(data, offset)?;
+            if !is_copied_early {
+                file.write_all_at(data, offset)?;
+            }
             if is_direct {
                 Ok(())
             } else {

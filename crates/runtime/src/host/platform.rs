@@ -20,6 +20,9 @@ use super::{
 };
 use crate::{Executor, Platform, Pool, VolatileFile, task::Job};
 
+/// Higher than that of the bulk I/O thread, which has a normal priority.
+const TRANSFER_IDLE_CPU_FACTOR: f64 = 0.35;
+
 pub(super) struct HostPlatform {
     foreground_executor: Handle,
     control_executor: Handle,
@@ -55,7 +58,10 @@ impl HostPlatform {
             control_executor: control.handle().clone(),
             bulk_executor: bulk.handle().clone(),
             transfer_executor: transfer.handle().clone(),
-            transfer_cpu_limit: Arc::new(Mutex::new(CpuLimit::new(core_count)?)),
+            transfer_cpu_limit: Arc::new(Mutex::new(CpuLimit::new(
+                core_count,
+                TRANSFER_IDLE_CPU_FACTOR,
+            )?)),
             owned_executors: vec![control, bulk, transfer],
             query_pool,
             background_pool,

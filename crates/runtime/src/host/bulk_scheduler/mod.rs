@@ -30,6 +30,7 @@ const CLASS_WEIGHTS: [u32; 5] = [8, 4, 2, 1, 1];
 
 /// The classes that [`CpuLimit`] applies to. Writes and free space depend on the others.
 const CPU_LIMITED_CLASSES: [usize; 2] = [BulkClass::Transfer as usize, BulkClass::Scrub as usize];
+const IDLE_CPU_FACTOR: f64 = 0.2;
 
 /// A request waits for foreground requests for at most this multiple of the previous request's
 /// duration, so bulk I/O keeps a share of a saturated disk.
@@ -129,7 +130,8 @@ impl BulkScheduler {
             queue_changed: Condvar::new(),
             foreground_requests: ForegroundRequests::new(read_thread_count / 2),
         });
-        let (thread_shared, cpu_limit) = (shared.clone(), CpuLimit::new(core_count)?);
+        let (thread_shared, cpu_limit) =
+            (shared.clone(), CpuLimit::new(core_count, IDLE_CPU_FACTOR)?);
         spawn_thread("io-bulk", move || {
             ThreadPriority::Responsive.apply_to_current_thread();
             thread_shared.serve_jobs(cpu_limit);
@@ -149,6 +151,10 @@ impl BulkScheduler {
         self.0.foreground_requests.record_end(generation);
         self.0.pacer.lock().record_foreground(operation, interval);
         result
+    }
+
+    pub fn get_write_bytes_per_second(&self) -> f64 {
+        (self.0.pacer.lock()).get_request_bytes_per_second(BulkOperation::Write)
     }
 
     /// Calls `process_range` for consecutive block-aligned parts of `0..total_bytes`, and returns
@@ -214,6 +220,8 @@ impl Shared {
             let cpu_time = take_thread_cpu_time();
             if CPU_LIMITED_CLASSES.contains(&class_index) {
                 cpu_limit.charge_cpu_time(cpu_time);
+                let is_limited = cpu_limit.get_resume_time() > end_time;
+                self.pacer.lock().record_cpu_limit(is_limited);
             }
             self.pause_after_request(start_time..end_time, delay);
         }

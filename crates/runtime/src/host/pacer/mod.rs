@@ -32,6 +32,9 @@ const COMMIT_REQUEST_SECONDS: f64 = 0.0025;
 /// The same without foreground I/O.
 const IDLE_REQUEST_SECONDS: f64 = 0.02;
 
+/// Requests are this much longer while CPU time limits them, because most of it is a cost per request.
+const CPU_LIMITED_DURATION_FACTOR: f64 = 2.0;
+
 /// The weight of one foreground request in the choice between the first two durations.
 const FOREGROUND_REQUEST_WEIGHT: f64 = 0.01;
 
@@ -62,6 +65,8 @@ pub(super) struct Pacer {
     foreground_active_until: Instant,
     next_request_time: Instant,
     busy_request_seconds: f64,
+    /// From 1 to `CPU_LIMITED_DURATION_FACTOR`.
+    duration_factor: f64,
 }
 
 impl Pacer {
@@ -72,6 +77,7 @@ impl Pacer {
             foreground_active_until: now,
             next_request_time: now,
             busy_request_seconds: READ_REQUEST_SECONDS,
+            duration_factor: 1.0,
         }
     }
 
@@ -94,12 +100,26 @@ impl Pacer {
         if now < self.foreground_active_until {
             let burst_seconds = sizer.get_request_seconds(MAX_BURST_SECONDS);
             sizer.choose_bytes(
-                self.busy_request_seconds,
+                self.busy_request_seconds * self.duration_factor,
                 self.controller.get_bytes_per_second() * burst_seconds,
             )
         } else {
             sizer.choose_bytes(IDLE_REQUEST_SECONDS, f64::INFINITY)
         }
+    }
+
+    /// Records whether the limit on CPU time postpones the next bulk request.
+    pub fn record_cpu_limit(&mut self, is_limited: bool) {
+        let (factor, weight) = match is_limited {
+            true => (CPU_LIMITED_DURATION_FACTOR, 0.2),
+            false => (1.0, 0.002),
+        };
+        update_geometric_mean(&mut self.duration_factor, factor, weight);
+    }
+
+    /// Returns the size of recent bulk requests divided by their latency.
+    pub fn get_request_bytes_per_second(&self, operation: BulkOperation) -> f64 {
+        self.sizers[operation as usize].get_bytes_per_second()
     }
 
     /// Records that the pause after a bulk request exceeded the delay from `record_bulk`.
@@ -129,7 +149,7 @@ impl Pacer {
             byte_count,
             interval,
             delay,
-            sizer.get_request_seconds(self.busy_request_seconds),
+            sizer.get_request_seconds(self.busy_request_seconds * self.duration_factor),
         );
         delay
     }

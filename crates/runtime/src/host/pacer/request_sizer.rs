@@ -34,6 +34,10 @@ impl Default for RequestSizer {
 }
 
 impl RequestSizer {
+    pub fn get_bytes_per_second(&self) -> f64 {
+        self.bytes_per_second
+    }
+
     pub fn get_request_seconds(&self, target_seconds: f64) -> f64 {
         target_seconds.max(FIXED_COST_MULTIPLE * self.fixed_cost_seconds)
     }
