@@ -9,8 +9,9 @@ use procfs::{CurrentSI, KernelStats};
 use rustix::thread::{CpuSet, sched_getaffinity};
 use tokio::runtime::{Handle, RuntimeMetrics};
 
-/// The kernel reports CPU times in units of 10 ms.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// One sample has an error of 10 ms per CPU, and a limit that followed it would oscillate.
+const SAMPLE_WEIGHT: f64 = 0.2;
 /// A mean over a longer time says little about the present load.
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 /// Assumed until the load is known, so that a transfer does not start with a burst.
@@ -29,6 +30,14 @@ pub(super) struct CpuLoad {
     pub total_share: f64,
     /// The work whose time is passed to [`CpuLoadMonitor::measure_load`].
     pub own_share: f64,
+}
+
+impl CpuLoad {
+    fn add_sample(&mut self, sample: Self) {
+        self.foreground_share += SAMPLE_WEIGHT * (sample.foreground_share - self.foreground_share);
+        self.total_share += SAMPLE_WEIGHT * (sample.total_share - self.total_share);
+        self.own_share += SAMPLE_WEIGHT * (sample.own_share - self.own_share);
+    }
 }
 
 pub(super) struct CpuLoadMonitor {
@@ -58,7 +67,7 @@ impl CpuLoadMonitor {
         })
     }
 
-    /// Returns the mean load between the last two samples, and takes a sample if one is due.
+    /// Returns the mean of recent samples, and takes a sample if one is due.
     pub fn measure_load(&mut self, own_cpu_time: Duration) -> CpuLoad {
         self.own_cpu_time += own_cpu_time;
         // A read fails while the process has no free file descriptor.
@@ -70,7 +79,7 @@ impl CpuLoadMonitor {
             let tick_count = new.tick_count.saturating_sub(old.tick_count).max(1);
             let available_time =
                 (new.time - old.time) * self.foreground_metrics.num_workers() as u32;
-            self.load = CpuLoad {
+            let sample = CpuLoad {
                 own_share: std::mem::take(&mut self.own_cpu_time).div_duration_f64(available_time),
                 foreground_share: (new.foreground_busy_time - old.foreground_busy_time)
                     .div_duration_f64(available_time),
@@ -79,6 +88,8 @@ impl CpuLoadMonitor {
             };
             if new.time - old.time > MAX_SAMPLE_INTERVAL {
                 self.load = INITIAL_LOAD;
+            } else {
+                self.load.add_sample(sample);
             }
             self.counters = new;
         }
