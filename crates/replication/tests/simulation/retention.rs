@@ -108,6 +108,25 @@ fn wal_pressure_checkpoints_an_idle_group() {
 }
 
 #[test]
+fn shortened_log_has_no_entry_to_replay() {
+    run_cluster_test(3, 3, async |cluster| {
+        cluster.append_values(0, 5).await;
+        sleep(TIMEOUT).await;
+        let replica = cluster.get_replica(0);
+        let applied_index = replica.group.get_progress().applied_index;
+        assert!(get_purged_index(cluster, 0) < applied_index);
+        cluster.nodes[0]
+            .run_task(async move { replica.replication.shorten_log().await })
+            .await;
+        assert_eq!(get_purged_index(cluster, 0), applied_index);
+
+        cluster.nodes[0].cut_power();
+        cluster.restart_node(0).await;
+        assert_catches_up(cluster, 0, 5).await;
+    });
+}
+
+#[test]
 fn full_disks_refuse_writes_serve_reads_and_recover() {
     run_cluster_test(3, 3, async |cluster| {
         let list_disks = || cluster.nodes.iter().map(|node| node.get_disk());
