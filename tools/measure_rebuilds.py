@@ -21,11 +21,12 @@ RELEASE_DIRECTORY = Path(__file__).resolve().parent.parent / "target" / "release
 # The load is 60% of the capacity of the nodes that survive. One failed node of six leaves about
 # 70% of the capacity, because two replicas then serve the searches of three.
 COMMON_ARGUMENTS = (
-    "--nodes=6 --shards=6 --points=300000 --dimension=1536 --queries=1000 --cpus-per-node=1 "
-    "--disk-mib-per-second=20 --search-rate=1000 --load-percent=42 --request-timeout=1s "
+    "--nodes=6 --shards=6 --points=300000 --queries=1000 --cpus-per-node=1 "
+    "--disk-mib-per-second=20 --load-percent=42 "
     "--steady-duration=20s --rebuild-delay=20s --recovered-duration=10s --rebuild-timeout=10m "
     "--work-directory=/dev/shm"
 )
+SYNTHETIC_DATA = "--dimension=1536"
 ALL_SURVIVE = "--load-percent=60"
 TWO_THIRDS_SURVIVE = "--load-percent=40"
 RACK_FAILURE = f"--whole-rack --racks=3 {TWO_THIRDS_SURVIVE}"
@@ -35,7 +36,7 @@ RACK_REPLACEMENT = (
     f"--rebuild-delay=1m {ALL_SURVIVE}"
 )
 SECOND_FAILURE = f"--fault=drain {TWO_THIRDS_SURVIVE} --transfer-fault"
-MEMORY_CAP = "--page-cache-mib=300 --disk-mib-per-second=60 --search-rate=300"
+MEMORY_CAP = "--page-cache-mib=300 --disk-mib-per-second=60"
 LARGE_SHARDS = f"--shards=2 --points=660000 {TWO_THIRDS_SURVIVE}"
 SCENARIOS = {
     "kill": "",
@@ -98,6 +99,11 @@ COLUMNS: dict[str, Column] = {
     "Worst second": (max, ".1f", lambda run: [compute_worst_second_ratio(run)]),
     "Write p99": (max, ".2f", lambda run: [run["write_p99_ratio"]]),
     "Failed": (sum, ".0f", lambda run: [run["failed_request_count"]]),
+    "Wrong": (
+        sum,
+        ".0f",
+        lambda run: [kind["count"] for kind in run["violations"].values()] or [0],
+    ),
     "Stall, ms": (max, ".0f", lambda run: [run["rebuild"]["longest_search_stall_ms"]]),
     "Slowest, ms": (max, ".0f", list_first_attempt_maxima),
     "Change, ms": (max, ".0f", lambda run: run["collection_change_ms"]),
@@ -117,7 +123,7 @@ def run_scenario(name: str, output_directory: Path, extra_arguments: list[str]) 
         "rebuild",
         f"--binary={RELEASE_DIRECTORY / 'liveshard'}",
         f"--output={prefix}.json",
-        *f"{COMMON_ARGUMENTS} {SCENARIOS[name]}".split(),
+        *COMMON_ARGUMENTS.split(),
         *extra_arguments,
     ]
     with Path(f"{prefix}.log").open("x") as log:
@@ -159,7 +165,11 @@ def main() -> None:
         parser.error(f"unknown scenarios: {', '.join(sorted(unknown_names))}")
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     outcomes = [
-        run_scenario(name, arguments.output_directory, sys.argv[separator_index + 1 :])
+        run_scenario(
+            name,
+            arguments.output_directory,
+            [SYNTHETIC_DATA, *SCENARIOS[name].split(), *sys.argv[separator_index + 1 :]],
+        )
         for name in arguments.scenarios
     ]
     print_table(arguments.output_directory)

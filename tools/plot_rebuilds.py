@@ -29,16 +29,12 @@ def plot_report(axes: Axes, report: dict[str, Any], operation: str) -> None:
     )
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("output_path", type=Path, help="an .svg or .png file")
-    parser.add_argument("report_paths", type=Path, nargs="+")
-    arguments = parser.parse_args()
+def write_plot(output_path: Path, report_paths: list[Path]) -> None:
     matplotlib.rcParams["svg.fonttype"] = "none"
     figure = Figure(figsize=(10, 3.6), layout="constrained")
     for index, operation in enumerate(["searches", "writes"], start=1):
         axes = figure.add_subplot(1, 2, index)
-        for path in arguments.report_paths:
+        for path in report_paths:
             plot_report(axes, json.loads(path.read_text()), operation)
         axes.axvline(0, color="black", linestyle=":")
         axes.set(title=operation.capitalize(), ylabel="p99 of each second, ms", yscale="log")
@@ -47,7 +43,15 @@ def main() -> None:
         axes.minorticks_off()
         axes.grid(alpha=0.3)
         axes.legend(loc="upper left")
-    figure.savefig(arguments.output_path)
+    figure.savefig(output_path)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_path", type=Path, help="an .svg or .png file")
+    parser.add_argument("report_paths", type=Path, nargs="+")
+    arguments = parser.parse_args()
+    write_plot(arguments.output_path, arguments.report_paths)
 
 
 if __name__ == "__main__":

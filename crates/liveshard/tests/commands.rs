@@ -87,3 +87,16 @@ async fn rebuild_scenario_has_no_failed_request_or_violation() {
 async fn rolling_restart_has_no_failed_request_or_violation() {
     check_rebuild_scenario(&["--fault=rolling-restart", "--rebuild-delay=1m"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "requires root, nft and the memory cgroup controller"]
+async fn dropped_packets_under_a_memory_limit_cause_no_failed_request_or_violation() {
+    check_rebuild_scenario(&[
+        "--fault=drop-packets",
+        "--rebuild-delay=2s",
+        "--disk-mib-per-second=50",
+        "--page-cache-mib=200",
+        "--probe-writes",
+    ])
+    .await;
+}

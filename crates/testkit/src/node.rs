@@ -90,6 +90,11 @@ impl LocalNode {
         self.process = None;
     }
 
+    /// Sends SIGKILL without waiting, so that several nodes can fail at once. Call `kill_process` next.
+    pub fn send_kill_signal(&mut self) -> Result<()> {
+        self.require_process()?.send_signal(Signal::KILL)
+    }
+
     /// Sends SIGSTOP: the node's sockets stay open, but it answers nothing.
     pub fn pause_process(&mut self) -> Result<()> {
         self.require_process()?.send_signal(Signal::STOP)

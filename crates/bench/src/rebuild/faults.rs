@@ -115,6 +115,9 @@ impl FaultPlan {
         let changer = monitor.changer;
         match self {
             Self::Kill(node_indexes) => {
+                for &index in &node_indexes {
+                    deployment.get_node_mut(index).send_kill_signal()?;
+                }
                 for index in node_indexes {
                     monitor.kill_node(deployment, index).await;
                 }

@@ -15,7 +15,7 @@ use crate::deployment::{Deployment, POLL_INTERVAL};
 use crate::options::System;
 use crate::qdrant;
 
-const DISK_SLOWDOWN_FACTOR: u32 = 10;
+pub const DISK_SLOWDOWN_FACTOR: u32 = 10;
 /// Progress reports lag, so above this share the target may already be loading the replica's index.
 const MAX_STAGING_SHARE: f64 = 0.75;
 
@@ -27,6 +27,7 @@ pub struct TargetHistory {
     pub transfer_duration: Duration,
     /// The resident set size at each poll, until the first replica is nearly staged.
     pub resident_bytes: Vec<u64>,
+    pub has_slowed_disk: bool,
     has_staged_replica: bool,
 }
 
@@ -228,6 +229,9 @@ impl<'a> RebuildMonitor<'a> {
         if matches!(fault, TransferFault::SlowSource | TransferFault::SlowTarget) {
             eprintln!("Making the disk of node {node_index} {DISK_SLOWDOWN_FACTOR} times slower");
             deployment.slow_disk(node_index, DISK_SLOWDOWN_FACTOR);
+            self.targets
+                .entry(node_index)
+                .and_modify(|target| target.has_slowed_disk = true);
         } else {
             self.kill_node(deployment, node_index).await;
         }

@@ -47,8 +47,8 @@ pub struct RebuildOptions {
     /// Searches per second, in equal shares without a filter and with each of --filters
     #[arg(long, default_value = "200")]
     pub(super) search_rate: NonZeroU32,
-    /// Measure the capacity, starting at --search-rate, and then send this percentage of it
-    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100))]
+    /// Instead of --search-rate, measure the capacity and then send this percentage of it
+    #[arg(long, overrides_with = "search_rate", value_parser = clap::value_parser!(u32).range(1..=100))]
     pub(super) load_percent: Option<u32>,
     /// Duration of the window after redundancy is restored
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
@@ -109,7 +109,7 @@ impl RebuildOptions {
             "--racks is {}, expected at least 2 with --whole-rack",
             deployment.rack_count
         );
-        let is_node_failure = matches!(self.fault, Fault::Kill | Fault::Pause | Fault::DropPackets);
+        let is_node_failure = self.is_node_failure();
         ensure!(
             deployment.system == System::Liveshard
                 || (is_node_failure && self.transfer_fault.is_none()),
@@ -131,12 +131,10 @@ impl RebuildOptions {
 
     /// Returns the number of seconds after the fault in which clients may not have noticed it yet.
     pub(super) fn get_failover_seconds(&self) -> usize {
-        match self.fault {
-            Fault::Kill => 1,
-            Fault::Pause | Fault::DropPackets => {
-                1 + self.common.traffic.request_timeout.as_secs() as usize
-            }
-            _ => 0,
-        }
+        usize::from(self.is_node_failure())
+    }
+
+    fn is_node_failure(&self) -> bool {
+        matches!(self.fault, Fault::Kill | Fault::Pause | Fault::DropPackets)
     }
 }

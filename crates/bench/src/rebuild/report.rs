@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use liveshard_testkit::DiskTraffic;
 use serde::Serialize;
 
-use super::monitor::TargetHistory;
+use super::monitor::{DISK_SLOWDOWN_FACTOR, TargetHistory};
 use super::options::RebuildOptions;
 use super::write_probe::WriteProbeReport;
 use crate::benchmark::{Report, RunReport, WindowReport};
@@ -62,7 +62,13 @@ impl TargetReport {
         let [steady_seconds, rebuild_seconds] = windows.map(|window| window.duration_seconds);
         let replica_mib = history.replica_bytes_by_shard.values().sum::<u64>() as f64 / MIB;
         let mib_per_second = replica_mib / history.transfer_duration.as_secs_f64();
-        let bandwidth = options.common.deployment.disk_mib_per_second;
+        let slowdown_factor = if history.has_slowed_disk {
+            DISK_SLOWDOWN_FACTOR
+        } else {
+            1
+        };
+        let bandwidth = (options.common.deployment.disk_mib_per_second)
+            .map(|bandwidth| f64::from(bandwidth.get()) / f64::from(slowdown_factor));
         let resident_bytes = &history.resident_bytes;
         Self {
             node_index,
@@ -71,7 +77,7 @@ impl TargetReport {
             mib_per_second,
             spare_bandwidth_share: disk.zip(bandwidth).map(|((steady, _), bandwidth)| {
                 let used_mib = (steady.read_bytes + steady.written_bytes) as f64 / MIB;
-                mib_per_second / (f64::from(bandwidth.get()) - used_mib / steady_seconds)
+                mib_per_second / (bandwidth - used_mib / steady_seconds)
             }),
             write_amplification: disk.map(|(steady, rebuild)| {
                 let usual_bytes = steady.written_bytes as f64 / steady_seconds * rebuild_seconds;
