@@ -53,13 +53,25 @@ pub(crate) fn explain_tls_error(error: io::Error) -> io::Error {
 
 impl Connection for TlsConnection {
     fn into_halves(self: Box<Self>) -> io::Result<(ReadHalf, WriteHalf)> {
-        let Self::Established(mut stream) = *self else {
+        self.split_stream(Connection::into_halves)
+    }
+
+    fn into_bulk_halves(self: Box<Self>) -> io::Result<(ReadHalf, WriteHalf)> {
+        self.split_stream(Connection::into_bulk_halves)
+    }
+}
+
+impl TlsConnection {
+    fn split_stream(
+        self,
+        split_socket: impl FnOnce(Socket) -> io::Result<(ReadHalf, WriteHalf)>,
+    ) -> io::Result<(ReadHalf, WriteHalf)> {
+        let Self::Established(mut stream) = self else {
             return Err(io::ErrorKind::NotConnected.into());
         };
         // Splitting the socket registers it with the calling executor.
         let (socket, _) = stream.get_mut();
-        let (reader, writer) =
-            mem::replace(socket, Box::new(join(empty(), sink()))).into_halves()?;
+        let (reader, writer) = split_socket(mem::replace(socket, Box::new(join(empty(), sink()))))?;
         let reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
         *socket = Box::new(join(reader, writer));
         let (reader, writer) = split(stream);

@@ -32,6 +32,11 @@ pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin {
     /// Splits the stream and registers it with the calling task's executor, so that its readiness
     /// events no longer depend on the executor that accepted or connected it.
     fn into_halves(self: Box<Self>) -> io::Result<(ReadHalf, WriteHalf)>;
+
+    /// Like `into_halves`, but written data does not accumulate in the network's queues.
+    fn into_bulk_halves(self: Box<Self>) -> io::Result<(ReadHalf, WriteHalf)> {
+        self.into_halves()
+    }
 }
 
 /// An in-memory connection, which belongs to no executor.

@@ -135,7 +135,10 @@ async fn serve_member(
     class: TrafficClass,
 ) {
     let result = async {
-        let (read_half, write_half) = connection.into_halves()?;
+        let (read_half, write_half) = match class {
+TrafficClass::Bulk | TrafficClass::Transfer => connection.into_bulk_halves()?,
+_ => connection.into_halves()?,
+};
         let (sender, writer) = create_send_queue(class);
         tokio::select! {
             biased;

@@ -10,6 +10,7 @@ mod network;
 mod pacer;
 mod platform;
 mod shared_memory;
+mod short_queue_writer;
 mod thread_pool;
 
 use std::{io, path::Path, sync::Arc};

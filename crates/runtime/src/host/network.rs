@@ -5,6 +5,7 @@ use std::{io, net::SocketAddr};
 use async_trait::async_trait;
 use tokio::net::{TcpListener, TcpStream};
 
+use super::short_queue_writer::ShortQueueWriter;
 use crate::{Connection, Listener, Network, ReadHalf, WriteHalf};
 
 pub(super) struct HostNetwork;
@@ -49,5 +50,10 @@ impl Connection for TcpStream {
     fn into_halves(self: Box<Self>) -> io::Result<(ReadHalf, WriteHalf)> {
         let (reader, writer) = TcpStream::from_std(self.into_std()?)?.into_split();
         Ok((Box::new(reader), Box::new(writer)))
+    }
+
+    fn into_bulk_halves(self: Box<Self>) -> io::Result<(ReadHalf, WriteHalf)> {
+        let (reader, writer) = TcpStream::from_std(self.into_std()?)?.into_split();
+        Ok((Box::new(reader), Box::new(ShortQueueWriter::new(writer)?)))
     }
 }
