@@ -24,7 +24,7 @@ use serde::Deserialize;
 use serde::de::value::{Error, StrDeserializer};
 use sharded_index::{ShardedIndex, find_candidates_on_nodes};
 
-/// The server's allocator. Its huge pages matter for the scan.
+/// Uses huge pages like the server's allocator. They matter for the scan.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -3,6 +3,7 @@
 //! One [`Codebook`] of IVF centroids serves all shards of a collection. Each vector is stored in
 //! two lists (SOAR) as a 1-bit RaBitQ code of its residual. [`find_candidates`] scans the best
 //! lists in all segments at once and returns the rows whose exact scores the caller must compute.
+//! High-dimensional vectors are first projected onto their principal axes if the data allows it.
 //!
 //! Cosine vectors and queries must already be normalized ([`normalize_vector`]). A vector of the
 //! wrong dimension is a programmer error.

@@ -13,7 +13,7 @@ pub struct ProbePlan {
     pub(crate) lists: Vec<ScoredList>,
 }
 
-/// Yields every grouped list once, in approximately descending order of score, with exact scores.
+/// Yields every grouped list once, in approximately descending order of rank, with exact scores.
 pub struct ListRanker<'a> {
     table: &'a CentroidTable,
     query: &'a Query,

@@ -230,6 +230,15 @@ fn get_process_time() -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
+/// Waits for the checkpoint that follows a merge, whose CPU time would count as that of requests.
+async fn wait_until_idle() {
+    let mut previous_time = Duration::ZERO;
+    while get_process_time() - previous_time > Duration::from_millis(10) {
+        previous_time = get_process_time();
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
 /// Repeats `run_request` for half a CPU-second and returns its mean CPU time.
 async fn measure_duration_us<T>(
     run_request: impl AsyncFn(usize) -> liveshard_model::Result<T>,
@@ -345,6 +354,7 @@ async fn main() -> Result<()> {
     let queries: Vec<_> = (0..QUERY_COUNT)
         .map(|index| read_vector(&query_file, index))
         .collect();
+    wait_until_idle().await;
     for (name, must) in create_filters() {
         if !options.filters.is_empty() && !options.filters.iter().any(|filter| filter == name) {
             continue;

@@ -126,6 +126,8 @@ impl<'a> ProbeTable<'a> {
         self.groups = groups.iter().map(attach_margin).collect();
         // A list costs about three times as much on demand as in one pass over all lists.
         if 3 * entry_count < self.probe_indexes.len() {
+            self.probes.reserve(entry_count);
+            self.estimate_flags.reserve(entry_count);
             return;
         }
         let scores = table.estimate_group_members(query, &groups);
@@ -196,7 +198,7 @@ impl<'a> ProbeTable<'a> {
 
     /// Gives each of `lists` a probe with an exact score.
     pub fn score_exactly(&mut self, lists: impl Iterator<Item = ListId>) {
-        let mut scored_lists = Vec::new();
+        let mut scored_lists = Vec::with_capacity(lists.size_hint().0);
         for list in lists {
             self.reserve_probe(list, true);
             let probe_index = self.probe_indexes[usize::from(list)];

@@ -193,8 +193,8 @@ impl<'a> RunReader<'a> {
     }
 }
 
-/// Tests the rows of a run into bit masks, and decodes those four bits at a time, so that few
-/// branches depend on the rows.
+/// Appends the indexes of the allowed entries of the run that begins at entry `start`. The tests
+/// fill bit masks, which are decoded four bits at a time, so that few branches depend on `rows`.
 #[inline(always)]
 fn append_allowed_entries(
     mut start: u32,
