@@ -3,13 +3,14 @@
 //! Ids are hashed to shards, so a node with few shards rarely holds many of the best hits, and it
 //! returns fewer than the limit. If that may have cost a hit, the search is repeated in full.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use liveshard_model::{Result, ScoredRecord, SearchEffort, limits::ResultSize};
 use liveshard_query::{SearchRequest, Views, compare_ranks, merge_search_results, search_points};
 use liveshard_runtime::Runtime;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::{ReadOperation, read_all_shards};
 use crate::{
@@ -19,7 +20,8 @@ use crate::{
 
 /// The number of tasks over which a node spreads one batch of searches.
 const MAX_BATCH_TASKS: usize = 8;
-const COALESCED_SEARCHES_PER_TASK: usize = 4;
+/// How long a task searches before it yields. Each yield and each further task wakes a thread.
+const TIME_SLICE: Duration = Duration::from_micros(1500);
 /// A node with a larger share of the shards would save too little by a lower limit.
 const MAX_REDUCED_SHARE: f64 = 0.5;
 const MAX_REPETITION_PROBABILITY: f64 = 0.004;
@@ -124,24 +126,28 @@ impl ReadOperation for Search {
 
     async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
         let share = (self.shard_count).map_or(1.0, |count| views.len() as f64 / f64::from(count));
-        if let [request] = &*self.requests {
-            return Ok(vec![
-                search_views(runtime, views, request.clone(), share).await?,
-            ]);
+        let (mut parts, mut requests) = (Vec::new(), &*self.requests);
+        let (result_size, mut min_chunk_len) = (Arc::<ResultSize>::default(), 1);
+        // The first of several short searches shows how many fit in a time slice.
+        if (self.is_coalesced || requests.len() == 1)
+            && let Some(request) = requests.split_off_first()
+        {
+            let start_time = Instant::now();
+            parts.push(search_views(runtime, views, request.clone(), share).await?);
+            result_size.add_scored_records(&parts[0].hits)?;
+            min_chunk_len = TIME_SLICE.div_duration_f64(start_time.elapsed()).ceil() as usize;
         }
-        let result_size = Arc::<ResultSize>::default();
-        let chunks = self.requests.chunks(match self.is_coalesced {
-            true => COALESCED_SEARCHES_PER_TASK,
-            false => self.requests.len().div_ceil(MAX_BATCH_TASKS),
-        });
+        let chunks = requests.chunks(min_chunk_len.max(requests.len().div_ceil(MAX_BATCH_TASKS)));
         let tasks = chunks.map(|requests| {
             let (task_runtime, views) = (runtime.clone(), views.clone());
             let (requests, result_size) = (requests.to_vec(), result_size.clone());
             runtime.spawn_task(async move {
                 let mut parts = Vec::with_capacity(requests.len());
+                let mut slice_start_time = Instant::now();
                 for request in requests {
-                    if !parts.is_empty() {
+                    if slice_start_time.elapsed() >= TIME_SLICE {
                         tokio::task::yield_now().await;
+                        slice_start_time = Instant::now();
                     }
                     let part = search_views(&task_runtime, &views, request, share).await?;
                     result_size.add_scored_records(&part.hits)?;
@@ -150,7 +156,8 @@ impl ReadOperation for Search {
                 Result::<_>::Ok(parts)
             })
         });
-        Ok(try_join_all(tasks).await?.into_iter().flatten().collect())
+        parts.extend(try_join_all(tasks).await?.into_iter().flatten());
+        Ok(parts)
     }
 }
 
