@@ -47,6 +47,16 @@ seed). A trace showed two other causes. A read that overlaps the joint entry nee
 a second round trip, and a read on the replica that is being removed is refused and repeated elsewhere.
 Answers now survive a change of configuration; those two round trips remain.
 
+## Asking one peer
+
+A node's groups have their leaders on both of its peers, so a barrier over many groups sent two
+requests. A follower with no data beyond its commit index now takes the path without the leader from
+the start, if the read asks another voter's node anyway. This saves 4 of the 10 peer messages of a search
+on 6 nodes, and 8% of its cost outside the index (`wakeups.md`).
+
+If that voter has a later entry, the read asks the leader in a second round trip. The next 32 reads then
+ask the leaders, so under heavy writes about 3% of reads pay for the attempt.
+
 ## Cost
 
 `examples/replication_cost.rs`: three nodes in one process, loopback TCP, 4 tokio workers. CPU time
@@ -74,5 +84,5 @@ microseconds is reached only when concurrent reads share the messages.
   3.6 to 4.7 against 4.1 to 4.3 with one, which is within the noise. The profile is flat, with 36% to
   43% in the kernel. The change stayed because it does less work under the lock.
 
-Not tried: carrying the barrier's answers on the coordinator's own messages, and choosing replicas so
-that a node's groups have few distinct leaders. Both would cut messages at low load.
+Not tried: carrying the barrier's answers on the coordinator's own messages, which would cut
+messages at low load.
