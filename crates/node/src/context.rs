@@ -14,7 +14,7 @@ use liveshard_transfer::Reconciler;
 use liveshard_transport::{Rpc, Transport};
 
 use crate::{
-    read::{ReadQueue, ReadRouter, SearchCoalescer},
+    read::{ReadQueue, ReadRouter, SearchCoalescer, SearchLoad},
     snapshot::LeasedNames,
     write::LeaderHints,
 };
@@ -31,6 +31,7 @@ pub(crate) struct Context {
     pub read_router: ReadRouter,
     pub read_queue: ReadQueue,
     pub search_coalescer: SearchCoalescer,
+    pub search_load: SearchLoad,
     pub leader_hints: LeaderHints,
 }
 

@@ -277,6 +277,7 @@ async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Opti
         read_router: read::ReadRouter::new(transport.clone()),
         read_queue: read::ReadQueue::new(&runtime),
         search_coalescer: read::SearchCoalescer::default(),
+        search_load: read::SearchLoad::default(),
         leader_hints: write::LeaderHints::default(),
         runtime,
         transport,

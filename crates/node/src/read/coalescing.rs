@@ -21,7 +21,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::{router::WIDE_READ_NODE_COUNT, search::search_all_shards};
+use super::{delegation::delegate_search, router::WIDE_READ_NODE_COUNT, search::search_all_shards};
 use crate::{
     context::Context,
     target::{Target, TargetError, TargetResult},
@@ -79,17 +79,33 @@ pub(super) async fn run_searches(
     target: &Target,
     requests: Vec<SearchRequest>,
 ) -> TargetResult<Vec<Vec<ScoredRecord>>> {
-    while let [request] = &requests[..]
+    if let [request] = &requests[..]
         && is_coalescible(context, target, request)
     {
+        // Boxed, so that wide searches do not enlarge the future of every search.
+        return Ok(vec![
+            Box::pin(delegate_search(context, target, request)).await?,
+        ]);
+    }
+    search_all_shards(context, target, requests.into(), false).await
+}
+
+/// Runs `request` in a batch that this node coordinates.
+pub(super) async fn coalesce_search(
+    context: &Context,
+    target: &Target,
+    request: &SearchRequest,
+) -> Outcome {
+    loop {
         match run_in_batch(context, target, request.clone()).await {
             None => {}
             // The size limit may have been exceeded by another client's result.
             Some(Err(TargetError::Failed(Error::OutOfRange(_)))) => break,
-            Some(outcome) => return Ok(vec![outcome?]),
+            Some(outcome) => return outcome,
         }
     }
-    search_all_shards(context, target, requests.into(), false).await
+    let results = search_all_shards(context, target, [request.clone()].into(), false).await?;
+    Ok(results.into_iter().flatten().collect())
 }
 
 /// The first search of a batch executes it. Returns `None` if that search was cancelled.

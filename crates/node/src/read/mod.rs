@@ -1,6 +1,7 @@
 //! Linearizable reads that cover each shard exactly once (G2, G9).
 
 mod coalescing;
+mod delegation;
 mod fan_out;
 mod groups;
 mod operations;
@@ -15,6 +16,7 @@ mod serving;
 use std::sync::Arc;
 
 pub(crate) use coalescing::SearchCoalescer;
+pub(crate) use delegation::SearchLoad;
 pub(crate) use fan_out::{read_all_shards, read_shards};
 pub(crate) use groups::query_groups;
 pub(crate) use operations::{CollectStatistics, FindIds, ReadOperation};
@@ -26,6 +28,7 @@ pub(crate) use serving::{ReadQueue, serve_read};
 use crate::context::Context;
 
 pub(crate) fn register_handlers(context: &Arc<Context>) {
+    context.register_handler(delegation::serve_delegated_search);
     context.register_handler(serve_read::<search::Search>);
     context.register_handler(serve_read::<operations::Retrieve>);
     context.register_handler(serve_read::<operations::Scroll>);
