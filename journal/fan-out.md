@@ -28,8 +28,8 @@ together with other changes to the index.
 | Avoiding nodes that answered 1.5 times slower than the mean | 2.34 | 0.46 | 37, 61 |
 | The same, and hedging at 2 instead of 4 times the mean | 2.42 | 0.47 | 42, 101 |
 
-Kept: coalescing, reduced limits and avoiding slow nodes. A task runs four searches, so that a batch of 32 does not
-run serially; that value was not compared. Coalescing adds up to 10 ms, so it starts at 8 nodes per search.
+Kept: coalescing, reduced limits and avoiding slow nodes. Coalescing adds up to 10 ms, so it starts at 8 nodes per
+search. `search-delegation.md` describes how batches fill, and `wakeups.md` what one message costs.
 
 ## Cost of a further node
 
@@ -37,6 +37,17 @@ With one point per shard and 24,000 searches/s, the servers together used 805 µ
 search), 1,635 µs on 36 (12) and 5,350 µs on 120 (40). A further node thus costs 104 to 133 µs, against a goal of
 25, and the tunnel another 54 to 73. This includes heartbeats and reading one point. With data, the code scan takes
 14% to 21% of the profile, context switches about 9%, and no other function over 5%.
+
+## A score bound from a sample of the nodes
+
+A part cost 630 µs on 16 processes with 50,000 points each: about 30% for scanning, 12% for refining estimates, 25%
+for reading vectors and payloads, and 22% for messages. Each node reads its own best four or five points, of which
+few survive the merge. So a prototype searched an eighth of the shards first, and gave the fifth best score to the
+other nodes as a bound on their candidates. The merge verified the bound, and otherwise repeated the search.
+
+On 32 processes with 600,000 points at 250 searches/s, a search took 22.4 and 23.1 ms of CPU time with the bound, and
+22.5 and 26.5 ms without, at equal recall. File reads fell from 3.0% to 1.4% of the profile, but refinement stayed the
+same, and wakeups rose from 7.4% to 9.0%. That does not justify a second round trip, so the prototype was dropped.
 
 ## Idle cost
 
