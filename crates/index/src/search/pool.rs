@@ -61,13 +61,13 @@ pub struct Pool {
     /// The sample extends beyond the merged results, and more distant rows are found later. This is
     /// the expected ratio between the late fractions of the sample and of those results.
     depth_correction: f32,
-    /// The `limit`-th best lower bound, as of the last `add_estimates`.
+    /// The `limit`-th best lower bound, as of the last `prune_estimates`.
     bound_threshold: f32,
-    /// The `sample_count`-th best score of distinct vectors, as of the last `add_estimates`.
+    /// The `sample_count`-th best score of distinct vectors, as of the last `prune_estimates`.
     sample_threshold: f32,
     /// The lower of the two thresholds. A row whose upper bound is below it is rejected.
     pub min_upper_bound: f32,
-    /// The length after the last `add_estimates`.
+    /// The length after the last `prune_estimates`.
     pruned_len: usize,
     /// Scratch space, used only for lookups.
     indexes: FxHashMap<(u32, u32), usize>,
@@ -105,11 +105,7 @@ impl Pool {
             & (score < self.sample_threshold)
     }
 
-    /// Merges the estimates of each row, updates the thresholds and drops the rejected rows.
     pub fn add_estimates(&mut self, estimates: Vec<Estimate>) {
-        if estimates.is_empty() {
-            return;
-        }
         self.estimates
             .extend(estimates.into_iter().map(|mut estimate| {
                 if !(estimate.score + estimate.deviation).is_finite() {
@@ -118,6 +114,17 @@ impl Pool {
                 }
                 estimate
             }));
+        // Pruning takes time in proportion to the pool, which a hard query makes large.
+        if self.estimates.len() > self.pruned_len + self.pruned_len / 4 {
+            self.prune_estimates();
+        }
+    }
+
+    /// Merges the estimates of each row, updates the thresholds and drops the rejected rows.
+    fn prune_estimates(&mut self) {
+        if self.estimates.len() == self.pruned_len {
+            return;
+        }
         self.merge_rows();
         self.limit_duplicates();
         // Many overlapping intervals mean that errors rather than scores decide which rows set the
@@ -182,7 +189,8 @@ impl Pool {
 
     /// The fraction of the best rows that were first found at `late_probe_index` or later, as a
     /// multiple of `Effort::late_fraction`.
-    pub fn compute_late_ratio(&self, late_probe_index: usize) -> f32 {
+    pub fn compute_late_ratio(&mut self, late_probe_index: usize) -> f32 {
+        self.prune_estimates();
         if self.sample_threshold == f32::NEG_INFINITY {
             return f32::INFINITY;
         }
@@ -198,6 +206,7 @@ impl Pool {
 
     /// Empties the pool and returns the rows that may be among the best `limit`.
     pub fn take_contenders(&mut self) -> Vec<Estimate> {
+        self.prune_estimates();
         let mut estimates = std::mem::take(&mut self.estimates);
         self.sample_threshold = f32::INFINITY;
         estimates.retain(|estimate| !self.is_rejected(estimate.score, estimate.deviation));
