@@ -21,6 +21,7 @@ mod point_table;
 mod posting_group;
 mod records;
 mod replica;
+mod row_allocator;
 mod state;
 mod store;
 mod store_files;

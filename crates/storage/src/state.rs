@@ -1,68 +1,22 @@
 //! The mutable state of a replica, and the synchronous changes that writes make to it.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_index::EncodedVector;
 use liveshard_model::{ContentHash, PathStep, Payload, PointId};
 use liveshard_payload_index::extract_values;
 use liveshard_rows::Row;
-use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
 use crate::{
     PointWrite, StorageContext, View, checkpoint::CheckpointQueue, memtable_budget::MemtableUsage,
-    records::Layout, transaction::Mutation, view::FieldIndexes,
+    records::Layout, row_allocator::RowAllocator, transaction::Mutation, view::FieldIndexes,
 };
 
 const PAYLOAD_LOG_NUMBER: usize = 0;
 
 /// The encoded vectors of one write, by column index and codebook.
 type NewPostings = BTreeMap<(usize, ContentHash), Vec<(Row, EncodedVector)>>;
-
-/// An upsert always takes a new row, so the postings of a row never change their meaning.
-pub(crate) struct RowAllocator {
-    /// Removed rows that postings may still contain.
-    pub retired_rows: RoaringBitmap,
-    /// The number of rows retired since the last attempt to free some.
-    pub newly_retired_count: usize,
-    free_rows: RoaringBitmap,
-    next_row: Row,
-}
-
-impl RowAllocator {
-    /// The postings of `view` must contain only live rows.
-    fn new(view: &View) -> Self {
-        let live_rows = view.get_live_rows();
-        let next_row = live_rows.iter().last().map_or(0, |row| row + 1);
-        let mut free_rows = RoaringBitmap::new();
-        free_rows.insert_range(0..next_row);
-        free_rows -= RoaringBitmap::from_iter(live_rows.iter());
-        Self {
-            retired_rows: RoaringBitmap::new(),
-            newly_retired_count: 0,
-            free_rows,
-            next_row,
-        }
-    }
-
-    fn allocate_row(&mut self) -> Row {
-        if let Some(row) = self.free_rows.min() {
-            self.free_rows.remove(row);
-            return row;
-        }
-        let next_row = self
-            .next_row
-            .checked_add(1)
-            .expect("a replica has fewer than 2^32 rows");
-        mem::replace(&mut self.next_row, next_row)
-    }
-
-    /// `rows` must be retired and in no postings.
-    pub fn release_rows(&mut self, rows: &RoaringBitmap) {
-        self.retired_rows -= rows;
-        self.free_rows |= rows;
-    }
-}
 
 pub(crate) struct State {
     pub context: Arc<StorageContext>,
@@ -89,7 +43,7 @@ impl State {
         now: Instant,
     ) -> Self {
         Self {
-            row_allocator: RowAllocator::new(&view),
+            row_allocator: RowAllocator::new(view.get_live_rows()),
             checkpoints: CheckpointQueue::new(&context),
             memtable_usage: MemtableUsage::new(context.memtable_budget.clone()),
             payload_changes: None,
@@ -173,8 +127,7 @@ impl State {
         self.checkpoints.changes.vector_rows.insert(row);
         self.checkpoints
             .add_unsaved_bytes(size_of::<PointId>(), false);
-        self.row_allocator.retired_rows.insert(row);
-        self.row_allocator.newly_retired_count += 1;
+        self.row_allocator.retire_row(row);
     }
 
     /// Keeps the row, and so its vectors and postings.

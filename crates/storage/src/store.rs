@@ -245,19 +245,7 @@ impl ReplicaStore {
             self.replica.directory.path.display()
         ))
     }
-}
 
-impl Drop for ReplicaStore {
-    fn drop(&mut self) {
-        self.start_closing();
-        self.replica
-            .get_runtime()
-            .get_reclaimer()
-            .enqueue_drop(self.replica.clone());
-    }
-}
-
-impl ReplicaStore {
     /// Applies a write that depends on stored points.
     async fn apply_transaction(&self, log_index: u64, write: ShardWrite) -> Result<WriteOutcome> {
         // A deletion needs no memory, and must proceed on a full disk.
@@ -305,5 +293,15 @@ impl ReplicaStore {
             (self.cancellation.run_until_cancelled(delay).await)
                 .ok_or_else(|| self.create_closed_error())?;
         }
+    }
+}
+
+impl Drop for ReplicaStore {
+    fn drop(&mut self) {
+        self.start_closing();
+        self.replica
+            .get_runtime()
+            .get_reclaimer()
+            .enqueue_drop(self.replica.clone());
     }
 }

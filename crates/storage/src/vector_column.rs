@@ -3,7 +3,7 @@
 use std::{iter, ops::Deref, sync::Arc};
 
 use bytes::Bytes;
-use liveshard_model::{ContentHash, Result, Vector, VectorParams};
+use liveshard_model::{ContentHash, Result, VectorParams};
 use liveshard_rows::{Row, RowSet};
 use rand::{SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -22,9 +22,14 @@ impl StoredVector {
         if record.as_ptr().cast::<f32>().is_aligned() {
             return Self(record);
         }
-        Self(convert_to_record(
-            bytemuck::pod_collect_to_vec::<u8, f32>(&record).into(),
-        ))
+        struct AlignedRecord(Vec<f32>);
+        impl AsRef<[u8]> for AlignedRecord {
+            fn as_ref(&self) -> &[u8] {
+                bytemuck::cast_slice(&self.0)
+            }
+        }
+        let components = bytemuck::pod_collect_to_vec::<u8, f32>(&record);
+        Self(Bytes::from_owner(AlignedRecord(components)))
     }
 }
 
@@ -34,17 +39,6 @@ impl Deref for StoredVector {
     fn deref(&self) -> &[f32] {
         bytemuck::cast_slice(&self.0)
     }
-}
-
-/// The result shares the memory of `vector`.
-fn convert_to_record(vector: Vector) -> Bytes {
-    struct Owner(Vector);
-    impl AsRef<[u8]> for Owner {
-        fn as_ref(&self) -> &[u8] {
-            bytemuck::cast_slice(&self.0)
-        }
-    }
-    Bytes::from_owner(Owner(vector))
 }
 
 /// Each row of a column is either unindexed or belongs to exactly one posting group.

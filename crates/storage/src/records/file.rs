@@ -12,7 +12,7 @@ use liveshard_runtime::{BulkClass, CachePolicy, File, FileFormat, Pool};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-use super::{ReadPriority, RecordLog};
+use super::{ReadPriority, RecordLog, ascending_list::AscendingList};
 use crate::{
     StoredFile,
     files::{FileDirectory, FileWriter},
@@ -40,62 +40,6 @@ fn is_footer_valid(footer: &[FooterEntry], footer_offset: u64) -> bool {
         && footer[1..].iter().all(|entry| entry.sequence_increment > 0)
         && sum_field(|entry| entry.sequence_increment).is_some()
         && sum_field(|entry| entry.length_bytes) == Some(footer_offset)
-}
-
-/// A non-empty ascending list, at 0, 4 or 8 bytes per value.
-enum AscendingList {
-    Arithmetic { first: u64, step: u64 },
-    Narrow { first: u64, differences: Box<[u32]> },
-    Wide(Box<[u64]>),
-}
-
-impl AscendingList {
-    fn from_increments(increments: impl Iterator<Item = u64>) -> Self {
-        let mut sum = 0;
-        let values: Box<[u64]> = increments
-            .map(|increment| {
-                sum += increment;
-                sum
-            })
-            .collect();
-        let first = values[0];
-        if let Ok(step @ 1..) = values
-            .windows(2)
-            .map(|pair| pair[1] - pair[0])
-            .all_equal_value()
-        {
-            return Self::Arithmetic { first, step };
-        }
-        match values
-            .iter()
-            .map(|value| u32::try_from(value - first))
-            .collect()
-        {
-            Ok(differences) => Self::Narrow { first, differences },
-            Err(_) => Self::Wide(values),
-        }
-    }
-
-    fn get_value(&self, index: usize) -> u64 {
-        match self {
-            Self::Arithmetic { first, step } => first + step * index as u64,
-            Self::Narrow { first, differences } => first + u64::from(differences[index]),
-            Self::Wide(values) => values[index],
-        }
-    }
-
-    /// `value` must be in the list.
-    fn find_index(&self, value: u64) -> usize {
-        let index = match self {
-            Self::Arithmetic { first, step } => ((value - first) / step) as usize,
-            Self::Narrow { first, differences } => {
-                differences.partition_point(|&difference| first + u64::from(difference) < value)
-            }
-            Self::Wide(values) => values.partition_point(|&other| other < value),
-        };
-        assert_eq!(self.get_value(index), value, "value is not in the list");
-        index
-    }
 }
 
 /// An open record file with its footer in memory. It has at least one record.
@@ -223,24 +167,5 @@ impl RecordFile {
             self.offsets.get_value(index)..self.offsets.get_value(index + 1),
             self.checksums[index],
         )
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn each_list_representation_returns_its_values() {
-        for increments in [&[7][..], &[7, 3, 3], &[1 << 40, 1, 5], &[0, 1, 1 << 40]] {
-            let list = AscendingList::from_increments(increments.iter().copied());
-            for index in 0..increments.len() {
-                let expected: u64 = increments[..=index].iter().sum();
-                assert_eq!(
-                    (list.get_value(index), list.find_index(expected)),
-                    (expected, index)
-                );
-            }
-        }
     }
 }

@@ -7,19 +7,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-use liveshard_model::Result;
-use liveshard_rows::{Row, SharedArray, prefetch_address};
-use liveshard_runtime::BulkClass;
+use liveshard_rows::{Row, SharedArray};
 use roaring::RoaringTreemap;
 
 use super::RecordFile;
-
-#[derive(Clone, Copy)]
-pub(crate) enum ReadPriority {
-    Foreground,
-    Bulk,
-}
 
 #[derive(Clone, Default)]
 pub(crate) struct Buffer {
@@ -124,93 +115,6 @@ impl RecordLog {
                 .partition_point(|file| file.first_sequence <= last_sequence)
     }
 
-    pub async fn read_rows(&self, rows: &[Row], priority: ReadPriority) -> Result<Vec<Bytes>> {
-        let rows: Vec<_> = rows.iter().map(|&row| (self, row)).collect();
-        Self::read_scattered_rows(&rows, priority).await
-    }
-
-    /// Like `read_rows`, for rows of any logs.
-    pub async fn read_scattered_rows(
-        rows: &[(&Self, Row)],
-        priority: ReadPriority,
-    ) -> Result<Vec<Bytes>> {
-        let sequences: Vec<_> = rows
-            .iter()
-            .map(|&(log, row)| (log, log.get_sequence(row)))
-            .collect();
-        Self::read_records(&sequences, priority).await
-    }
-
-    /// Returns the records in the order of `sequences`. Each record from a file is verified.
-    pub async fn read_sequences(
-        &self,
-        sequences: &[u64],
-        priority: ReadPriority,
-    ) -> Result<Vec<Bytes>> {
-        let sequences: Vec<_> = sequences.iter().map(|&sequence| (self, sequence)).collect();
-        Self::read_records(&sequences, priority).await
-    }
-
-    async fn read_records(
-        sequences: &[(&Self, u64)],
-        priority: ReadPriority,
-    ) -> Result<Vec<Bytes>> {
-        let (max_gap_bytes, max_parallel_reads) = match priority {
-            ReadPriority::Foreground => (0, usize::MAX),
-            ReadPriority::Bulk => (32 << 10, 8),
-        };
-        let mut records = vec![Bytes::new(); sequences.len()];
-        // Each step of the lookup is a loop of its own, so that the cache misses of different
-        // records overlap.
-        let mut files = Vec::with_capacity(sequences.len());
-        for (output_index, &(log, sequence)) in sequences.iter().enumerate() {
-            match log.find_buffered_record(sequence) {
-                Some(record) => records[output_index] = record.clone(),
-                None => files.push((output_index, log.find_file(sequence))),
-            }
-        }
-        let mut requests = Vec::with_capacity(files.len());
-        for (output_index, file) in files {
-            prefetch_address(Arc::as_ptr(&file.handle).cast::<u8>());
-            let (range, checksum) = file.locate_record(sequences[output_index].1);
-            requests.push((
-                file,
-                RecordRequest {
-                    output_index,
-                    range,
-                    checksum,
-                },
-            ));
-        }
-        let mut reads: Vec<RangeRead> = Vec::with_capacity(requests.len());
-        for (file, request) in requests {
-            let range = request.range.clone();
-            match reads.last_mut() {
-                Some(read)
-                    if Arc::ptr_eq(read.file, file)
-                        && (read.range.end..=read.range.end + max_gap_bytes)
-                            .contains(&range.start) =>
-                {
-                    read.range.end = range.end;
-                    read.requests.push(request);
-                }
-                _ => reads.push(RangeRead {
-                    file,
-                    range,
-                    requests: vec![request],
-                }),
-            }
-        }
-        for reads in reads.chunks(max_parallel_reads) {
-            let contents =
-                try_join_all(reads.iter().map(|read| read.read_content(priority))).await?;
-            for (read, content) in reads.iter().zip(contents) {
-                read.extract_records(&content, &mut records)?;
-            }
-        }
-        Ok(records)
-    }
-
     pub fn get_record_len(&self, sequence: u64) -> usize {
         if let Some(record) = self.find_buffered_record(sequence) {
             return record.len();
@@ -237,13 +141,13 @@ impl RecordLog {
         })
     }
 
-    fn find_file(&self, sequence: u64) -> &Arc<RecordFile> {
+    pub(super) fn find_file(&self, sequence: u64) -> &Arc<RecordFile> {
         &self.files[self
             .files
             .partition_point(|file| file.last_sequence < sequence)]
     }
 
-    fn find_buffered_record(&self, sequence: u64) -> Option<&Bytes> {
+    pub(super) fn find_buffered_record(&self, sequence: u64) -> Option<&Bytes> {
         let position = self
             .sealed_buffers
             .partition_point(|sealed| sealed.buffer.sequences.end <= sequence);
@@ -254,67 +158,5 @@ impl RecordLog {
         buffer
             .records
             .get(sequence.checked_sub(buffer.sequences.start)? as u32)
-    }
-}
-
-struct RecordRequest {
-    output_index: usize,
-    range: Range<u64>,
-    checksum: u32,
-}
-
-/// One disk read that covers neighboring records.
-struct RangeRead<'a> {
-    file: &'a Arc<RecordFile>,
-    range: Range<u64>,
-    requests: Vec<RecordRequest>,
-}
-
-impl RangeRead<'_> {
-    async fn read_content(&self, priority: ReadPriority) -> Result<Bytes> {
-        let stored_file = &self.file.stored_file;
-        let (offset, length) = (
-            self.range.start,
-            (self.range.end - self.range.start) as usize,
-        );
-        let content = match priority {
-            ReadPriority::Foreground => self.file.handle.read_at(offset, length).await,
-            // Boxed to keep the future of a foreground read small.
-            ReadPriority::Bulk => {
-                Box::pin(async {
-                    let bulk_io = stored_file.get_runtime().get_bulk_io();
-                    bulk_io
-                        .read_range(
-                            &stored_file.get_path(),
-                            self.range.clone(),
-                            BulkClass::Compaction,
-                        )
-                        .await
-                })
-                .await
-            }
-        };
-        content.map_err(|error| stored_file.report_error(error))
-    }
-
-    fn extract_records(&self, content: &Bytes, records: &mut [Bytes]) -> Result<()> {
-        for RecordRequest {
-            output_index,
-            range,
-            checksum,
-        } in &self.requests
-        {
-            let record = content.slice(
-                (range.start - self.range.start) as usize..(range.end - self.range.start) as usize,
-            );
-            let actual = crc32fast::hash(&record);
-            if actual != *checksum {
-                return Err(self.file.stored_file.report_error(format!(
-                    "checksum of bytes {range:?} is {actual:#010x}, expected {checksum:#010x}"
-                )));
-            }
-            records[*output_index] = record;
-        }
-        Ok(())
     }
 }

@@ -4,10 +4,13 @@
 //! change no row. [`Layout`] decides which sequences each file holds, from the writes alone;
 //! [`RecordLog`] is the actual set of files and buffers, which converges on the layout.
 
+mod ascending_list;
 mod file;
 mod layout;
 mod log;
+mod reader;
 
 pub(crate) use file::RecordFile;
 pub(crate) use layout::{Extent, Layout, LayoutSnapshot};
-pub(crate) use log::{ReadPriority, RecordLog};
+pub(crate) use log::RecordLog;
+pub(crate) use reader::ReadPriority;

@@ -1,0 +1,170 @@
+//! Verified reads of records. Neighbors in a file share one disk read.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use liveshard_model::Result;
+use liveshard_rows::{Row, prefetch_address};
+use liveshard_runtime::BulkClass;
+
+use super::{RecordFile, RecordLog};
+
+/// A record may extend one of this many preceding reads: consecutive ids alternate between shards.
+const EXTENSIBLE_READ_COUNT: usize = 8;
+
+#[derive(Clone, Copy)]
+pub(crate) enum ReadPriority {
+    Foreground,
+    Bulk,
+}
+
+impl RecordLog {
+    pub async fn read_rows(&self, rows: &[Row], priority: ReadPriority) -> Result<Vec<Bytes>> {
+        let rows: Vec<_> = rows.iter().map(|&row| (self, row)).collect();
+        Self::read_scattered_rows(&rows, priority).await
+    }
+
+    /// Like `read_rows`, for rows of any logs.
+    pub async fn read_scattered_rows(
+        rows: &[(&Self, Row)],
+        priority: ReadPriority,
+    ) -> Result<Vec<Bytes>> {
+        let sequences: Vec<_> = rows
+            .iter()
+            .map(|&(log, row)| (log, log.get_sequence(row)))
+            .collect();
+        Self::read_records(&sequences, priority).await
+    }
+
+    /// Returns the records in the order of `sequences`. Each record from a file is verified.
+    pub async fn read_sequences(
+        &self,
+        sequences: &[u64],
+        priority: ReadPriority,
+    ) -> Result<Vec<Bytes>> {
+        let sequences: Vec<_> = sequences.iter().map(|&sequence| (self, sequence)).collect();
+        Self::read_records(&sequences, priority).await
+    }
+
+    async fn read_records(
+        sequences: &[(&Self, u64)],
+        priority: ReadPriority,
+    ) -> Result<Vec<Bytes>> {
+        let (max_gap_bytes, max_parallel_reads) = match priority {
+            ReadPriority::Foreground => (0, usize::MAX),
+            ReadPriority::Bulk => (32 << 10, 8),
+        };
+        let mut records = vec![Bytes::new(); sequences.len()];
+        // Each step of the lookup is a loop of its own, so that the cache misses of different
+        // records overlap.
+        let mut files = Vec::with_capacity(sequences.len());
+        for (output_index, &(log, sequence)) in sequences.iter().enumerate() {
+            match log.find_buffered_record(sequence) {
+                Some(record) => records[output_index] = record.clone(),
+                None => files.push((output_index, log.find_file(sequence))),
+            }
+        }
+        let mut requests = Vec::with_capacity(files.len());
+        for (output_index, file) in files {
+            prefetch_address(Arc::as_ptr(&file.handle).cast::<u8>());
+            let (range, checksum) = file.locate_record(sequences[output_index].1);
+            requests.push((
+                file,
+                RecordRequest {
+                    output_index,
+                    range,
+                    checksum,
+                },
+            ));
+        }
+        let mut reads: Vec<RangeRead> = Vec::with_capacity(requests.len());
+        for (file, request) in requests {
+            let range = request.range.clone();
+            let mut recent_reads = reads.iter_mut().rev().take(EXTENSIBLE_READ_COUNT);
+            match recent_reads.find(|read| Arc::ptr_eq(read.file, file)) {
+                Some(read)
+                    if (read.range.end..=read.range.end + max_gap_bytes).contains(&range.start) =>
+                {
+                    read.range.end = range.end;
+                    read.requests.push(request);
+                }
+                _ => reads.push(RangeRead {
+                    file,
+                    range,
+                    requests: vec![request],
+                }),
+            }
+        }
+        for reads in reads.chunks(max_parallel_reads) {
+            let contents =
+                try_join_all(reads.iter().map(|read| read.read_content(priority))).await?;
+            for (read, content) in reads.iter().zip(contents) {
+                read.extract_records(&content, &mut records)?;
+            }
+        }
+        Ok(records)
+    }
+}
+
+struct RecordRequest {
+    output_index: usize,
+    range: Range<u64>,
+    checksum: u32,
+}
+
+/// One disk read that covers neighboring records.
+struct RangeRead<'a> {
+    file: &'a Arc<RecordFile>,
+    range: Range<u64>,
+    requests: Vec<RecordRequest>,
+}
+
+impl RangeRead<'_> {
+    async fn read_content(&self, priority: ReadPriority) -> Result<Bytes> {
+        let stored_file = &self.file.stored_file;
+        let (offset, length) = (
+            self.range.start,
+            (self.range.end - self.range.start) as usize,
+        );
+        let content = match priority {
+            ReadPriority::Foreground => self.file.handle.read_at(offset, length).await,
+            // Boxed to keep the future of a foreground read small.
+            ReadPriority::Bulk => {
+                Box::pin(async {
+                    let bulk_io = stored_file.get_runtime().get_bulk_io();
+                    bulk_io
+                        .read_range(
+                            &stored_file.get_path(),
+                            self.range.clone(),
+                            BulkClass::Compaction,
+                        )
+                        .await
+                })
+                .await
+            }
+        };
+        content.map_err(|error| stored_file.report_error(error))
+    }
+
+    fn extract_records(&self, content: &Bytes, records: &mut [Bytes]) -> Result<()> {
+        for RecordRequest {
+            output_index,
+            range,
+            checksum,
+        } in &self.requests
+        {
+            let record = content.slice(
+                (range.start - self.range.start) as usize..(range.end - self.range.start) as usize,
+            );
+            let actual = crc32fast::hash(&record);
+            if actual != *checksum {
+                return Err(self.file.stored_file.report_error(format!(
+                    "checksum of bytes {range:?} is {actual:#010x}, expected {checksum:#010x}"
+                )));
+            }
+            records[*output_index] = record;
+        }
+        Ok(())
+    }
+}
