@@ -71,7 +71,7 @@ The generated tonic servers offer no hook before decoding, and report undecodabl
 
 ## Qdrant's own test suites
 
-They ran against three-node `liveshard dev` clusters. Only their addresses and one import path were changed.
+The first runs were against three-node `liveshard dev` clusters. Only their addresses and one import path were changed.
 The two snapshot files of `tests/openapi` were not run. The shared fixture of that suite declares sparse
 vectors and multi-vectors, so it also ran with those removed from the fixture.
 
@@ -103,6 +103,12 @@ Our own Python suite passed on its first run, and missed these defects:
 
 A test stops at its first unsupported feature, so its later assertions on supported ones did not run.
 
-Short scripts also passed with the unmodified JavaScript clients (REST 1.18 and 1.21, gRPC 1.18), the Rust client 1.21,
-langchain-qdrant 1.1.0, llama-index-vector-stores-qdrant 0.10.4, and both Qdrant driver classes of VectorDBBench
-(recall@10 of 0.992 to 0.998 on 20,000 synthetic vectors of dimension 128).
+The features above were added after these runs. With one harness before and after, the congruence tests went from 186
+to 271 passes (266 in another run), and the dense `tests/openapi` of 1.18.3 from 390 to 675 of 893. The suite of 1,281
+tests was a later version; [docs/compatibility.md](../docs/compatibility.md) has the current counts of both.
+
+- `slice` conditions seemed too rare to add, but the suite's random filters contain them, so they hid 20 tests of other features.
+- Collection metadata now replaces top-level values as Qdrant does. Each value is stored in an array, which a merge patch replaces whole.
+- We did not copy two behaviors that the congruence tests expect. With `dbsf` on a Euclid prefetch, Qdrant 1.18.3 returned
+  the farthest of three points first. It also joins the `should` clauses of a query and its prefetch with OR, which
+  returns points that the query's filter excludes.
