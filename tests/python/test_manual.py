@@ -133,7 +133,7 @@ def check_rebalance_and_drain(cluster: SecureCluster) -> None:
         used_nodes = [node for node in cluster.fetch_nodes() if node["replica_count"]]
         assert len(used_nodes) == expected_node_count, command
     for index in (3, 4):
-        cluster.processes[index].wait(TIMEOUT_SECONDS)
+        assert cluster.processes[index].wait(TIMEOUT_SECONDS) == 3
 
 
 def check_reboot(cluster: SecureCluster) -> None:

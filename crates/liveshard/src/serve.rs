@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use liveshard_api::Server;
 use liveshard_model::Service;
@@ -30,6 +30,8 @@ use crate::{
     security::SecurityOptions,
 };
 
+/// Tells a service manager that a restart is useless.
+const REMOVED_EXIT_STATUS: i32 = 3;
 /// How long requests in flight may take after SIGTERM.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 pub const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -164,7 +166,10 @@ pub fn run_server(options: ServeOptions) -> Result<()> {
     let executor = Box::leak(Box::new(tokio::runtime::Runtime::new()?));
     match executor.block_on(serve_until_exit(&options, Server::new(server_options)))? {
         None => Ok(()),
-        Some(Exit::Removed(message)) => bail!(message),
+        Some(Exit::Removed(message)) => {
+            eprintln!("Error: {message}");
+            std::process::exit(REMOVED_EXIT_STATUS)
+        }
         Some(Exit::Rejoin) => {
             let error = std::process::Command::new(std::env::current_exe()?)
                 .args(std::env::args_os().skip(1))
