@@ -50,6 +50,12 @@ with the remaining replicas, up to its share. After replacing all three racks, o
 
 Rebuilds still use the emptiest node, and nothing realigns a balanced cluster.
 
+The alignment made a drain's forecast cubic: it visited all shards for each waiting shard, in each
+scheduler pass of four transfers. With 4,096 shards on three nodes and one new node, `drain --dry-run`
+timed out after 120 s. Two changes, measured only together, reduced it to 2.8 s (one run, at a load
+average of 112 on 32 CPUs). A pass caches the target per replica set, which leaves the controller's
+decisions unchanged. The forecast ignores the limit on concurrent transfers, and so needs few passes.
+
 ## Maintenance
 
 A longer rebuild delay alone does not prevent a copy: a group keeps only 256 MiB of log for an absent
