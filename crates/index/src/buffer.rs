@@ -7,7 +7,7 @@ use liveshard_rows::Row;
 use crate::segment::SegmentBuilder;
 use crate::{EncodedVector, PostingSegment};
 
-/// A level is merged into the next one at this row count. The last count bounds the work of a push.
+/// A level is merged into the next one at this row count. The counts bound the copying of a push.
 const LEVEL_ROW_COUNTS: [usize; 4] = [8, 64, 512, 4096];
 
 /// Appendable postings for a memtable. `clone` is O(1).
@@ -19,10 +19,6 @@ pub struct PostingBuffer {
 }
 
 impl PostingBuffer {
-    pub fn push_vector(&mut self, row: Row, vector: &EncodedVector) {
-        self.push_vectors([(row, vector)].into_iter());
-    }
-
     /// Rows are distinct and may arrive in any order. A call builds one segment.
     pub fn push_vectors<'a>(
         &mut self,
@@ -62,11 +58,6 @@ impl PostingBuffer {
 
     pub fn get_row_count(&self) -> usize {
         self.row_count
-    }
-
-    /// The number of segments that a search of the buffer visits.
-    pub fn count_segments(&self) -> usize {
-        self.iterate_segments().count()
     }
 
     pub fn to_segment(&self, is_retained: impl Fn(Row) -> bool) -> PostingSegment {

@@ -1,9 +1,6 @@
 //! The in-memory postings of one column under one codebook.
 
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 use liveshard_index::{EncodedVector, PostingBuffer, PostingSegment, Postings};
 use liveshard_rows::{Row, RowSet};
@@ -18,8 +15,6 @@ pub(crate) struct Segment {
     postings: Option<PostingSegment>,
     /// Includes the rows that have left the group since the segment was built.
     pub rows: RoaringBitmap,
-    /// The group's `search_count` when the segment joined it.
-    initial_search_count: OnceLock<u64>,
     reclaimer: Reclaimer,
 }
 
@@ -29,7 +24,6 @@ impl Segment {
         Arc::new(Self {
             postings: Some(postings),
             rows,
-            initial_search_count: OnceLock::new(),
             reclaimer: runtime.get_reclaimer().clone(),
         })
     }
@@ -63,8 +57,6 @@ pub struct PostingGroup {
     /// Whether a live row has moved to another group. The postings still contain that row, so
     /// the group accepts no more rows: if the row returned, they would contain it twice.
     pub(crate) is_draining: bool,
-    /// The searches, in all views, that a merge would have made cheaper.
-    search_count: Arc<AtomicU64>,
 }
 
 impl PostingGroup {
@@ -77,7 +69,6 @@ impl PostingGroup {
             frozen_buffer: PostingBuffer::default(),
             buffer: PostingBuffer::default(),
             is_draining: false,
-            search_count: Arc::default(),
         }
     }
 
@@ -91,22 +82,12 @@ impl PostingGroup {
         &self.rows
     }
 
-    /// Each call counts as one search for the merge policy.
     pub fn iterate_postings(&self) -> impl Iterator<Item = Postings<'_>> {
-        if self.segments.len() > 1 || self.buffer.get_row_count() > 0 {
-            self.search_count.fetch_add(1, Relaxed);
-        }
         let segments = self
             .segments
             .iter()
             .map(|segment| Postings::Segment(segment.get_postings()));
         segments.chain(self.iterate_buffers().map(Postings::Buffer))
-    }
-
-    /// The part of `search_count` that has visited `segment`, one of `segments`.
-    pub(crate) fn count_segment_searches(&self, segment: &Segment) -> u64 {
-        let initial_count = segment.initial_search_count.get();
-        self.search_count.load(Relaxed) - initial_count.expect("segment is in the group")
     }
 
     pub(crate) fn iterate_buffers(&self) -> impl Iterator<Item = &PostingBuffer> {
@@ -137,9 +118,6 @@ impl PostingGroup {
     pub(crate) fn insert_segment(&mut self, segment: Arc<Segment>) {
         let row_count = segment.get_row_count();
         if row_count > 0 {
-            segment
-                .initial_search_count
-                .get_or_init(|| self.search_count.load(Relaxed));
             let position = self
                 .segments
                 .partition_point(|other| other.get_row_count() < row_count);

@@ -120,8 +120,8 @@ impl View {
                 .collect(),
             indexed_vector_count: groups().map(|group| group.rows.len() as u64).sum(),
             segment_count: groups()
-                .map(|group| group.segments.len() + group.iterate_buffers().count())
-                .sum::<usize>()
+                .flat_map(|group| group.iterate_postings())
+                .count()
                 .max(1) as u64,
             indexed_point_counts: self
                 .field_indexes

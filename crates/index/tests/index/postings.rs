@@ -54,11 +54,15 @@ fn buffer_clones_keep_exactly_the_rows_pushed_before_them() {
     let rows = generate_rows(9000, 20);
     let mut buffer = PostingBuffer::default();
     let mut snapshots = Vec::new();
-    for (row_count, (row, vector)) in rows.iter().enumerate() {
-        if [0, 1, 7, 8, 9, 64, 511, 512, 4095, 4096, 4097, 8999].contains(&row_count) {
+    let mut row_count = 0;
+    // Single rows fill each level exactly. Batches skip levels.
+    for batch_len in std::iter::repeat_n(1, 4097).chain([0, 3, 70, 5, 600, 4200, 24, 1]) {
+        if [0, 1, 7, 8, 9, 64, 511, 512].contains(&row_count) || row_count >= 4095 {
             snapshots.push((row_count, buffer.clone()));
         }
-        buffer.push_vector(*row, vector);
+        let batch = &rows[row_count..][..batch_len];
+        buffer.push_vectors(batch.iter().map(|(row, vector)| (*row, vector)));
+        row_count += batch_len;
     }
     for (row_count, snapshot) in snapshots {
         assert_eq!(snapshot.get_row_count(), row_count);

@@ -24,9 +24,7 @@ impl ShardedIndex {
                 .zip(vectors[shard_index..].iter().step_by(shard_count))
                 .collect();
             let mut buffer = PostingBuffer::default();
-            for (row, vector) in rows.split_off(rows.len() - buffered_row_count) {
-                buffer.push_vector(row, vector);
-            }
+            buffer.push_vectors(rows.drain(rows.len() - buffered_row_count..));
             let chunks = rows.chunks(rows.len().div_ceil(segment_count));
             (
                 chunks

@@ -16,11 +16,6 @@ const GARBAGE_DIVISOR: u64 = 8;
 const IDLE_SIZE_RATIO: u64 = 256;
 /// A full merge waits this many times as long, so that occasional writes do not cause one each.
 const FULL_MERGE_DELAY_FACTOR: u32 = 20;
-/// A segment absorbs all smaller postings once it has served one search per this many merged rows.
-/// Copying them costs less than the visit of one more segment; see `journal/write-cost.md`.
-const MERGED_ROWS_PER_SEARCH: u64 = 2;
-/// The fixed cost of a merge, as a number of merged rows.
-const MERGE_OVERHEAD_ROWS: u64 = 64;
 
 /// The segments to merge with the buffer.
 #[derive(Clone, Copy)]
@@ -88,28 +83,8 @@ fn choose_inputs(
     if new_rows > 0 || segment_count > 0 {
         return Some(MergeInputs::Smallest(segment_count));
     }
-    if let Some(segment_count) = count_amortized_inputs(group, max_rows) {
-        return Some(MergeInputs::Smallest(segment_count));
-    }
     let dead_rows = total_rows - group.rows.len() as u64;
     (dead_rows * GARBAGE_DIVISOR > total_rows).then_some(MergeInputs::MostGarbage)
-}
-
-/// The segment count of the largest merge that the searches since its last input was built justify.
-fn count_amortized_inputs(group: &PostingGroup, max_rows: u64) -> Option<usize> {
-    let (mut merged_rows, mut segment_count) = (group.buffer.get_row_count() as u64, None);
-    for (index, segment) in group.segments.iter().enumerate() {
-        let budget_rows = (group.count_segment_searches(segment) * MERGED_ROWS_PER_SEARCH)
-            .saturating_sub(MERGE_OVERHEAD_ROWS)
-            .min(max_rows);
-        if merged_rows > 0 && merged_rows + segment.get_row_count() <= budget_rows {
-            segment_count = Some(index + 1);
-        } else if index == 0 && group.buffer.count_segments() > 1 && merged_rows <= budget_rows {
-            segment_count = Some(0);
-        }
-        merged_rows += segment.get_row_count();
-    }
-    segment_count
 }
 
 pub(super) async fn merge_postings(replica: &Arc<Replica>) {

@@ -108,38 +108,6 @@ fn payload_updates_keep_rows_vector_files_and_posting_files() {
 }
 
 #[test]
-fn postings_of_a_busy_replica_are_merged_only_once_searches_justify_it() {
-    run_simulation(2, async |simulation| {
-        let mut replica = TestReplica::create(simulation.add_node("a")).await;
-        let mut workload = Workload::new(2);
-        replica
-            .apply_write(workload.generate_upsert(0..500, Some(0)))
-            .await;
-        wait_for_background_work().await;
-        replica
-            .apply_write(workload.generate_upsert(0..3, Some(0)))
-            .await;
-        for (searches_per_write, expected_segment_count) in [(0, 4), (1, 4), (10, 2)] {
-            for price in 0..50 {
-                replica.apply_write(create_price_update([7], price)).await;
-                let view = replica.store.load_view();
-                for column in view.iterate_vector_columns() {
-                    for _ in 0..searches_per_write {
-                        column.get_posting_groups()[0]
-                            .iterate_postings()
-                            .for_each(drop);
-                    }
-                }
-                sleep(Duration::from_millis(50)).await;
-            }
-            let statistics = replica.store.load_view().get_statistics();
-            assert_eq!(statistics.segment_count, expected_segment_count);
-        }
-        replica.check_content().await;
-    });
-}
-
-#[test]
 fn continuous_overwrites_keep_rows_segments_files_and_disk_usage_bounded() {
     run_simulation(3, async |simulation| {
         let mut replica = TestReplica::create(simulation.add_node("a")).await;
