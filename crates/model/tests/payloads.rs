@@ -107,3 +107,14 @@ fn size_limit_counts_one_copy_per_array_element() {
         );
     }
 }
+
+#[test]
+fn selected_keys_are_parsed_only_at_the_top_level_and_may_have_escapes() {
+    let payload =
+        parse_payload(r#"{"skipped":{"price":1},"a\"b":[{"c":null}],"price":2.5,"text":"}"}"#);
+    let selected = payload.parse_selected_keys(|key| ["price", "a\"b", "absent"].contains(&key));
+    assert_eq!(
+        Payload::from_object(&selected),
+        parse_payload(r#"{"a\"b":[{"c":null}],"price":2.5}"#)
+    );
+}

@@ -135,9 +135,6 @@ pub trait File: Send + Sync {
     /// read on the calling thread, and the call never blocks that thread on the device.
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
 
-    /// Returns the content of each byte range, in order. Cache misses are read in parallel.
-    async fn read_batch(&self, ranges: &[Range<u64>]) -> io::Result<Vec<Bytes>>;
-
     /// Returns whether all of `range` is known to be in the page cache. Starts no read.
     async fn is_cached(&self, _range: Range<u64>) -> io::Result<bool> {
         Ok(false)

@@ -87,10 +87,11 @@ async fn files_of_any_length_are_read_back_by_every_reader() {
                     .open_file_with(path, options)
                     .await
                     .unwrap();
-                let parts = file
-                    .read_batch(&[0..middle, middle..middle, middle..end])
-                    .await
-                    .unwrap();
+                let mut parts = Vec::new();
+                for range in [0..middle, middle..middle, middle..end] {
+                    let read = file.read_at(range.start, (range.end - range.start) as usize);
+                    parts.push(read.await.unwrap());
+                }
                 assert!(parts.concat() == content);
                 assert_eq!(
                     file.read_at(middle, length + 1).await.unwrap_err().kind(),

@@ -11,7 +11,6 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::{Bytes, BytesMut};
-use futures::future::try_join_all;
 use memmap2::MmapOptions;
 use rustix::{
     fs::{Advice, OFlags},
@@ -226,27 +225,6 @@ impl File for HostFile {
             }
             None => self.read_uncached(offset, length).await,
         }
-    }
-
-    async fn read_batch(&self, ranges: &[Range<u64>]) -> io::Result<Vec<Bytes>> {
-        let mut results = Vec::with_capacity(ranges.len());
-        let (mut miss_indexes, mut miss_reads) = (Vec::new(), Vec::new());
-        for (index, range) in ranges.iter().enumerate() {
-            let length = (range.end - range.start) as usize;
-            results.push(self.read_cached(range.start, length).unwrap_or_else(|| {
-                miss_indexes.push(index);
-                miss_reads.push(self.read_uncached(range.start, length));
-                Bytes::new()
-            }));
-            tokio::task::consume_budget().await;
-        }
-        for (index, data) in miss_indexes
-            .into_iter()
-            .zip(try_join_all(miss_reads).await?)
-        {
-            results[index] = data;
-        }
-        Ok(results)
     }
 
     async fn is_cached(&self, range: Range<u64>) -> io::Result<bool> {

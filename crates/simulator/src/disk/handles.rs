@@ -2,9 +2,7 @@
 
 use std::{
     io::{self, ErrorKind},
-    ops::Range,
     path::Path,
-    slice,
     sync::Arc,
 };
 
@@ -185,28 +183,17 @@ impl FileHandle {
 #[async_trait]
 impl File for FileHandle {
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        Ok(self
-            .read_batch(slice::from_ref(&(offset..offset + length as u64)))
-            .await?
-            .remove(0))
-    }
-
-    async fn read_batch(&self, ranges: &[Range<u64>]) -> io::Result<Vec<Bytes>> {
-        let byte_count = ranges.iter().map(|range| range.end - range.start).sum();
         let device = &self.disk.device;
         device.admit_operation(DiskOperation::Read).await?;
         device
-            .wait_for_completion(DiskOperation::Read, self.options.priority, byte_count)
+            .wait_for_completion(DiskOperation::Read, self.options.priority, length as u64)
             .await;
         let state = self.disk.lock_state()?;
         let content = state.file_system.get_content(self.inode_id);
-        let read_range = |range: &Range<u64>| {
-            let data = content.get(range.start as usize..range.end as usize);
-            Ok(Bytes::copy_from_slice(
-                data.ok_or(ErrorKind::UnexpectedEof)?,
-            ))
-        };
-        ranges.iter().map(read_range).collect()
+        let data = content.get(offset as usize..offset as usize + length);
+        Ok(Bytes::copy_from_slice(
+            data.ok_or(ErrorKind::UnexpectedEof)?,
+        ))
     }
 
     async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()> {
