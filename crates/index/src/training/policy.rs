@@ -15,8 +15,11 @@ const MIN_TRAINED_VECTOR_COUNT: u64 = 2000;
 const RETRAINING_GROWTH_FACTOR: u64 = 2;
 const RETRAINING_SHRINK_FACTOR: u64 = 8;
 
-/// Every node holds the codebook. At 1536 dimensions this many lists take 57 MB.
-const MAX_LIST_COUNT: usize = 32_768;
+/// List ids have 16 bits, and training may create a few hundred lists more than this.
+const MAX_LIST_COUNT: usize = 60_000;
+/// More lists require `SAMPLES_PER_LIST` each. With `MAX_SAMPLE_BYTES`, this bounds the codebook,
+/// which every node holds: 1536 unprojected dimensions take 57 MB.
+const MAX_UNDERSAMPLED_LIST_COUNT: usize = 32_768;
 const MAX_SAMPLE_BYTES: usize = 768 << 20;
 const SAMPLES_PER_LIST: usize = 32;
 const MIN_SAMPLES_PER_LIST: usize = 12;
@@ -36,6 +39,7 @@ pub fn choose_list_count(vector_count: u64, sample_size: usize) -> usize {
     let list_count = (12 * vector_count.isqrt()).min(vector_count / MIN_VECTORS_PER_LIST);
     (list_count as usize)
         .min(sample_size / MIN_SAMPLES_PER_LIST)
+        .min(MAX_UNDERSAMPLED_LIST_COUNT.max(sample_size / SAMPLES_PER_LIST))
         .clamp(1, MAX_LIST_COUNT)
 }
 
