@@ -51,7 +51,7 @@ field indexes and 77 of everything else. Just after the writes, the total was 50
 
 A write costs tens of microseconds, more than the few that were expected. The writer's profile is flat:
 about a third is the allocator, a fifth is the appendable postings, and much of the rest is copying
-tree paths. A faster allocator is the next thing to try.
+tree paths. `write-cost.md` and `memory.md` describe the later changes.
 
 ## Planted bugs
 
