@@ -119,6 +119,25 @@ fn replacing_every_rack_keeps_the_cover_small() {
 }
 
 #[test]
+fn replacing_a_lost_rack_restores_the_replica_counts_and_the_cover() {
+    // The new nodes have the addresses of the lost ones, or other addresses.
+    for host_offset in [0, 120] {
+        let mut fixture = Fixture::new(120, 6).with_collection(64, 3);
+        let mut expected_counts = fixture.count_replicas();
+        for index in (0..120).step_by(6) {
+            fixture.set_downtime(NodeId(index as u64 + 1), REBUILD_DELAY);
+            expected_counts.remove(&(index as u64 + 1));
+            fixture.join_node(create_location(host_offset + index, 0));
+        }
+        fixture.run_until_idle();
+        let mut counts = fixture.count_replicas();
+        assert_eq!(counts.split_off(&121).len(), 20);
+        assert_eq!(counts, expected_counts);
+        assert_eq!(count_covering_nodes(&fixture), 40);
+    }
+}
+
+#[test]
 fn fill_balances_collections_with_one_shard() {
     let mut fixture = Fixture::new(2, 1);
     for index in 0..9 {

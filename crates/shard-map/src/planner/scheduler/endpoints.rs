@@ -1,6 +1,10 @@
 //! Selects the source and the target node of a transfer.
 
-use std::{collections::BTreeMap, num::NonZeroUsize, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroUsize,
+    time::Duration,
+};
 
 use itertools::Itertools;
 use liveshard_model::{CollectionId, NodeId};
@@ -52,7 +56,8 @@ impl Scheduler<'_> {
             .filter(|&id| get_failure_count(id) < MAX_TARGET_FAILURE_COUNT)
             .min_set_by_key(|&id| self.count_rack_replicas(shard, id, removed_node_id));
         if removed_node_id.is_some_and(|id| {
-            planner.has_state(id, NodeState::Draining) && planner.is_reachable(id)
+            planner.requires_rebuild(id)
+                || planner.has_state(id, NodeState::Draining) && planner.is_reachable(id)
         }) && let Some(target_id) = self.select_aligned_target(shard, &best_rack_targets)
             && get_failure_count(target_id) == 0
         {
@@ -82,7 +87,7 @@ impl Scheduler<'_> {
     }
 
     /// Returns the new node that shares the most shards with the replicas of `shard` and has less
-    /// than its share of the drained replicas. This keeps replica sets aligned when nodes are
+    /// than its share of the drained and lost replicas. This keeps replica sets aligned when nodes are
     /// replaced. See `journal/rebalancing.md`.
     fn compute_aligned_target(&self, shard: &Shard, candidate_ids: &[NodeId]) -> Option<NodeId> {
         #[derive(Default)]
@@ -92,13 +97,24 @@ impl Scheduler<'_> {
         }
 
         let planner = self.planner;
+        let shards = &planner.map.collections[&shard.key.collection_id].shards;
+        let holder_ids =
+            (shards.iter().flat_map(|shard| &shard.replicas)).map(|replica| replica.node_id);
+        // The successor at a lost node's address needs no fill, and is new until it holds a replica.
+        let has_removed_node =
+            (shard.replicas.iter()).any(|replica| planner.map.is_node_removed(replica.node_id));
+        let old_ids: Option<BTreeSet<_>> = has_removed_node.then(|| holder_ids.clone().collect());
+        let is_new = |id| {
+            planner.map.nodes[&id].is_fill_pending
+                || old_ids.as_ref().is_some_and(|ids| !ids.contains(&id))
+        };
         let mut new_nodes: BTreeMap<_, _> = (candidate_ids.iter())
-            .filter(|&&id| planner.map.nodes[&id].is_fill_pending && planner.is_reachable(id))
+            .filter(|&&id| is_new(id) && planner.is_reachable(id))
             .map(|&id| (id, Counts::default()))
             .collect();
         let new_count = NonZeroUsize::new(new_nodes.len())?;
-        let mut drained_count = 0;
-        for other in &planner.map.collections[&shard.key.collection_id].shards {
+        let (mut drained_count, mut lost_count) = (0, 0);
+        for other in shards {
             let node_ids = match self.running_requests.get(&other.key) {
                 Some(request) => list_new_node_ids(other, request),
                 None => other.list_node_ids(),
@@ -111,14 +127,26 @@ impl Scheduler<'_> {
                         .filter_map(|&id| shard.find_replica(id))
                         .count();
                     drained_count += 1;
+                } else if planner.requires_rebuild(*node_id) {
+                    lost_count += 1;
                 } else if planner.has_state(*node_id, NodeState::Draining) {
                     drained_count += 1;
                 }
             }
         }
+        let max_replica_count = if lost_count == 0 {
+            drained_count / new_count
+        } else {
+            // A few new nodes must not take all the replicas of many lost ones.
+            let mean_count = holder_ids
+                .clone()
+                .count()
+                .div_ceil(holder_ids.unique().count());
+            mean_count.min(usize::div_ceil(drained_count + lost_count, new_count.get()))
+        };
         (new_nodes.into_iter())
             .filter(|(_, counts)| {
-                counts.shared_count > 0 && counts.replica_count < drained_count / new_count
+                counts.shared_count > 0 && counts.replica_count < max_replica_count
             })
             .max_by_key(|(_, counts)| counts.shared_count)
             .map(|(node_id, _)| node_id)
