@@ -16,6 +16,7 @@ use liveshard_transport::{Rpc, Transport};
 use crate::{
     read::{ReadQueue, ReadRouter, SearchCoalescer, SearchLoad},
     snapshot::LeasedNames,
+    transfer_pacing::ReadLatencies,
     write::LeaderHints,
 };
 
@@ -33,6 +34,7 @@ pub(crate) struct Context {
     pub search_coalescer: SearchCoalescer,
     pub search_load: SearchLoad,
     pub leader_hints: LeaderHints,
+    pub read_latencies: ReadLatencies,
 }
 
 impl Context {

@@ -15,6 +15,7 @@ mod snapshot;
 mod space_monitor;
 mod status;
 mod target;
+mod transfer_pacing;
 mod write;
 
 pub use liveshard_backup::{BackupOptions, BackupStore};

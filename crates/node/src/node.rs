@@ -24,6 +24,7 @@ use crate::{
     space_monitor::SpaceMonitor,
     status,
     target::{Target, TargetResult},
+    transfer_pacing::{ReadLatencies, pace_transfers},
     write,
 };
 
@@ -197,7 +198,10 @@ impl Node {
     {
         let (context, _permit) = self.admit_request()?;
         let request = context.run_on_target(name, |target| read(context, target));
-        self.read_admission.run_request(request).await
+        let start_time = tokio::time::Instant::now();
+        let output = self.read_admission.run_request(request).await?;
+        context.read_latencies.record_latency(start_time.elapsed());
+        Ok(output)
     }
 
     /// Admits a request of several steps, which must not stop midway if its client disconnects.
@@ -279,6 +283,7 @@ async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Opti
         search_coalescer: read::SearchCoalescer::default(),
         search_load: read::SearchLoad::default(),
         leader_hints: write::LeaderHints::default(),
+        read_latencies: ReadLatencies::default(),
         runtime,
         transport,
         replication,
@@ -299,5 +304,7 @@ async fn start_components(runtime: Runtime, options: NodeOptions) -> Result<Opti
     snapshot::start_tasks(&context);
     let settings = operator::apply_settings(context.clone(), options.max_transfer_rate);
     context.runtime.spawn_task(settings).detach();
+    let pacing = pace_transfers(context.clone());
+    context.runtime.spawn_task(pacing).detach();
     Ok(Some(context))
 }

@@ -140,9 +140,10 @@ TrafficClass::Bulk | TrafficClass::Transfer => connection.into_bulk_halves()?,
 _ => connection.into_halves()?,
 };
         let (sender, writer) = create_send_queue(class);
+        let pacer = (class == TrafficClass::Transfer).then(|| shared.runtime.get_bulk_io());
         tokio::select! {
             biased;
-            result = writer.write_frames(write_half) => result,
+            result = writer.write_frames(write_half, pacer) => result,
             result = dispatch_frames(&shared, FrameReader::new(read_half, class), sender, from, class) => result,
         }
     }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use futures::FutureExt;
-use liveshard_runtime::{Executor, WriteHalf};
+use liveshard_runtime::{BulkIo, Executor, WriteHalf};
 use tokio::{
     io::{AsyncWriteExt, BufWriter},
     sync::{Mutex, mpsc},
@@ -106,14 +106,26 @@ pub(crate) struct FrameWriter {
 
 impl FrameWriter {
     /// Writes frames until the socket fails. Frames that are queued together share a system call.
-    pub(crate) async fn write_frames(mut self, write_half: WriteHalf) -> io::Result<()> {
+    /// With a `pacer`, frames are written in pieces under its transfer limit.
+    pub(crate) async fn write_frames(
+        mut self,
+        write_half: WriteHalf,
+        pacer: Option<&BulkIo>,
+    ) -> io::Result<()> {
         let shared = &self.shared;
         let socket = BufWriter::with_capacity(shared.class.get_buffer_bytes(), write_half);
         let socket = Arc::new(Mutex::new(socket));
         shared.socket.get_or_init(|| Arc::downgrade(&socket));
         while let Some(frame) = self.receiver.recv().await {
             let (frame, mut socket) = (frame?, socket.lock().await);
-            socket.write_all(&frame).await?;
+            if let Some(pacer) = pacer {
+                for piece in frame.chunks(shared.class.get_buffer_bytes()) {
+                    pacer.pace_socket_write(piece.len()).await;
+                    socket.write_all(piece).await?;
+                }
+            } else {
+                socket.write_all(&frame).await?;
+            }
             shared.queued_byte_count.fetch_sub(frame.len(), Relaxed);
             if self.receiver.is_empty() {
                 socket.flush().await?;
