@@ -12,7 +12,7 @@ One thread issues all bulk requests, one at a time (`crates/runtime/src/host/bul
 It has normal priority and does its own timing: tokio timers have 1 ms granularity, and a
 low-priority task would measure CPU contention as disk latency. `host/pacer/` decides:
 
-- **Request size.** About 1 ms of device time, or 4 times the fixed cost of a request if that is
+- **Request size.** 1 to 5 ms of device time, or 4 times the fixed cost of a request if that is
   longer. Without foreground I/O for 1 s, 20 ms and no rate limit.
 - **Rate.** Every 100 ms, down 15% if foreground p99 was congested, otherwise up by a growing step.
   The floor is 25% of the measured capacity, and at least 2 MB/s.
@@ -68,7 +68,8 @@ The machine's load changed between these runs, so only large differences are mea
    to 97% of the limit at 20 MB/s to 1 GB/s with a p99 of at most 3.4 ms.
 
 The utilization test of step 5 was later removed, and the thread was given a short time slice
-(`rebuild-latency.md`).
+(`rebuild-latency.md`). The results above are for requests of 1 ms. `transfer-cpu-and-network.md` gives
+the reasons for longer ones, for the wait behind foreground requests and for a limit on CPU time.
 
 ## Limits
 
