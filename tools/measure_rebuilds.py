@@ -8,6 +8,7 @@ the scenario's own values. Without scenario names, it only tabulates the existin
 import argparse
 import json
 import math
+import operator
 import subprocess
 import sys
 from collections import defaultdict
@@ -23,7 +24,7 @@ RELEASE_DIRECTORY = Path(__file__).resolve().parent.parent / "target" / "release
 COMMON_ARGUMENTS = (
     "--nodes=6 --shards=6 --points=300000 --queries=1000 --cpus-per-node=1 "
     "--disk-mib-per-second=20 --load-percent=42 "
-    "--steady-duration=20s --rebuild-delay=20s --recovered-duration=10s --rebuild-timeout=10m "
+    "--steady-duration=30s --rebuild-delay=20s --recovered-duration=10s --rebuild-timeout=10m "
     "--work-directory=/dev/shm"
 )
 SYNTHETIC_DATA = "--dimension=1536"
@@ -37,7 +38,7 @@ RACK_REPLACEMENT = (
 )
 SECOND_FAILURE = f"--fault=drain {TWO_THIRDS_SURVIVE} --transfer-fault"
 MEMORY_CAP = "--page-cache-mib=300 --disk-mib-per-second=60"
-LARGE_SHARDS = f"--shards=2 --points=660000 {TWO_THIRDS_SURVIVE}"
+LARGE_SHARDS = f"--nodes=4 --shards=1 --points=330000 {TWO_THIRDS_SURVIVE}"
 SCENARIOS = {
     "kill": "",
     "kill-2gb": LARGE_SHARDS,
@@ -61,7 +62,7 @@ SCENARIOS = {
     "slow-target": "--transfer-fault=slow-target --disk-mib-per-second=60 --transfer-fault-delay=1s",
     "restart": "--fault=rolling-restart --rebuild-delay=1m",
     "retrain": f"--fault=retrain --points=100000 {ALL_SURVIVE}",
-    "cutover": "--fault=drain --probe-writes --load-percent=5",
+    "cutover": "--fault=drain --probe-writes --points=60000 --search-rate=20",
 }
 
 
@@ -83,6 +84,11 @@ def list_phase_ratios(report: Report, name: str) -> list[float]:
     return [(phase["searches"]["p99_ms"] or math.inf) / get_steady_p99_ms(report)] if phase else []
 
 
+def list_alternation_ratios(report: Report) -> Iterable[float]:
+    running, paused = list_phase_ratios(report, "running"), list_phase_ratios(report, "paused")
+    return map(operator.truediv, running, paused)
+
+
 def list_first_attempt_maxima(report: Report) -> list[float | None]:
     return [report["rebuild"][kind]["first_attempt_max_ms"] for kind in ("searches", "writes")]
 
@@ -96,6 +102,7 @@ COLUMNS: dict[str, Column] = {
     "Control": (max, ".2f", lambda run: list_phase_ratios(run, "control")),
     "Transfers": (max, ".2f", lambda run: list_phase_ratios(run, "transfers")),
     "Recovered": (max, ".2f", lambda run: list_phase_ratios(run, "recovered")),
+    "Running/paused": (max, ".2f", list_alternation_ratios),
     "Worst second": (max, ".1f", lambda run: [compute_worst_second_ratio(run)]),
     "Write p99": (max, ".2f", lambda run: [run["write_p99_ratio"]]),
     "Failed": (sum, ".0f", lambda run: [run["failed_request_count"]]),

@@ -96,7 +96,11 @@ async fn dropped_packets_under_a_memory_limit_cause_no_failed_request_or_violati
         "--rebuild-delay=2s",
         "--disk-mib-per-second=50",
         "--page-cache-mib=200",
-        "--probe-writes",
     ])
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn probed_and_alternating_drain_has_no_failed_request_or_violation() {
+    check_rebuild_scenario(&["--fault=drain", "--probe-writes", "--alternate-transfers"]).await;
 }

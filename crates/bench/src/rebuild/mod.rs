@@ -1,6 +1,7 @@
 //! The `rebuild` scenario: a fault or an operation under load, measured until the cluster has
 //! full redundancy again.
 
+mod alternation;
 mod capacity;
 pub(crate) mod changes;
 mod faults;
@@ -129,15 +130,14 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
     let records = benchmark.stop_load(load).await?;
     let failover_end = failed_at + Duration::from_secs(options.get_failover_seconds() as u64);
     let first_transfer_at = monitor.first_transfer_at.unwrap_or(failed_at);
-    let summarize_phase = |interval: Range<Instant>| {
-        (!interval.is_empty()).then(|| summarize_intervals(&records, &[interval]))
-    };
+    let summarize_phase = |interval| summarize_intervals(&records, &[interval]);
     let phases = PhaseReports {
         control: summarize_phase(failover_end..first_transfer_at)
             .filter(|_| failover_end > failed_at),
         transfers: summarize_phase(first_transfer_at..ended_at),
-        cutovers: (!monitor.cutover_intervals.is_empty())
-            .then(|| summarize_intervals(&records, &monitor.cutover_intervals)),
+        running: summarize_intervals(&records, &monitor.alternation.running_intervals),
+        paused: summarize_intervals(&records, &monitor.alternation.paused_intervals),
+        cutovers: summarize_intervals(&records, &monitor.cutover_intervals),
         recovered: summarize_phase(ended_at..ended_at + options.recovered_duration),
     };
     let [steady, rebuild] =
@@ -178,7 +178,10 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
     })
 }
 
-fn summarize_intervals(records: &[Record], intervals: &[Range<Instant>]) -> TrafficSummary {
+fn summarize_intervals(records: &[Record], intervals: &[Range<Instant>]) -> Option<TrafficSummary> {
+    intervals.iter().find(|interval| !interval.is_empty())?;
     let samples = records.iter().map(|record| &record.sample);
-    TrafficSummary::from_samples(samples.filter(|sample| sample.overlaps_any(intervals)))
+    Some(TrafficSummary::from_samples(
+        samples.filter(|sample| sample.overlaps_any(intervals)),
+    ))
 }

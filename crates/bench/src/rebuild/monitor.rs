@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use itertools::Itertools;
 
+use super::alternation::TransferAlternation;
 use super::changes::CollectionChanger;
-use super::options::{RebuildOptions, TransferFault};
+use super::options::{Fault, RebuildOptions, TransferFault};
 use crate::admin::{AdminClient, Transfer};
 use crate::deployment::{Deployment, POLL_INTERVAL};
 use crate::options::System;
@@ -48,6 +49,7 @@ pub struct RebuildMonitor<'a> {
     pub targets: BTreeMap<usize, TargetHistory>,
     /// Intervals in which a transfer ended.
     pub cutover_intervals: Vec<Range<Instant>>,
+    pub alternation: TransferAlternation,
     pub max_transfer_count: usize,
 }
 
@@ -74,6 +76,7 @@ impl<'a> RebuildMonitor<'a> {
             pending_fault: options.transfer_fault,
             targets: BTreeMap::new(),
             cutover_intervals: Vec::new(),
+            alternation: TransferAlternation::default(),
             max_transfer_count: 0,
         })
     }
@@ -142,6 +145,12 @@ impl<'a> RebuildMonitor<'a> {
                 self.inject_transfer_fault(deployment, admin, transfer)
                     .await?;
             }
+        }
+        // The placement does not show the restore of another collection.
+        let has_started =
+            self.first_transfer_at.is_some() || self.options.fault == Fault::RestoreBackup;
+        if self.options.has_alternation && has_started {
+            self.alternation.switch_if_due(admin).await?;
         }
 
         let missing_count =

@@ -53,6 +53,9 @@ pub struct RebuildOptions {
     /// Duration of the window after redundancy is restored
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
     pub(super) recovered_duration: Duration,
+    /// Pause all transfers for 3 s of every 6 s, and compare the latencies of both states
+    #[arg(long = "alternate-transfers")]
+    pub(super) has_alternation: bool,
     /// Keep one write to all shards in flight, to measure the pause of writes at a cutover
     #[arg(long = "probe-writes")]
     pub(super) has_write_probe: bool,
@@ -112,8 +115,8 @@ impl RebuildOptions {
         let is_node_failure = self.is_node_failure();
         ensure!(
             deployment.system == System::Liveshard
-                || (is_node_failure && self.transfer_fault.is_none()),
-            "--system qdrant supports only --fault kill, pause or drop-packets, without --transfer-fault"
+                || (is_node_failure && self.transfer_fault.is_none() && !self.has_alternation),
+            "--system qdrant supports only --fault kill, pause or drop-packets, without --transfer-fault and --alternate-transfers"
         );
         if let Some(fault) = self.transfer_fault {
             ensure!(

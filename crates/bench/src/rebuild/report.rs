@@ -119,6 +119,9 @@ pub(super) struct PhaseReports {
     pub control: Option<TrafficSummary>,
     /// From the first transfer until redundancy.
     pub transfers: Option<TrafficSummary>,
+    /// The two states of `--alternate-transfers`.
+    pub running: Option<TrafficSummary>,
+    pub paused: Option<TrafficSummary>,
     /// Within about 200 ms of the end of a transfer.
     pub cutovers: Option<TrafficSummary>,
     /// After redundancy, when the new replicas serve and the old ones are deleted.
