@@ -38,7 +38,7 @@ configuration is its committed one, and a member whose log is below its vote flo
 read takes this path when there is no leader or the leader's answer is 5 ms overdue.
 
 It does not help a shard that had a write in flight when its leader failed; those reads wait for the
-election. Letting two followers infer the commit of an entry that both have synced was rejected: a
+election, which they start early (`rack-replacement.md`). Letting two followers infer the commit of an entry that both have synced was rejected: a
 leader that is only slow would then report a lower commit index to a later read.
 
 Wrong guess: that elections caused the search p99 of 16 to 27 ms, against a baseline of 8 ms, in the

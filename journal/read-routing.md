@@ -28,3 +28,29 @@ aligned (`replica-placement.md`), so this finds the same cover in one pass.
 Doubling delays can add as much to a stall as the failover itself took. The delay is a quarter of the
 time since the first failure, from 1 to 100 ms. Retries end after 10 s, or as soon as a majority of the
 shard's replicas has been silent for 1 s, so a client on the minority side gets its error quickly.
+
+## Weights for wide reads
+
+The busiest of 120 servers used 1.4 times the mean CPU time. A coordinator has about one read pending per node there,
+so it cannot see load. It also avoided a node for 20 times any latency above 1.5 times the mean, which on a noisy
+network selects by chance. Nodes now report their CPU utilization in heartbeats, and a read of 8 or more nodes draws
+each replica with the weight `cpu^-k latency^-l (1 + pending)^-p`.
+
+30 machines of 2 vCPUs (`rack-replacement.md`), 2,500 searches/s, single runs of 6 or 7 s:
+
+| Choice | Busiest server / mean | p50, p99 in ms |
+| --- | --- | --- |
+| Fewest pending reads, avoiding outliers | 1.20 | 46, 131 |
+| k = 4, p = 1 | 1.17 | 50, 111 |
+| l = 3, p = 1 | 1.23 | 50, 101 |
+| k = 4, l = 2, p = 1 | 1.17 | 42, 88 |
+| k = 8, l = 2, p = 1 | 1.15 | 45, 93 |
+| k = 4, l = 3, p = 2, with fewer batches in flight (`overload.md`) | 1.19 | 39, 73 |
+| k = 4, p = 1, hedging at 2.5 instead of 4 times the mean | 1.15 | 48, 93 |
+
+The differences between the last four rows are within the noise. Chosen: k = 8, l = 3, p = 2. The earlier hedges were
+six times as many, so they were not kept.
+
+Routing balances only the replicas of one shard, and those are on nodes with equal replica counts. Mixing the counts
+was not built. Among 120 nodes only 48 hold a single replica, so 16 of 64 shards would still be on three nodes with
+two, whose load stays the same unless they serve their shards separately, at the cost of more parts.

@@ -44,7 +44,7 @@ A rebuild, a drain or an added replica goes to the node that shares a rack with 
 replicas and then holds the fewest replicas. If that node is at its transfer limit, the shard waits
 for it. Taking the next best node would restore redundancy sooner, but nothing moves replicas for
 balance afterwards, so the imbalance would last until an operator rebalances (`rebalancing.md`).
-The consequences:
+New nodes are the exception: they take a lost node's shards together (`rack-replacement.md`). The consequences:
 
 - A node that returns with an empty disk gets as many replicas as its predecessor had.
 - With 6 nodes and no racks, a dead node's replicas go to 3 targets. With 3 racks of 2, they all go to
