@@ -1,8 +1,9 @@
-//! Resolves collection names so that a stale map cannot break G2.
+//! Resolves collection names and detects replaced groups, so that a stale map cannot break G2.
 
 use std::{sync::Arc, time::Duration};
 
 use liveshard_model::{Error, MapVersion, Result};
+use liveshard_replica::ShardReplica;
 use liveshard_shard_map::{Collection, ShardMap};
 use tokio::time::timeout;
 
@@ -134,5 +135,18 @@ impl Context {
             Ok(Ok(map)) => map,
             _ => self.cluster.load_map(),
         }
+    }
+
+    /// A sealed group keeps running on nodes with a stale map after a restore has replaced it. So
+    /// its read barriers and responses count only if this returns false afterwards (G2).
+    pub(crate) async fn may_be_replaced(&self, replica: &ShardReplica) -> bool {
+        if replica.get_seal().is_none() {
+            return false;
+        }
+        // Boxed, so that this rare path does not enlarge the future of every read.
+        let map = Box::pin(self.cluster.read_linearizable_map()).await;
+        !map.is_ok_and(|map| {
+            (map.get_shard(replica.get_key())).is_some_and(|shard| shard.restored_version.is_none())
+        })
     }
 }

@@ -71,6 +71,12 @@ pub(crate) fn iterate_shard_rows(
     rows.iter().map(move |row| Candidate { shard_index, row })
 }
 
+/// `shard_rows` has one set per shard index.
+pub(crate) fn iterate_all_rows(shard_rows: &[RowSet]) -> impl Iterator<Item = Candidate> + Send {
+    (shard_rows.iter().enumerate())
+        .flat_map(|(shard_index, rows)| iterate_shard_rows(shard_index, rows))
+}
+
 pub(crate) fn get_payload_len(views: &Views, candidate: Candidate) -> usize {
     views[candidate.shard_index].get_payload_len(candidate.row)
 }

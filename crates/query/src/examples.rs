@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     SearchRequest, Views,
-    batch_reader::{Batches, iterate_shard_rows, read_vectors},
+    batch_reader::{Batches, iterate_all_rows, read_vectors},
     compare_ranks,
     mmr::convert_to_similarity,
     retrieve::read_records,
@@ -76,10 +76,7 @@ async fn score_matches(
 ) -> Result<Vec<ScoredRecord>> {
     let views = &selection.views;
     let rows = selection.find_matching_rows().await?;
-    let mut batches = Batches::new(
-        (rows.iter().enumerate())
-            .flat_map(|(shard_index, rows)| iterate_shard_rows(shard_index, rows)),
-    );
+    let mut batches = Batches::new(iterate_all_rows(&rows));
     let inputs = request.examples.iterate_inputs();
     let compared_byte_count: usize = inputs.map(|vector| size_of_val(&**vector)).sum();
     let mut best = Vec::new();

@@ -11,7 +11,7 @@ use liveshard_runtime::Runtime;
 
 use crate::{
     Views,
-    batch_reader::{Batches, iterate_shard_rows},
+    batch_reader::{Batches, iterate_all_rows},
     selection::Selection,
 };
 
@@ -45,8 +45,7 @@ pub async fn count_facet_values(
     };
     let (samples, uncounted_rows) = selection.run_job(cost_ns, job).await;
 
-    let uncounted_candidates = (uncounted_rows.iter().enumerate())
-        .flat_map(|(shard_index, rows)| iterate_shard_rows(shard_index, rows));
+    let uncounted_candidates = iterate_all_rows(&uncounted_rows);
     let mut batches = Batches::new(samples.keys().copied().chain(uncounted_candidates));
     let mut counts = FacetCounts::new();
     while counts.len() <= limits::FACET_VALUE_COUNT.max

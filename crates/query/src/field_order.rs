@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Views,
-    batch_reader::{Batches, iterate_shard_rows},
+    batch_reader::{Batches, iterate_all_rows},
     retrieve::read_records,
     selection::Selection,
 };
@@ -163,10 +163,7 @@ async fn scan_payloads(
     limit: usize,
 ) -> Result<Vec<Entry>> {
     let rows = selection.find_matching_rows().await?;
-    let mut batches = Batches::new(
-        (rows.iter().enumerate())
-            .flat_map(|(shard_index, rows)| iterate_shard_rows(shard_index, rows)),
-    );
+    let mut batches = Batches::new(iterate_all_rows(&rows));
     let mut entries = BinaryHeap::new();
     while let Some(batch) = batches.read_next_payloads(&selection.views).await? {
         for (candidate, payload) in batch {

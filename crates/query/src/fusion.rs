@@ -6,7 +6,7 @@ use liveshard_model::{
     Distance, Formula, Fusion, FusionMethod, PointId, Record, Result, ScoredRecord,
 };
 
-use crate::compare_ranks;
+use crate::compare_scored_records;
 
 /// Each of `rankings` must be best first. So is the result, which has each point once.
 pub fn fuse_rankings(
@@ -85,9 +85,6 @@ fn rank_union(
         let score = compute_score(&record, &scores)?;
         hits.push(ScoredRecord { score, record });
     }
-    let get_rank = |hit: &ScoredRecord| (hit.score, hit.record.id);
-    hits.sort_unstable_by(|left, right| {
-        compare_ranks(Distance::Dot, get_rank(left), get_rank(right))
-    });
+    hits.sort_unstable_by(|left, right| compare_scored_records(Distance::Dot, left, right));
     Ok(hits)
 }

@@ -34,7 +34,7 @@ pub use field_order::{OrderRequest, compare_ordered_records, merge_ordered_recor
 pub use fusion::{fuse_rankings, rank_by_formula};
 pub use merge::{merge_retrieved_records, merge_scroll_pages, merge_search_results};
 pub use mmr::select_diverse_hits;
-pub use rescoring::compare_ranks;
+pub use rescoring::{compare_ranks, compare_scored_records};
 pub use retrieve::retrieve_points;
 pub use sampling::{PartialSample, SampleRequest, merge_samples, sample_points};
 pub use scroll::{PartialPage, find_matching_ids, scroll_points};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use liveshard_model::{Distance, PointId, Record, ScoredRecord, ScrollPage};
 
-use crate::{PartialPage, rescoring::compare_ranks};
+use crate::{PartialPage, rescoring::compare_scored_records};
 
 /// Each node must have searched with the limit `offset + limit`.
 pub fn merge_search_results(
@@ -14,12 +14,7 @@ pub fn merge_search_results(
     limit: usize,
 ) -> Vec<ScoredRecord> {
     let is_better = |left: &ScoredRecord, right: &ScoredRecord| {
-        compare_ranks(
-            distance,
-            (left.score, left.record.id),
-            (right.score, right.record.id),
-        )
-        .is_lt()
+        compare_scored_records(distance, left, right).is_lt()
     };
     itertools::kmerge_by(results, is_better)
         .skip(offset)

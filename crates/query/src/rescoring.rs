@@ -3,7 +3,7 @@
 use std::{cmp::Ordering, sync::Arc};
 
 use liveshard_index::{Candidate, compute_score};
-use liveshard_model::{Distance, PointId, Result};
+use liveshard_model::{Distance, PointId, Result, ScoredRecord};
 
 use crate::{
     SearchRequest,
@@ -26,6 +26,19 @@ pub(crate) struct ScoredCandidate {
 /// replicas answer, and consecutive pages agree.
 pub fn compare_ranks(distance: Distance, left: (f32, PointId), right: (f32, PointId)) -> Ordering {
     compare_scores(distance, left.0, right.0).then_with(|| left.1.cmp(&right.1))
+}
+
+/// Orders hits like [`compare_ranks`].
+pub fn compare_scored_records(
+    distance: Distance,
+    left: &ScoredRecord,
+    right: &ScoredRecord,
+) -> Ordering {
+    compare_ranks(
+        distance,
+        (left.score, left.record.id),
+        (right.score, right.record.id),
+    )
 }
 
 fn compare_scores(distance: Distance, left: f32, right: f32) -> Ordering {

@@ -10,9 +10,7 @@ use rand::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Views, batch_reader::iterate_shard_rows, retrieve::read_records, selection::Selection,
-};
+use crate::{Views, batch_reader::iterate_all_rows, retrieve::read_records, selection::Selection};
 
 /// The approximate cost of skipping one matching row.
 const SKIP_COST_NS: f64 = 2.0;
@@ -46,9 +44,7 @@ pub async fn sample_points(
     let sample_size = request.limit.min(match_count);
     let mut generator = create_generator(runtime);
     let choose_rows = move |_: &Selection| {
-        let mut matches = (rows.iter().enumerate())
-            .flat_map(|(shard_index, rows)| iterate_shard_rows(shard_index, rows))
-            .enumerate();
+        let mut matches = iterate_all_rows(&rows).enumerate();
         let mut candidates: Vec<_> = index::sample(&mut generator, match_count, sample_size)
             .into_iter()
             .sorted_unstable()

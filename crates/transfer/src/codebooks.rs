@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::TryStreamExt;
 use liveshard_model::{Error, Result};
 use liveshard_runtime::Pool;
-use liveshard_storage::{FileDescriptor, StoredCodebook};
+use liveshard_storage::{FileDescriptor, Manifest, StoredCodebook};
 use tokio::time::sleep;
 
 use crate::{
@@ -44,6 +44,19 @@ pub(crate) async fn copy_codebook(
         )));
     }
     Ok(codebook)
+}
+
+/// Applies `copy_codebook` to each codebook of `manifest`.
+pub(crate) async fn copy_codebooks(
+    context: &Context,
+    source: &Arc<dyn ChunkSource>,
+    manifest: &Manifest,
+) -> Result<Vec<Arc<StoredCodebook>>> {
+    let mut codebooks = Vec::new();
+    for file in manifest.get_codebooks() {
+        codebooks.push(copy_codebook(context, source, file).await?);
+    }
+    Ok(codebooks)
 }
 
 pub(crate) async fn delete_unused_codebooks(context: Arc<Context>) {

@@ -9,7 +9,7 @@ use liveshard_storage::{Manifest, SpaceClaim, StoredCodebook};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    codebooks::copy_codebook,
+    codebooks::copy_codebooks,
     context::Context,
     peer::{PeerCheckpoint, Target},
     snapshot_sources::prepend_seed,
@@ -115,11 +115,7 @@ impl Installer {
         let download = async {
             let source =
                 prepend_seed(&*context.snapshot_sources, self.target.shard_key, peers).await;
-            let mut codebooks = Vec::new();
-            for file in manifest.get_codebooks() {
-                codebooks.push(copy_codebook(context, &source, file).await?);
-            }
-            self.codebooks = codebooks;
+            self.codebooks = copy_codebooks(context, &source, &manifest).await?;
             self.staging
                 .stage_files(&source, manifest.get_files())
                 .await

@@ -11,7 +11,7 @@ use liveshard_shard_map::{Restore, SnapshotCommand};
 use liveshard_storage::{Checkpoint, Manifest, ReplicaStore, StoredCodebook};
 use tokio::time::{Instant, sleep};
 
-use crate::{ShardSnapshot, codebooks::copy_codebook, context::Context, staging::Staging};
+use crate::{ShardSnapshot, codebooks::copy_codebooks, context::Context, staging::Staging};
 
 /// A restore is aborted after this many errors other than `Error::Unavailable` without progress.
 const MAX_FAILURE_COUNT: u32 = 3;
@@ -95,10 +95,7 @@ impl RestoreInstaller {
         let ShardSnapshot { manifest, source } = sources
             .open_shard(&self.restore.contents, self.shard_id)
             .await?;
-        let mut codebooks = Vec::new();
-        for file in manifest.get_codebooks() {
-            codebooks.push(copy_codebook(&self.context, &source, file).await?);
-        }
+        let codebooks = copy_codebooks(&self.context, &source, &manifest).await?;
         self.staging
             .stage_files(&source, manifest.get_files())
             .await?;

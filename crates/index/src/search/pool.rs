@@ -205,7 +205,7 @@ impl Pool {
     }
 
     /// Empties the pool and returns the rows that may be among the best `limit`.
-    pub fn take_contenders(&mut self) -> Vec<Estimate> {
+    pub fn take_best_estimates(&mut self) -> Vec<Estimate> {
         self.prune_estimates();
         let mut estimates = std::mem::take(&mut self.estimates);
         self.sample_threshold = f32::INFINITY;

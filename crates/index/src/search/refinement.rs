@@ -11,17 +11,17 @@ use crate::kernels::{RecordBatch, sum_selected};
 
 impl Scanner<'_> {
     pub fn select_candidates(mut self) -> Vec<Candidate> {
-        let mut contenders = self.pool.take_contenders();
+        let mut estimates = self.pool.take_best_estimates();
         if self.codebook.get_layout().get_refinement_plane_count() > 0 {
-            self.refine_estimates(&mut contenders);
-            self.pool.add_estimates(contenders);
-            contenders = self.pool.take_contenders();
+            self.refine_estimates(&mut estimates);
+            self.pool.add_estimates(estimates);
+            estimates = self.pool.take_best_estimates();
         }
         let to_candidate = |estimate: &Estimate| Candidate {
             shard_index: self.sources.segments[estimate.source_index as usize].shard_index,
             row: estimate.row,
         };
-        let mut candidates: Vec<_> = contenders.iter().map(to_candidate).collect();
+        let mut candidates: Vec<_> = estimates.iter().map(to_candidate).collect();
         candidates.sort_unstable();
         candidates
     }

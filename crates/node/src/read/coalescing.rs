@@ -1,7 +1,7 @@
 //! Lets concurrent searches share their messages and read barriers. See `journal/fan-out.md`.
 //!
 //! In a large cluster, each pair of nodes exchanges too few frames for the transport to batch them.
-//! A search that arrives during another's fan-out therefore waits, and takes later arrivals along.
+//! A search that arrives during another's fan-out therefore waits, and later ones join its batch.
 //! The batch starts after all its searches have arrived, so its barriers are valid for each (G2).
 
 use std::{

@@ -10,7 +10,7 @@ use liveshard_model::{
     Condition, Distance, GroupRequest, JsonPath, MatchValue, PayloadSelector, PointGroup, PointId,
     Predicate, QueryRequest, QueryTarget, Result, ScoredRecord, flatten_values, limits,
 };
-use liveshard_query::{compare_ordered_records, compare_ranks};
+use liveshard_query::{compare_ordered_records, compare_scored_records};
 
 use super::{
     prefetch::execute_prefetches,
@@ -65,11 +65,7 @@ fn compare_hits(
             target.collection.config.vectors[&query.vector_name].distance
         }
     };
-    compare_ranks(
-        distance,
-        (left.score, left.record.id),
-        (right.score, right.record.id),
-    )
+    compare_scored_records(distance, left, right)
 }
 
 #[derive(Default)]

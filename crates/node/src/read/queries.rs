@@ -5,17 +5,18 @@ use std::{collections::BTreeSet, sync::Arc};
 use liveshard_index::SearchScope;
 use liveshard_model::{
     Distance, Examples, Projection, QueryRequest, QueryTarget, ScoredRecord, ScrollRequest,
-    SearchEffort, Vector, VectorInput, VectorName, VectorSelector, limits::ResultSize,
+    SearchEffort, Vector, VectorInput, limits::ResultSize,
 };
 use liveshard_query::{
     ExampleRequest, OrderRequest, SampleRequest, SearchRequest, merge_ordered_records,
-    merge_samples, merge_search_results, select_diverse_hits, sum_weighted_vectors,
+    merge_samples, merge_search_results, sum_weighted_vectors,
 };
 use liveshard_runtime::Pool;
 use liveshard_shard_map::Shard;
 
 use super::{
     coalescing::run_searches,
+    mmr::MmrReranking,
     operations::{OrderPoints, Sample, SearchByExamples},
     prefetch::execute_prefetches,
     read_all_shards,
@@ -148,62 +149,6 @@ fn combine_examples(positive: &[VectorInput], negative: &[VectorInput]) -> Vecto
         let weights = std::iter::repeat(weight / examples.len() as f64);
         examples.iter().map(get_vector).zip(weights)
     }))
-}
-
-/// The part of an `mmr` query that runs on the merged candidates of all shards, so that its result
-/// does not depend on the sharding.
-struct MmrReranking {
-    diversity: f32,
-    offset: usize,
-    limit: usize,
-    vector_name: VectorName,
-    selected_vectors: VectorSelector,
-}
-
-impl MmrReranking {
-    /// If `request` is an `mmr` query, changes it to return the candidates with their vectors.
-    fn plan_candidates(request: &mut QueryRequest) -> Option<Self> {
-        let QueryTarget::Mmr {
-            diversity,
-            candidate_count,
-            ..
-        } = request.target
-        else {
-            return None;
-        };
-        let reranking = Self {
-            diversity,
-            offset: std::mem::take(&mut request.offset),
-            limit: request.limit,
-            vector_name: request.vector_name.clone(),
-            selected_vectors: request.projection.vectors.clone(),
-        };
-        request.limit = candidate_count.unwrap_or(request.limit);
-        let name = request.vector_name.clone();
-        match &mut request.projection.vectors {
-            VectorSelector::All => {}
-            VectorSelector::Include(names) => names.push(name),
-            selector @ VectorSelector::None => *selector = VectorSelector::Include(vec![name]),
-        }
-        Some(reranking)
-    }
-
-    fn select_hits(self, candidates: Vec<ScoredRecord>, distance: Distance) -> Vec<ScoredRecord> {
-        let hit_count = self.offset + self.limit;
-        let mut hits = select_diverse_hits(
-            candidates,
-            &self.vector_name,
-            distance,
-            self.diversity,
-            hit_count,
-        );
-        hits.drain(..self.offset.min(hits.len()));
-        for hit in &mut hits {
-            self.selected_vectors
-                .remove_unselected_vectors(&mut hit.record);
-        }
-        hits
-    }
 }
 
 fn plan_search(

@@ -8,7 +8,7 @@ use liveshard_replica::ShardCommand;
 use liveshard_shard_map::{ShardMap, Snapshot, SnapshotCommand};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::restore_driver::{drive_restore, is_silent};
+use super::{restore_driver::drive_restore, restore_progress::is_silent};
 use crate::context::Context;
 
 const SCAN_INTERVAL: Duration = Duration::from_millis(500);

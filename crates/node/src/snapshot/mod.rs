@@ -8,6 +8,7 @@ mod location;
 mod maintenance;
 mod restore;
 mod restore_driver;
+mod restore_progress;
 mod seeding;
 mod service;
 mod upload;
@@ -21,7 +22,7 @@ use crate::context::Context;
 
 pub(crate) fn start_tasks(context: &Arc<Context>) {
     context.register_handler(capture::link_checkpoint);
-    context.register_handler(restore_driver::report_replicas);
+    context.register_handler(restore_progress::report_replicas);
     context.register_handler(validation::validate_shard);
     maintenance::start_tasks(context);
 }

@@ -13,7 +13,7 @@ use super::{
     catalog::resolve_scope,
     lease::SnapshotLease,
     location::{ResolvedInput, resolve_input},
-    restore_driver::wait_for_restore,
+    restore_progress::wait_for_restore,
     seeding::seed_local_replica,
     upload::distribute_archive,
     validation::validate_upload,

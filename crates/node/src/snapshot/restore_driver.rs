@@ -4,96 +4,24 @@
 //! founders install their files meanwhile. One map command then replaces all groups. Every step is
 //! idempotent, so any node can drive, and two may drive at once.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use liveshard_backup::SnapshotIndex;
-use liveshard_model::{
-    CollectionId, Error, NodeId, ReplicaId, RestoreId, RestoreInfo, Result, TransferProgress,
-};
-use liveshard_replica::{ShardCommand, ShardReplica};
+use liveshard_model::{Error, RestoreId, Result};
+use liveshard_replica::ShardCommand;
 use liveshard_shard_map::{Replica, Restore, SnapshotCommand};
-use liveshard_transport::{Rpc, TrafficClass};
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::restore_progress::{POLL_INTERVAL, SILENCE_TIMEOUT, collect_report, is_silent};
 use crate::{
     context::Context,
-    status::collect_reports,
     target::{Target, TargetError, TargetResult},
     write::propose_to_shard,
 };
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A restore does not wait for a minority that has been silent for this long. Those replicas copy
-/// their files from the others when they return.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A restore is aborted once the majority of a shard has been silent for this long.
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(300);
-/// How long a caller waits for the replicas of a completed restore to open.
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(600);
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct ReportReplicas(CollectionId);
-
-impl Rpc for ReportReplicas {
-    const NAME: &'static str = "restore.report_replicas";
-    const CLASS: TrafficClass = TrafficClass::Query;
-    type Response = Report;
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Report {
-    /// The progress of each founder of a running restore, and whether its install is durable.
-    installs: BTreeMap<ReplicaId, (TransferProgress, bool)>,
-    /// The collection's replicas that have caught up.
-    serving_ids: BTreeSet<ReplicaId>,
-}
-
-pub(super) async fn report_replicas(
-    context: Arc<Context>,
-    ReportReplicas(collection_id): ReportReplicas,
-) -> Report {
-    let table = context.reconciler.load_table();
-    let replicas = (table.iter())
-        .filter(|(key, replica)| key.collection_id == collection_id && replica.has_caught_up());
-    Report {
-        installs: context.reconciler.get_restore_progress(),
-        serving_ids: replicas
-            .map(|(_, replica)| replica.get_group().get_member().replica_id)
-            .collect(),
-    }
-}
-
-async fn collect_report(
-    context: &Context,
-    collection_id: CollectionId,
-    replicas: &[Replica],
-) -> Report {
-    let node_ids = replicas.iter().map(|replica| replica.node_id).collect();
-    let mut total = Report::default();
-    for report in collect_reports(context, node_ids, ReportReplicas(collection_id)).await {
-        total.installs.extend(report.installs);
-        total.serving_ids.extend(report.serving_ids);
-    }
-    total
-}
-
-/// A node that this process has never heard is silent since `start_time`.
-pub(super) fn is_silent(
-    context: &Context,
-    node_id: NodeId,
-    start_time: Instant,
-    duration: Duration,
-) -> bool {
-    let status = context.transport.get_peer_status(node_id);
-    context.cluster.load_map().is_node_removed(node_id)
-        || !status.is_reachable && status.last_heard.unwrap_or(start_time).elapsed() >= duration
-}
 
 /// The caller cancels the task once the map has decided `restore`.
 pub(super) async fn drive_restore(context: Arc<Context>, restore: Arc<Restore>) {
@@ -238,104 +166,4 @@ pub(super) async fn abort_restore(context: Arc<Context>, id: RestoreId) -> Resul
         let _ = propose_to_old_groups(&context, &restore, ShardCommand::Unseal(id)).await;
     }
     Ok(())
-}
-
-/// Waits for the outcome of the restore, and then until all its live replicas serve.
-pub(super) async fn wait_for_restore(
-    context: &Context,
-    id: RestoreId,
-    collection_id: CollectionId,
-) -> Result<()> {
-    let cluster = &context.cluster;
-    let finished = cluster
-        .wait_for_map(|map| !map.restores.contains_key(&id))
-        .await
-        .finished_restores
-        .get(&id)
-        .cloned();
-    let finished = finished.ok_or_else(|| {
-        Error::UnknownOutcome(format!("The outcome of restore {id} is no longer recorded"))
-    })?;
-    finished.outcome?;
-    let start_time = Instant::now();
-    while start_time.elapsed() < STARTUP_TIMEOUT {
-        let mut replicas = Vec::<Replica>::new();
-        for shard in cluster
-            .load_map()
-            .collections
-            .get(&collection_id)
-            .iter()
-            .flat_map(|collection| &collection.shards)
-        {
-            if finished
-                .scope
-                .shard_id
-                .is_none_or(|shard_id| shard_id == shard.key.shard_id)
-            {
-                replicas.extend(&shard.replicas);
-            }
-        }
-        replicas
-            .retain(|replica| !is_silent(context, replica.node_id, start_time, SILENCE_TIMEOUT));
-        let report = collect_report(context, collection_id, &replicas).await;
-        if replicas
-            .iter()
-            .all(|replica| report.serving_ids.contains(&replica.replica_id))
-        {
-            return Ok(());
-        }
-        sleep(POLL_INTERVAL).await;
-    }
-    Err(Error::UnknownOutcome(format!(
-        "Restore {id} is complete, but some replicas did not open within {STARTUP_TIMEOUT:?}"
-    )))
-}
-
-pub(super) async fn list_restores(context: &Context) -> Vec<RestoreInfo> {
-    let map = context.read_recent_map().await;
-    let mut infos = Vec::new();
-    for (&id, finished) in &map.finished_restores {
-        let outcome = Some(finished.outcome.clone());
-        infos.push(RestoreInfo {
-            id,
-            scope: finished.scope.clone(),
-            outcome,
-            progress: TransferProgress::default(),
-        });
-    }
-    for (&id, restore) in &map.restores {
-        let replicas: Vec<_> = restore.iter_replicas().collect();
-        let report = collect_report(context, restore.collection_id, &replicas).await;
-        let mut progress = TransferProgress::default();
-        for (addend, _) in replicas
-            .iter()
-            .filter_map(|replica| report.installs.get(&replica.replica_id))
-        {
-            progress.staged_byte_count += addend.staged_byte_count;
-            progress.total_byte_count += addend.total_byte_count;
-        }
-        infos.push(RestoreInfo {
-            id,
-            scope: restore.scope.clone(),
-            outcome: None,
-            progress,
-        });
-    }
-    infos.sort_by_key(|info| info.id);
-    infos
-}
-
-impl Context {
-    /// A sealed group keeps running on nodes with a stale map after a restore has replaced it. So
-    /// its read barriers and responses count only if this returns false afterwards (G2).
-    pub(crate) async fn may_be_replaced(&self, replica: &ShardReplica) -> bool {
-        if replica.get_seal().is_none() {
-            return false;
-        }
-        // Boxed, so that this rare path does not enlarge the future of every read.
-        let map = Box::pin(self.cluster.read_linearizable_map()).await;
-        !map.is_ok_and(|map| {
-            (map.get_shard(replica.get_key())).is_some_and(|shard| shard.restored_version.is_none())
-        })
-    }
 }

@@ -9,7 +9,7 @@ use liveshard_model::*;
 use liveshard_runtime::Executor;
 use liveshard_shard_map::SnapshotCommand;
 
-use super::{backup, catalog, restore, restore_driver};
+use super::{backup, catalog, restore, restore_driver, restore_progress};
 use crate::{Node, context::Context};
 
 impl Node {
@@ -109,7 +109,7 @@ impl SnapshotService for Node {
 
     async fn list_restores(&self) -> Result<Vec<RestoreInfo>> {
         let (context, _permit) = self.admit_request()?;
-        Ok(restore_driver::list_restores(context).await)
+        Ok(restore_progress::list_restores(context).await)
     }
 
     async fn abort_restore(&self, id: RestoreId) -> Result<()> {
