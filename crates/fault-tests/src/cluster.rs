@@ -143,6 +143,19 @@ impl TestCluster {
             .clone()
     }
 
+    pub fn has_collection(&self, name: &str) -> bool {
+        self.load_latest_map().resolve_name(name).is_some()
+    }
+
+    /// Returns the hosts of the first shard of the collection `name`, the preferred leader first.
+    pub fn list_first_shard_hosts(&self, name: &str) -> Vec<Host> {
+        let node_ids = self.get_collection(name).shards[0].list_node_ids();
+        node_ids
+            .into_iter()
+            .map(|id| self.find_host(id).expect("a host has the node id"))
+            .collect()
+    }
+
     /// Spawns a task that no fault affects.
     pub fn spawn_task<T: Send + 'static>(
         &self,

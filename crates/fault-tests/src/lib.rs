@@ -20,6 +20,7 @@
 //! Every checker panics with the id of the violated guarantee. `RUST_LOG=info` prints the nodes'
 //! logs with virtual timestamps.
 
+mod assertions;
 pub mod checkers;
 mod cluster;
 mod convergence;
@@ -29,6 +30,7 @@ mod points;
 mod random;
 mod workload;
 
+pub use assertions::assert_error_contains;
 pub use cluster::{GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT, TestCluster};
 pub use host::Host;
 pub use points::{create_collection_request, create_point};

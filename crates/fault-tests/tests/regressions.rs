@@ -11,14 +11,6 @@ use tokio::time::{sleep, timeout};
 
 const NAME: &str = "products";
 
-fn list_replica_hosts(cluster: &TestCluster) -> Vec<Host> {
-    let node_ids = cluster.get_collection(NAME).shards[0].list_node_ids();
-    node_ids
-        .into_iter()
-        .map(|id| cluster.find_host(id).unwrap())
-        .collect()
-}
-
 fn restart_with_image(host: &Host, image: &DiskImage) {
     host.machine.cut_power();
     host.machine.get_disk().restore_image(image);
@@ -224,7 +216,7 @@ fn disk_of_a_former_sole_voter_does_not_elect_itself() {
         let monitor = LogMonitor::start(&cluster);
         let workload = Workload::create_collection(&cluster, NAME, 1, 1).await;
         workload.load_static_points(10).await;
-        let host = list_replica_hosts(&cluster).remove(0);
+        let host = cluster.list_first_shard_hosts(NAME).remove(0);
         sleep(Duration::from_millis(250)).await;
         let image = host.machine.get_disk().save_image();
         cluster
@@ -303,7 +295,7 @@ fn isolated_sole_voter_with_an_old_disk_serves_no_read() {
         let workload = Workload::create_collection(&cluster, NAME, 1, 1).await;
         workload.load_static_points(10).await;
         cluster.wait_for_convergence().await;
-        let host = list_replica_hosts(&cluster).remove(0);
+        let host = cluster.list_first_shard_hosts(NAME).remove(0);
         sleep(Duration::from_secs(1)).await;
         let image = host.machine.get_disk().save_image();
         workload.load_static_points(10).await;
@@ -373,7 +365,7 @@ fn unconfirmed_write_is_not_repeated_in_a_recreated_collection() {
         let cluster = TestCluster::start(&simulation, 3).await;
         let workload = Workload::create_collection(&cluster, NAME, 1, 3).await;
         cluster.wait_for_convergence().await;
-        let [leader, _, coordinator] = &list_replica_hosts(&cluster)[..] else {
+        let [leader, _, coordinator] = &cluster.list_first_shard_hosts(NAME)[..] else {
             panic!("expected three replicas");
         };
         let network = simulation.get_network();

@@ -19,7 +19,7 @@ use liveshard_testkit::{
 use rand::{random_range, seq::SliceRandom};
 use tokio::time::{Instant, sleep};
 
-use crate::{Report, Workload, WorkloadOptions, proxy::PeerProxies, topology::retry_until_success};
+use crate::{Report, Workload, WorkloadOptions, proxy::PeerProxies, retry::retry_until_success};
 
 const SERVER_COUNT: usize = 5;
 const MINORITY_SERVER_COUNT: usize = 2;

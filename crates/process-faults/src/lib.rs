@@ -12,10 +12,12 @@ mod operator;
 mod points;
 mod proxy;
 mod recorder;
+mod report;
+mod retry;
 mod socket_owner;
 mod topology;
 mod workload;
 
 pub use faults::{Fault, FaultOptions, run_faults};
-pub use recorder::Report;
+pub use report::Report;
 pub use workload::{Workload, WorkloadOptions};

@@ -12,7 +12,8 @@ use crate::{
     Workload,
     client::{NodeClient, RequestError, Response},
     recorder::{COLLECTION_PATH, scan_collection},
-    topology::{REPLICA_COUNT, fetch_placement, retry_until_success},
+    retry::retry_until_success,
+    topology::{REPLICA_COUNT, fetch_placement},
 };
 
 const TRANSFER_INTERVAL: Duration = Duration::from_millis(400);

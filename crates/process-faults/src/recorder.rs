@@ -1,9 +1,8 @@
 //! Sends requests on points, and records them in a history.
 
-use std::{collections::BTreeMap, fmt, ops::Range, time::Instant};
+use std::{ops::Range, time::Instant};
 
-use anyhow::{Result, ensure};
-use itertools::Itertools;
+use anyhow::Result;
 use liveshard_history::{History, Interval, Key, Outcome, Write};
 use parking_lot::Mutex;
 use reqwest::{Method, StatusCode};
@@ -12,54 +11,11 @@ use serde_json::{Value, json};
 use crate::{
     client::{NodeClient, RequestError, Response},
     points::*,
+    report::Report,
 };
 
 pub const COLLECTION_PATH: &str = "/collections/process-faults";
 const SCAN_PAGE_POINT_COUNT: usize = 1000;
-const MAX_REPORTED_VIOLATIONS: usize = 10;
-
-#[derive(Clone, Default)]
-pub struct Report {
-    /// The number of requests by operation, and then by outcome.
-    request_counts: BTreeMap<&'static str, BTreeMap<String, u64>>,
-    key_operation_count: usize,
-    violations: Vec<String>,
-}
-
-impl Report {
-    pub fn get_success_count(&self, operation: &str) -> u64 {
-        let counts = self.request_counts.get(operation);
-        counts
-            .and_then(|counts| counts.get("ok"))
-            .map_or(0, |&count| count)
-    }
-
-    pub fn check_violations(&self) -> Result<()> {
-        ensure!(
-            self.violations.is_empty(),
-            "found {} violations, beginning with:\n{}",
-            self.violations.len(),
-            self.violations
-                .iter()
-                .take(MAX_REPORTED_VIOLATIONS)
-                .join("\n")
-        );
-        Ok(())
-    }
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        for (operation, counts) in &self.request_counts {
-            writeln!(formatter, "{operation}: {counts:?}")?;
-        }
-        let (operation_count, violation_count) = (self.key_operation_count, self.violations.len());
-        write!(
-            formatter,
-            "{operation_count} operations on keys, {violation_count} violations"
-        )
-    }
-}
 
 pub struct Recorder {
     start_time: Instant,

@@ -1,21 +1,15 @@
 //! Peers and replicas, as the REST interface reports them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::Value;
-use tokio::time::{Instant, sleep};
 
 use crate::{client::NodeClient, recorder::COLLECTION_PATH};
 
 pub const REPLICA_COUNT: usize = 3;
 const MIN_METADATA_VOTER_COUNT: usize = 3;
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Deserialize)]
 pub struct Placement {
@@ -104,17 +98,4 @@ async fn check_node_health(node: &NodeClient) -> Result<Cluster> {
         }
     }
     Ok(cluster)
-}
-
-/// Returns the first success of `attempt`, or its last error after `RECOVERY_TIMEOUT`.
-pub async fn retry_until_success<T, F: Future<Output = Result<T>>>(
-    attempt: impl Fn() -> F,
-) -> Result<T> {
-    let deadline = Instant::now() + RECOVERY_TIMEOUT;
-    loop {
-        match attempt().await {
-            Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
-            result => return result.with_context(|| format!("failed for {RECOVERY_TIMEOUT:?}")),
-        }
-    }
 }

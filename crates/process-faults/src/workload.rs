@@ -21,8 +21,10 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     client::{NodeClient, RequestError},
     points::*,
-    recorder::{COLLECTION_PATH, Recorder, Report, scan_collection},
-    topology::{REPLICA_COUNT, check_health, fetch_placement, retry_until_success},
+    recorder::{COLLECTION_PATH, Recorder, scan_collection},
+    report::Report,
+    retry::retry_until_success,
+    topology::{REPLICA_COUNT, check_health, fetch_placement},
 };
 
 const MAX_REQUESTS_PER_NODE: usize = 8;

@@ -41,13 +41,7 @@ fn f18_removed_replica_is_not_recreated_by_an_outdated_voter() {
         scenario.isolate_hosts([&outdated_host, &removed_host]);
         scenario.upsert_scripted_keys(&survivor).await.unwrap();
         sleep_seconds(3.0).await;
-        assert!(
-            !scenario
-                .get_replica(&outdated_host)
-                .get_group()
-                .get_status()
-                .is_leader
-        );
+        assert!(!scenario.is_leader(&outdated_host));
         assert!(
             removed_host
                 .machine
@@ -155,22 +149,10 @@ fn f21_leadership_skips_a_successor_that_waits_for_a_checkpoint() {
         let [leader] = scenario.get_replica_hosts();
         // Exceeds the delay after which leadership returns to the preferred replica.
         sleep_seconds(25.0).await;
-        assert!(
-            scenario
-                .get_replica(&leader)
-                .get_group()
-                .get_status()
-                .is_leader
-        );
+        assert!(scenario.is_leader(&leader));
         scenario.drain_host(&leader).await;
         scenario.assert_service().await;
-        assert!(
-            !scenario
-                .get_replica(&preferred_host)
-                .get_group()
-                .get_status()
-                .is_leader
-        );
+        assert!(!scenario.is_leader(&preferred_host));
     });
 }
 
@@ -262,13 +244,7 @@ fn f23_resumed_leader_serves_no_old_value() {
             scenario.upsert_scripted_keys(&follower).await.unwrap();
             let (result, ()) = futures::join!(scenario.read_scripted_keys(&leader), async {
                 sleep_seconds(pause_seconds).await;
-                assert!(
-                    scenario
-                        .get_replica(&leader)
-                        .get_group()
-                        .get_status()
-                        .is_leader
-                );
+                assert!(scenario.is_leader(&leader));
                 leader.machine.resume_process();
             });
             result.unwrap();

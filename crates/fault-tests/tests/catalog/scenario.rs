@@ -1,5 +1,8 @@
 //! A cluster with one loaded collection and running clients, and the steps that tests share.
 
+mod probe;
+mod replica_move;
+
 use std::{fmt::Debug, ops::Deref, sync::Arc, time::Duration};
 
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, Host, RECOVERY_TIMEOUT, TestCluster, Workload};
@@ -10,10 +13,13 @@ use liveshard_model::{
 };
 use liveshard_node::NodeOptions;
 use liveshard_replica::ShardReplica;
-use liveshard_runtime::Failpoint;
-use liveshard_shard_map::{Shard, TransferOutcome, TransferStage};
+use liveshard_shard_map::Shard;
 use liveshard_simulator::{SimulatedNetwork, run_simulation, wait_until};
 use tokio::time::{sleep, timeout};
+
+pub use liveshard_fault_tests::assert_error_contains;
+pub use probe::Probe;
+pub use replica_move::Move;
 
 pub const COLLECTION: &str = "products";
 /// Keys that only the tests write. They are numerous enough to reach every shard.
@@ -146,6 +152,11 @@ impl Scenario {
     pub fn get_replica(&self, host: &Host) -> Arc<ShardReplica> {
         host.find_replica(self.get_shard(0).key)
             .expect("the replica runs")
+    }
+
+    /// Whether the replica on `host` reports itself as the leader.
+    pub fn is_leader(&self, host: &Host) -> bool {
+        self.get_replica(host).get_group().get_status().is_leader
     }
 
     /// Whether the latest map has an authoritative replica on `host`.
@@ -390,134 +401,6 @@ impl Scenario {
     }
 }
 
-/// A move of one replica.
-pub struct Move<'a> {
-    scenario: &'a Scenario,
-    shard_index: usize,
-    pub source: Host,
-    pub target: Host,
-}
-
-impl Move<'_> {
-    pub async fn request_transfer(&self) -> Result<()> {
-        let (from_node_id, to_node_id) = (self.source.get_node_id(), self.target.get_node_id());
-        let operation = ShardOperation::Move {
-            from_node_id,
-            to_node_id,
-        };
-        self.scenario
-            .change_shard(self.shard_index, operation)
-            .await
-    }
-
-    pub async fn start_transfer(&self) {
-        self.request_transfer().await.unwrap();
-    }
-
-    /// Returns once the transfer is suspended at the failpoint `name`.
-    pub async fn start_and_hold(&self, name: &'static str) -> Probe {
-        let probe = self.scenario.hold_on_all_hosts(name);
-        self.start_transfer().await;
-        probe.wait_for_hits(1).await;
-        probe
-    }
-
-    pub async fn start_and_await_abort_reason(&self) -> String {
-        let _probe = self.start_and_hold("transfer.retire").await;
-        let transfer = self.scenario.get_shard(self.shard_index).transfer.clone();
-        match transfer.unwrap().stage {
-            TransferStage::Finishing {
-                outcome: TransferOutcome::Aborted { reason },
-                ..
-            } => reason,
-            stage => panic!("the transfer is in stage {stage:?}, expected an abort"),
-        }
-    }
-
-    pub async fn abort_transfer(&self) {
-        let (from_node_id, to_node_id) = (self.source.get_node_id(), self.target.get_node_id());
-        let operation = ShardOperation::AbortTransfer {
-            from_node_id,
-            to_node_id,
-        };
-        self.scenario
-            .change_shard(self.shard_index, operation)
-            .await
-            .unwrap();
-    }
-
-    pub fn is_in_progress(&self) -> bool {
-        let shard = self.scenario.get_shard(self.shard_index);
-        let map = self.scenario.load_latest_map();
-        shard.transfer.is_some() || map.iter_undecided_transfers(shard.key).next().is_some()
-    }
-
-    /// Waits until the transfer is retired, and returns whether the replica has moved.
-    pub async fn wait_for_outcome(&self) -> bool {
-        wait_for_condition(|| !self.is_in_progress()).await;
-        let shard = self.scenario.get_shard(self.shard_index);
-        (self.target.find_node_id()).is_some_and(|id| shard.find_replica(id).is_some())
-    }
-
-    pub async fn assert_completion(&self) {
-        assert!(self.wait_for_outcome().await, "the transfer was aborted");
-    }
-
-    pub async fn assert_abort(&self) {
-        assert!(!self.wait_for_outcome().await, "the transfer completed");
-    }
-
-    pub async fn run_to_completion(&self) {
-        self.start_transfer().await;
-        self.assert_completion().await;
-    }
-}
-
-/// One failpoint, armed on several hosts until the drop.
-pub struct Probe {
-    name: &'static str,
-    failpoints: Vec<Failpoint>,
-}
-
-impl Probe {
-    pub fn hold_on_hosts<'a>(
-        hosts: impl IntoIterator<Item = &'a Host>,
-        name: &'static str,
-    ) -> Self {
-        let arm_failpoint = |host: &Host| host.machine.get_failpoints().hold_failpoint(name);
-        Self {
-            name,
-            failpoints: hosts.into_iter().map(arm_failpoint).collect(),
-        }
-    }
-
-    pub fn count_on_hosts<'a>(
-        hosts: impl IntoIterator<Item = &'a Host>,
-        name: &'static str,
-    ) -> Self {
-        let arm_failpoint = |host: &Host| host.machine.get_failpoints().count_hits(name);
-        Self {
-            name,
-            failpoints: hosts.into_iter().map(arm_failpoint).collect(),
-        }
-    }
-
-    pub fn get_hit_count(&self) -> u64 {
-        self.failpoints.iter().map(Failpoint::get_hit_count).sum()
-    }
-
-    pub async fn wait_for_hits(&self, hit_count: u64) {
-        let hits = wait_until(2 * RECOVERY_TIMEOUT, || self.get_hit_count() >= hit_count);
-        let result = timeout(RECOVERY_TIMEOUT, hits).await;
-        assert!(
-            result.is_ok(),
-            "{} has {} hits, expected {hit_count}",
-            self.name,
-            self.get_hit_count()
-        );
-    }
-}
-
 #[track_caller]
 pub fn wait_for_condition(condition: impl FnMut() -> bool) -> impl Future<Output = ()> {
     wait_until(RECOVERY_TIMEOUT, condition)
@@ -525,12 +408,6 @@ pub fn wait_for_condition(condition: impl FnMut() -> bool) -> impl Future<Output
 
 pub async fn sleep_seconds(seconds: f64) {
     sleep(Duration::from_secs_f64(seconds)).await;
-}
-
-#[track_caller]
-pub fn assert_error_contains(result: Result<impl Debug>, expected_text: &str) {
-    let message = result.unwrap_err().to_string();
-    assert!(message.contains(expected_text), "{message}");
 }
 
 #[track_caller]

@@ -160,13 +160,7 @@ fn f08_stale_survivor_is_neither_elected_nor_copied() {
                 scenario.plan_move_between(&stale_host, &scenario.list_spare_hosts(0)[0]);
             assert_error_contains(transfer.request_transfer().await, "live majority");
             assert!(!transfer.is_in_progress());
-            assert!(
-                !scenario
-                    .get_replica(&stale_host)
-                    .get_group()
-                    .get_status()
-                    .is_leader
-            );
+            assert!(!scenario.is_leader(&stale_host));
             assert_unavailable(scenario.read_scripted_keys(&stale_host).await);
             assert_unavailable(scenario.upsert_scripted_keys(&stale_host).await);
             second.restart_process();

@@ -118,7 +118,7 @@ async fn transfer_first_replica(cluster: &TestCluster, is_move: bool) {
 fn scrub_repairs_all_files_of_an_idle_leader() {
     run_seeds(async |simulation| {
         let (cluster, workload) = start_cluster(&simulation, 3, SCRUB_INTERVAL).await;
-        let host = &list_replica_hosts(&cluster)[0];
+        let host = &cluster.list_first_shard_hosts(NAME)[0];
         corrupt_all_files(host, "replicas");
         sleep(SCRUB_INTERVAL * 3 / 2).await;
         assert!(list_files(host, "replicas", false).is_empty());
@@ -130,7 +130,7 @@ fn scrub_repairs_all_files_of_an_idle_leader() {
 fn scrub_repairs_a_file_that_has_another_corrupt_chunk_on_each_replica() {
     run_seeds(async |simulation| {
         let (cluster, workload) = start_cluster(&simulation, 2, SCRUB_INTERVAL).await;
-        let hosts = list_replica_hosts(&cluster);
+        let hosts = cluster.list_first_shard_hosts(NAME);
         let find_replica = |host: &Host| host.find_replica(get_shard_key(&cluster)).unwrap();
         let replicas = hosts.iter().map(find_replica).collect_vec();
         let [first, second] = [0, 1].map(|index| replicas[index].get_store().get_checkpoint());
@@ -157,7 +157,7 @@ fn scrub_repairs_a_file_that_has_another_corrupt_chunk_on_each_replica() {
 fn checkpoint_replaces_corrupt_files_that_no_other_replica_has() {
     run_seeds(async |simulation| {
         let (cluster, workload) = start_cluster(&simulation, 3, Duration::from_millis(100)).await;
-        let host = &list_replica_hosts(&cluster)[0];
+        let host = &cluster.list_first_shard_hosts(NAME)[0];
         let installs = host.machine.get_failpoints().count_hits("transfer.commit");
         workload.start_clients(3);
         // Replicas take checkpoints at different indexes, so their newest files differ.
@@ -198,7 +198,7 @@ fn failed_read_starts_a_repair_and_is_hidden_from_the_client() {
 fn apply_loop_waits_for_the_repair_while_another_leader_acknowledges() {
     run_seeds(async |simulation| {
         let (cluster, workload) = start_cluster(&simulation, 3, Duration::ZERO).await;
-        let host = &list_replica_hosts(&cluster)[0];
+        let host = &cluster.list_first_shard_hosts(NAME)[0];
         let repairs = host
             .machine
             .get_failpoints()
@@ -241,7 +241,7 @@ fn compaction_of_a_corrupt_file_ends_after_the_repair() {
 fn transfer_source_repairs_the_chunks_that_it_cannot_serve() {
     run_seeds(async |simulation| {
         let (cluster, workload) = start_cluster(&simulation, 2, Duration::ZERO).await;
-        let host = &list_replica_hosts(&cluster)[0];
+        let host = &cluster.list_first_shard_hosts(NAME)[0];
         let repairs = host
             .machine
             .get_failpoints()
@@ -269,7 +269,7 @@ fn replica_that_cannot_be_opened_is_reinstalled() {
 fn corrupt_only_copy_survives_scrubs_moves_and_restarts() {
     run_seeds(async |simulation| {
         let (cluster, workload) = start_cluster(&simulation, 1, SCRUB_INTERVAL).await;
-        let host = &list_replica_hosts(&cluster)[0];
+        let host = &cluster.list_first_shard_hosts(NAME)[0];
         corrupt_all_files(host, "replicas");
         // Only the files with vectors and payloads cannot be rewritten from memory.
         let mut corrupt_paths = list_files(host, "replicas", false);
@@ -296,7 +296,7 @@ fn scrub_rewrites_the_manifest_and_the_point_files_of_an_only_copy() {
     for magic in [b"LSMANIFE", b"LSPOINTS"] {
         run_seeds(async |simulation| {
             let (cluster, workload) = start_cluster(&simulation, 1, SCRUB_INTERVAL).await;
-            let host = &list_replica_hosts(&cluster)[0];
+            let host = &cluster.list_first_shard_hosts(NAME)[0];
             corrupt_files_with_magic(host, magic);
             sleep(SCRUB_INTERVAL * 3 / 2).await;
             host.restart_process();
@@ -309,7 +309,7 @@ fn scrub_rewrites_the_manifest_and_the_point_files_of_an_only_copy() {
 fn scrub_repairs_files_that_no_checkpoint_lists_yet() {
     run_seeds(async |simulation| {
         let (cluster, workload) = start_cluster(&simulation, 3, SCRUB_INTERVAL).await;
-        let host = &list_replica_hosts(&cluster)[1];
+        let host = &cluster.list_first_shard_hosts(NAME)[1];
         let old_paths = list_files(host, "replicas", true);
         let failpoints = host.machine.get_failpoints();
         let manifests = failpoints.hold_failpoint("storage.manifest");
@@ -332,7 +332,7 @@ fn scrub_repairs_files_that_no_checkpoint_lists_yet() {
 fn corrupt_vector_index_of_an_only_copy_is_recomputed() {
     run_seeds(async |simulation| {
         let (cluster, workload) = start_cluster(&simulation, 1, Duration::ZERO).await;
-        let host = &list_replica_hosts(&cluster)[0];
+        let host = &cluster.list_first_shard_hosts(NAME)[0];
         workload.load_static_points(2048).await;
         wait_for_indexes(&cluster).await;
         sleep(Duration::from_secs(8)).await;
@@ -352,7 +352,7 @@ fn replica_that_cannot_be_opened_lowers_the_health_of_its_shard() {
     {
         run_seeds(async |simulation| {
             let (cluster, _) = start_cluster(&simulation, replication_factor, Duration::ZERO).await;
-            let host = &list_replica_hosts(&cluster)[0];
+            let host = &cluster.list_first_shard_hosts(NAME)[0];
             assert_eq!(get_shard_health(host).await, ShardHealth::Healthy);
             let _installs =
                 (host.machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest");
@@ -400,7 +400,7 @@ fn node_with_a_corrupt_wal_names_the_flag_and_rejoins_with_it() {
 fn node_with_a_corrupt_wal_and_an_only_copy_does_not_rejoin() {
     run_seeds(async |simulation| {
         let (cluster, _) = start_cluster(&simulation, 1, Duration::ZERO).await;
-        let host = &list_replica_hosts(&cluster)[0];
+        let host = &cluster.list_first_shard_hosts(NAME)[0];
         corrupt_wal(host);
         let paths = host.machine.get_disk().list_files("replicas");
         host.update_options(|options| options.rejoins_if_wal_is_corrupt = true);

@@ -132,7 +132,7 @@ fn one_full_node_of_three_fails_no_request_and_catches_up() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;
         let workload = load_collection(&cluster, 3).await;
-        let hosts = list_replica_hosts(&cluster);
+        let hosts = cluster.list_first_shard_hosts(NAME);
         workload.start_clients(3);
         fill_disk(&hosts[0]);
         for batch_index in 0..60 {
@@ -160,7 +160,7 @@ fn outdated_replica_reclaims_the_files_that_its_manifest_does_not_list() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;
         let workload = load_collection(&cluster, 3).await;
-        let hosts = list_replica_hosts(&cluster);
+        let hosts = cluster.list_first_shard_hosts(NAME);
         let replica_id = cluster.get_collection(NAME).shards[0].replicas[2].replica_id;
         let machine = &hosts[2].machine;
         simulation.get_network().isolate_nodes([machine]);
@@ -191,7 +191,7 @@ fn outdated_replica_takes_the_space_of_the_reserve_file() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;
         let workload = load_collection(&cluster, 3).await;
-        let hosts = list_replica_hosts(&cluster);
+        let hosts = cluster.list_first_shard_hosts(NAME);
         simulation.get_network().isolate_nodes([&hosts[2].machine]);
         workload.load_static_points(3000).await;
         sleep(Duration::from_secs(20)).await;

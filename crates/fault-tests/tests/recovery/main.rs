@@ -8,7 +8,7 @@ mod operations;
 
 use std::ops::Range;
 
-use liveshard_fault_tests::{FIRST_STATIC_KEY, Host, TestCluster, Workload};
+use liveshard_fault_tests::{FIRST_STATIC_KEY, Host, TestCluster, Workload, assert_error_contains};
 use liveshard_model::ShardKey;
 use liveshard_simulator::{Simulation, run_simulation};
 
@@ -39,22 +39,7 @@ fn get_shard_key(cluster: &TestCluster) -> ShardKey {
     cluster.get_collection(NAME).shards[0].key
 }
 
-/// The preferred leader is first.
-fn list_replica_hosts(cluster: &TestCluster) -> Vec<Host> {
-    let node_ids = cluster.get_collection(NAME).shards[0].list_node_ids();
-    node_ids
-        .into_iter()
-        .map(|id| cluster.find_host(id).unwrap())
-        .collect()
-}
-
 async fn finish_without_errors(workload: &Workload) {
     workload.finish_and_check().await;
     assert_eq!(workload.take_statistics().errors, []);
-}
-
-#[track_caller]
-fn assert_error_contains<T: std::fmt::Debug>(result: liveshard_model::Result<T>, expected: &str) {
-    let message = result.unwrap_err().to_string();
-    assert!(message.contains(expected), "{message}");
 }

@@ -104,7 +104,7 @@ fn restarted_sole_survivor_recovers_everything_and_the_cluster_regrows() {
         hosts.iter().for_each(Host::restart_with_empty_disk);
         cluster.wait_for_convergence().await;
         workload.finish_and_check().await;
-        assert_eq!(list_replica_hosts(&cluster).len(), 3);
+        assert_eq!(cluster.list_first_shard_hosts(NAME).len(), 3);
         assert_eq!(cluster.load_latest_map().metadata_group.voters.len(), 3);
     });
 }
@@ -114,7 +114,7 @@ fn shard_continues_from_the_most_up_to_date_survivor() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 5).await;
         let workload = load_collection(&cluster, 5).await;
-        let hosts = list_replica_hosts(&cluster);
+        let hosts = cluster.list_first_shard_hosts(NAME);
         let (lagging, current) = (&hosts[3], &hosts[4]);
         simulation.get_network().isolate_nodes([&lagging.machine]);
         for key in 100..simulation.generate_in_range(101..300) {
@@ -232,7 +232,7 @@ fn target_of_an_unfinished_transfer_is_a_survivor() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;
         let workload = load_collection(&cluster, 1).await;
-        let sources = list_replica_hosts(&cluster);
+        let sources = cluster.list_first_shard_hosts(NAME);
         let target = cluster.get_host((sources[0].index + 1) % 3);
         let _joint = sources[0]
             .machine
@@ -263,7 +263,7 @@ fn shard_without_a_survivor_is_recreated_empty() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 5).await;
         load_collection(&cluster, 2).await;
-        let lost_hosts = list_replica_hosts(&cluster);
+        let lost_hosts = cluster.list_first_shard_hosts(NAME);
         stop_hosts(&lost_hosts).await;
         let host = cluster.choose_host();
         assert_error_contains(recover_shard(&host, false).await, "loses all its points");
@@ -279,7 +279,7 @@ fn shard_without_a_survivor_is_recreated_empty() {
         assert_eq!(
             (
                 count_points(&cluster).await,
-                list_replica_hosts(&cluster).len()
+                cluster.list_first_shard_hosts(NAME).len()
             ),
             (1, 2)
         );
@@ -291,7 +291,7 @@ fn corrupt_only_copy_is_not_replaced_by_an_empty_shard() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;
         load_collection(&cluster, 1).await;
-        let host = &list_replica_hosts(&cluster)[0];
+        let host = &cluster.list_first_shard_hosts(NAME)[0];
         let replica_id = cluster.get_collection(NAME).shards[0].replicas[0].replica_id;
         host.machine
             .get_disk()
@@ -308,7 +308,7 @@ fn metadata_recovery_adopts_a_decision_that_only_a_shard_has_logged() {
         run_seeds(async |simulation| {
             let cluster = TestCluster::start(&simulation, 5).await;
             let workload = load_collection(&cluster, 1).await;
-            let source = list_replica_hosts(&cluster).remove(0);
+            let source = cluster.list_first_shard_hosts(NAME).remove(0);
             let survivors = [cluster.get_host((source.index + 1) % 5), source];
             let [target, source] = &survivors;
             let read_cache = async || {
@@ -362,7 +362,7 @@ fn metadata_recovery_adopts_a_decision_that_only_a_shard_has_logged() {
             cluster.wait_for_convergence().await;
             workload.retrieve_keys(source, &[100]).await.unwrap();
             workload.finish_and_check().await;
-            assert_eq!(list_replica_hosts(&cluster)[0].index, target.index);
+            assert_eq!(cluster.list_first_shard_hosts(NAME)[0].index, target.index);
         });
     }
 }

@@ -5,15 +5,13 @@ use liveshard_model::{ClusterOperation, OperatorService};
 use liveshard_simulator::{Simulation, wait_until};
 use tokio::time::sleep;
 
-use crate::{
-    NAME, STATIC_POINT_COUNT, finish_without_errors, list_replica_hosts, load_collection, run_seeds,
-};
+use crate::{NAME, STATIC_POINT_COUNT, finish_without_errors, load_collection, run_seeds};
 
 /// Returns whether a replica copies a checkpoint after a long downtime with many writes.
 async fn reboot_node(simulation: Simulation, host_count: usize, uses_maintenance: bool) -> bool {
     let cluster = TestCluster::start(&simulation, host_count).await;
     let workload = load_collection(&cluster, 3).await;
-    let host = list_replica_hosts(&cluster).remove(0);
+    let host = cluster.list_first_shard_hosts(NAME).remove(0);
     let (node_id, replicas) = (
         host.get_node_id(),
         cluster.get_collection(NAME).shards[0].replicas.clone(),
@@ -90,7 +88,7 @@ fn drain_plan_has_the_size_of_a_shard_without_a_checkpoint() {
             })
             .collect();
         load_collection(&cluster, 3).await;
-        let host = &list_replica_hosts(&cluster)[0];
+        let host = &cluster.list_first_shard_hosts(NAME)[0];
         let operation = ClusterOperation::Drain {
             peer_ids: [host.get_node_id()].into(),
         };

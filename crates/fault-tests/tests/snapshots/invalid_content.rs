@@ -77,13 +77,7 @@ fn assert_refusal(point: Point, shard_count: u32, expected_text: &str) {
                 expected_text,
             );
         }
-        assert!(
-            fixture
-                .cluster
-                .load_latest_map()
-                .resolve_name(TARGET)
-                .is_none()
-        );
+        assert!(!fixture.cluster.has_collection(TARGET));
         fixture.wait_for_snapshot_removal().await;
         fixture.workload.finish_and_check().await;
     });

@@ -98,13 +98,7 @@ fn invalid_archives_change_nothing() {
             options,
         );
         assert_invalid_input(result.await, "has checksum");
-        assert!(
-            fixture
-                .cluster
-                .load_latest_map()
-                .resolve_name(TARGET)
-                .is_none()
-        );
+        assert!(!fixture.cluster.has_collection(TARGET));
 
         Workload::create_collection(&fixture.cluster, TARGET, SHARD_COUNT + 1, 3).await;
         assert_invalid_input(
