@@ -122,3 +122,12 @@ The docs now state these findings. None is fixed.
    unintentionally; with one intact copy at each step, the replicas were repaired.
 6. **gRPC's `UNAVAILABLE` does not imply that a write had no effect**, unlike 503: the client reports a
    lost connection with the same code.
+
+## Third check
+
+Real processes of c682f16, restored from old disks.
+
+7. **A former sole voter served its old replica after the rebuild delay**, beside a lagging node, although the
+   shard had moved to a third. It counted 10 of 19 points, and acknowledged 58 writes that were then lost.
+8. **A founder's image from a cluster of one or two nodes led its own metadata group**, even with all peers
+   healthy. It served stale reads, lost 4 to 169 acknowledged writes, and in three runs aborted on the real map.
