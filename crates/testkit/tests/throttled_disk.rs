@@ -1,4 +1,4 @@
-//! Run as root: `cargo nextest run -p liveshard-testkit --run-ignored all`.
+//! Run as root: `cargo test -p liveshard-testkit --test throttled_disk -- --ignored`.
 
 #![allow(clippy::disallowed_methods, reason = "never simulated")]
 
