@@ -131,3 +131,7 @@ Real processes of c682f16, restored from old disks.
    shard had moved to a third. It counted 10 of 19 points, and acknowledged 58 writes that were then lost.
 8. **A founder's image from a cluster of one or two nodes led its own metadata group**, even with all peers
    healthy. It served stale reads, lost 4 to 169 acknowledged writes, and in three runs aborted on the real map.
+9. **A returning voter was waived before it had opened its replica**, if it had not saved the old disk's log
+   position. With three replicas, all 4 runs lost acknowledged writes. An author found this by reading.
+10. **One start on an empty directory made an intact only copy unusable.** The join removed the peer id, and no
+    command could use the real disk afterwards.
