@@ -15,7 +15,7 @@ the changes that had been made to fault tests.
 | G2: all reads are current, through any node | Histories | Held |
 | G5, G6: crashed and cancelled transfers do no harm; no cutover race | Histories | Held |
 | G7: a minority refuses writes after 2 s | Writes to 2 of 5 nodes | Held |
-| G8: old and empty disks serve nothing stale, and need no operator | Histories, review | Finding 3, and a remaining gap |
+| G8: old and empty disks serve nothing stale, and need no operator | Histories, review | Finding 3, and a gap that f21f377 closed |
 | G9: no partial result | Exact searches, scrolls and counts | Held |
 | A snapshot has all earlier writes; a restore rolls back none | Histories | Held |
 | Power loss on all nodes needs no operator; every transfer ends | Convergence | Held |
@@ -66,11 +66,11 @@ has a regression test that failed before its fix.
 | Change | Assessment |
 | --- | --- |
 | Old-disk schedules of the Raft core skip sole voters | Correct for the core, which has nobody to ask. The layer above had finding 3. |
-| Runs with old disks wait 60 s for a voter, not 5 s | **This removed real losses of acknowledged writes from the test by changing its timing.** It matches the default, but G8 as worded does not hold beyond that delay. Without the timeout, a restart beside a dead node would need an operator. Not fixed; `docs/guarantees.md` states the limit. |
+| Runs with old disks wait 60 s for a voter, not 5 s | **This removed real losses of acknowledged writes from the test by changing its timing.** It matched the default, but G8 did not hold beyond that delay. Fixed since: f21f377 removed the timeout and restored the test's 5 s. |
 | Fewer than half of the nodes lose their disks | Excludes a loss of availability, not a wrong answer. Stated as a limit. |
 | F18 delivers the retiring map before the partition | Correct: no node may delete a replica without that map. The assertions are unchanged. |
 | F11 damages only files of the leased checkpoint | As strict: the transfer reads no other file. |
-| F13 leaves 0 bytes available, not 2,000 | Slightly weaker: refusing only full disks would pass it. |
+| F13 leaves 0 bytes available, not 2,000 | Slightly weaker: refusing only full disks would pass it. c17d5dc added the case with 2,000 bytes again. |
 | The G5 index, snapshot cleanup, truncated backups, a death during a reinstall, 507 as a refusal | Stricter. |
 
 The read barrier's path without a leader was also reviewed, by reasoning only. The first command or
@@ -112,12 +112,12 @@ delay. It had no partition. Each point had one writer, which stopped using it af
 A client that skipped 1% of its writes made the check fail, as expected. A second run, with
 `--rebuild-from-backup`, 12 faults, 13,499 batches and 14 backups, also had no violation.
 
-The docs now state these findings. None is fixed.
+c17d5dc fixed findings 4 and 5, and the third check confirmed both. The docs state finding 6, which is
+the client's behavior.
 
-4. **A shard whose replica cannot be opened is reported as healthy** by `liveshard status` and the
-   metrics, although its reads fail. `Planner::get_shard_health` counts reachable nodes. The nodes'
-   reports already list their running replicas, so it could count those.
-5. **A corrupt vector index is not recomputed** from the intact vectors. With the same chunk damaged on
+4. **A shard whose replica cannot be opened was reported as healthy** by `liveshard status` and the
+   metrics, although its reads failed. Health counted reachable nodes, not running replicas.
+5. **A corrupt vector index was not recomputed** from the intact vectors. With the same chunk damaged on
    all three replicas, two restarts left the shard without a quorum. The script had done that
    unintentionally; with one intact copy at each step, the replicas were repaired.
 6. **gRPC's `UNAVAILABLE` does not imply that a write had no effect**, unlike 503: the client reports a
@@ -125,13 +125,50 @@ The docs now state these findings. None is fixed.
 
 ## Third check
 
-Real processes of c682f16, restored from old disks.
+A third non-author checked c682f16. The nodes were loopback processes in a private network namespace, with
+data in tmpfs and partitions by packet filter, on a heavily loaded machine. Rebuild delays were 5 or 6 s.
+Deleting a boot record imitated a reboot, so no unsynced write was dropped. The scripts are not in the repository.
+
+| Promise | Workload | Result |
+| --- | --- | --- |
+| G8, with G1 and G2 | 44 scripted and 230 drawn scenarios; see below | Findings 7 to 12 |
+| G1, G2, G5, G6 and G9; 503; atomic batches | 6 histories of the Python client over REST and gRPC, on 5 or 24 nodes with 20,000 indexed points of 64 to 768 dimensions: 63 faults, 438 moves, 97 cancellations, 11,682 batches, 463,802 observations of points | Held |
+| Conditional upserts; aliases; backups | In those histories: 6,259 compare-and-set requests, 1,046 swaps, 12 restored backups | Held |
+| G7 | 48 writes to a minority after 2 s | All got 503 |
+| G4 | 60 updates during throttled transfers | At most 0.86 s |
+| G2 and G9 for wide searches; 429 | 4 runs of 96 or 1,500 clients on 24 or 3 nodes: 32 faults, 17,598 searches | Held. Only reads got 429. No metric shows whether searches were delegated. |
+| Repair and health | A corrupt index, manifest or point file on all three replicas | As documented |
+| API keys; no secret in logs | 40 requests over REST and gRPC | Held |
+| G3, power loss, full disks, snapshots, S3, client TLS, upgrades | Not checked | |
+
+The histories' reads were retrievals, scrolls, counts, and exact, approximate and fused searches, with keyword,
+phrase and geo filters. Their faults were SIGKILL of one, two or all nodes, SIGTERM, pauses, partitions, corrupt
+files, and old and empty disks. Three planted client defects made the check fail: skipped writes, cached reads
+and a dropped `update_filter`. The first version also rejected a correct history, because it required a batch
+with a filtered delete to be atomic.
+
+An old-disk scenario takes an image, changes the cluster, restores the image, and sends requests to that node
+from its start. The scenarios vary the node count (1 to 6), the replica count, how the image was taken, its path
+and port, the boot record, the change (writes, moves, aliases, a recreated collection, new nodes) and the state
+of the peers. Random draws found only findings 7, 8, 11 and 12, and the histories found none.
 
 7. **A former sole voter served its old replica after the rebuild delay**, beside a lagging node, although the
    shard had moved to a third. It counted 10 of 19 points, and acknowledged 58 writes that were then lost.
 8. **A founder's image from a cluster of one or two nodes led its own metadata group**, even with all peers
-   healthy. It served stale reads, lost 4 to 169 acknowledged writes, and in three runs aborted on the real map.
+   healthy. It served stale reads, lost 4 to 169 acknowledged writes, and sometimes aborted on the real map.
 9. **A returning voter was waived before it had opened its replica**, if it had not saved the old disk's log
-   position. With three replicas, all 4 runs lost acknowledged writes. An author found this by reading.
+   position. An author found this by reading. It appeared in none of 8 runs until file leases delayed the
+   opening by 2 s; then 6 of 8 runs with three replicas lost acknowledged writes.
 10. **One start on an empty directory made an intact only copy unusable.** The join removed the peer id, and no
     command could use the real disk afterwards.
+11. **An isolated old disk listed its old collections** after 2 s, although the metadata group had a quorum.
+12. **A collection that is created while one of three nodes is down starts with two replicas.** An old or empty
+    disk then needs `recover shard`, like any shard with two replicas. The docs said that it needs no operator.
+
+| Change to a fault test | Assessment |
+| --- | --- |
+| f21f377: old-disk runs use the short rebuild delay again | Stricter. |
+| bf4903b: a graceful restart also writes the shutdown mark | As strict, and closer to the binary. |
+| c17d5dc: only the record files of an only copy must stay corrupt | Stricter: all other files must now be repaired. |
+| 715c617: the linearizability search tries the log order first | As strict: the hint only restricts the orders, and a failure falls back to the full search. |
+| c682f16, 84f443f, 40870e3, d823cff | Moved helpers, a new field and new tests. No assertion or limit changed. |
