@@ -61,6 +61,28 @@ successor that has the whole log.
   sequence. The record also names the process.
 - A peer used to report every node outside its own map as dead, including a new one that it had not heard
   of. It now reports only nodes that its map has removed.
+- The wait for a voter that is up but not running counted from B's own start. If A returned after a longer
+  absence, and had not saved B's stamp, B waived it in the moment before its replica opened, and the writes
+  were lost. Simulated replicas open too quickly to show this; it was found by reading. The wait now counts
+  from A's return, and cannot end while A reports that it is opening the replica: at 200 GB that takes about
+  as long as the default delay.
+
+## Sole voters
+
+The independent check (`promise-check.md`) lost acknowledged writes in two more ways, both with a disk on which the
+node was a group's only voter. The random simulation starts with its final nodes, and had met neither.
+
+- **A shard.** The replica waited for the current map only until the rebuild delay, and then served beside a lagging
+  peer. That timeout is gone. Only a matching boot record replaces the read, so that a restarted process still
+  serves without a metadata quorum.
+- **The metadata group.** A founder's image from before the cluster grew lists no peers, so it elected itself at once,
+  and aborted when the real leader reached it. No current map can confirm this voter. It now uses all other evidence:
+  the probes that former peers send within 1 s, its `--join` addresses, and the highest peer id in its boot record.
+
+The first version waited for every `--join` address. A test of the metadata recovery failed: the survivor of three
+nodes waited after its next reboot for the two that had been removed. The map now keeps the addresses of removed nodes.
+Ignoring all silent addresses once any node had been removed would have needed no new state, but would have left a
+cluster unprotected after one replacement.
 
 ## Result
 

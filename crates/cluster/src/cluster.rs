@@ -46,6 +46,10 @@ impl Cluster {
         let lost_nodes = Arc::new(LostNodes::new(membership.store.clone()));
         let predicate_nodes = lost_nodes.clone();
         replication.set_lost_node_predicate(move |node_id| predicate_nodes.is_node_lost(node_id));
+        let predicate_membership = membership.clone();
+        replication.set_sole_voter_predicate(move |group| {
+            predicate_membership.is_sole_voter_confirmed(group)
+        });
         let client = Arc::new(Client::new(membership.clone(), replication));
         let cluster = Self {
             membership: membership.clone(),
@@ -60,6 +64,9 @@ impl Cluster {
         runtime.spawn_task(client.serve_read_batches()).detach();
         runtime
             .spawn_task(cluster.clone().maintain_location())
+            .detach();
+        runtime
+            .spawn_task(cluster.clone().search_for_forgotten_members())
             .detach();
         cluster.register_recovery_handlers();
         let server = cluster.clone();

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// How long a node that has no other peer to ask waits for the probes of former members.
-const FORMER_MEMBER_TIMEOUT: Duration = PROBE_INTERVAL.saturating_mul(4);
+pub(crate) const FORMER_MEMBER_TIMEOUT: Duration = PROBE_INTERVAL.saturating_mul(4);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(15);
 const LOG_INTERVAL: Duration = Duration::from_secs(5);

@@ -24,6 +24,7 @@ mod options;
 mod outdated_data;
 mod rejoin;
 mod reports;
+mod sole_voter;
 
 pub use cluster::{Cluster, Exit};
 pub use membership::{Membership, join_cluster};

@@ -2,7 +2,7 @@
 //! group, so a restarted node serves while that group has no quorum.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -33,6 +33,10 @@ pub struct Membership {
     pub(crate) runtime: Runtime,
     pub(crate) transport: Transport,
     pub(crate) store: Arc<MapStore>,
+    /// Whether this process has completed a linearizable read of the map.
+    pub(crate) has_read_current_map: AtomicBool,
+    /// Whether the node, if it is the only metadata voter, can have forgotten no member (G8).
+    pub(crate) knows_all_members: AtomicBool,
     majority_expiry_time: Mutex<Instant>,
 }
 
@@ -52,6 +56,7 @@ pub async fn join_cluster(
     };
     let responders = Arc::new(ProbeResponders::default());
     responders.clone().register_handler(transport);
+    let is_new_member = matches!(identity, Identity::Joining(_));
     let (node_id, initial_map) = match identity {
         Identity::Member {
             node_id,
@@ -90,6 +95,8 @@ pub async fn join_cluster(
         runtime: runtime.clone(),
         transport: transport.clone(),
         store,
+        has_read_current_map: AtomicBool::new(false),
+        knows_all_members: AtomicBool::new(is_new_member),
         majority_expiry_time: Mutex::new(Instant::now()),
     };
     responders

@@ -1,6 +1,6 @@
 //! Handles a node whose log and votes cannot be trusted (G8).
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use liveshard_model::{Error, ReplicaId, Result};
 use liveshard_shard_map::{Replica, ShardMap};
@@ -17,6 +17,12 @@ const MAP_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_SUCCESSOR_PROBE_COUNT: usize = 20;
 
 impl Cluster {
+    /// Whether `load_map` may be older than a map by which an earlier process has answered.
+    pub fn may_have_rolled_back_map(&self) -> bool {
+        !self.membership.has_read_current_map.load(Ordering::SeqCst)
+            && !self.client.replication.has_intact_replica()
+    }
+
     /// An old disk has no trace of the replicas that were created after it was copied, although
     /// they have voted. A replica is certainly new only if it was created after this process
     /// started, which a linearizable map read establishes.
@@ -27,6 +33,7 @@ impl Cluster {
             loop {
                 match cluster.read_linearizable_map().await {
                     Ok(map) => {
+                        (cluster.membership.has_read_current_map).store(true, Ordering::SeqCst);
                         return replication.set_last_earlier_replica_id(map.get_last_replica_id());
                     }
                     Err(_) => sleep(MAP_RETRY_DELAY).await,

@@ -15,7 +15,7 @@ impl Service for Node {
         let (context, _permit) = self.admit_request()?;
         Ok(context
             .read_recent_map()
-            .await
+            .await?
             .collection_names
             .keys()
             .cloned()
@@ -44,9 +44,11 @@ impl Service for Node {
 
     async fn get_collection_config(&self, name: &str) -> Result<CollectionConfig> {
         let (context, _permit) = self.admit_request()?;
-        Ok(require_collection(&*context.read_recent_map().await, name)?
-            .config
-            .clone())
+        Ok(
+            require_collection(&*context.read_recent_map().await?, name)?
+                .config
+                .clone(),
+        )
     }
 
     async fn get_collection_info(&self, name: &str) -> Result<CollectionInfo> {
@@ -69,7 +71,7 @@ impl Service for Node {
 
     async fn list_aliases(&self) -> Result<Vec<Alias>> {
         let (context, _permit) = self.admit_request()?;
-        Ok(context.read_recent_map().await.list_aliases())
+        Ok(context.read_recent_map().await?.list_aliases())
     }
 
     async fn update_aliases(&self, operations: Vec<AliasOperation>, force: bool) -> Result<()> {
@@ -184,7 +186,7 @@ impl Service for Node {
     ) -> Result<RecoveryOutcome> {
         let name = name.to_owned();
         self.run_to_completion(|context| async move {
-            let collection_id = require_collection(&*context.read_recent_map().await, &name)?.id;
+            let collection_id = require_collection(&*context.read_recent_map().await?, &name)?.id;
             let shard_key = ShardKey {
                 collection_id,
                 shard_id,

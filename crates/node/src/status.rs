@@ -109,7 +109,7 @@ pub(crate) async fn read_statistics(
 }
 
 pub(crate) async fn get_collection_info(context: &Context, name: &str) -> Result<CollectionInfo> {
-    let map = context.read_recent_map().await;
+    let map = context.read_recent_map().await?;
     let collection = require_collection(&map, name)?;
     let node_ids = collection
         .shards
@@ -166,7 +166,7 @@ pub(crate) async fn get_collection_cluster_info(
     context: &Context,
     name: &str,
 ) -> Result<CollectionClusterInfo> {
-    let map = context.read_recent_map().await;
+    let map = context.read_recent_map().await?;
     let collection = require_collection(&map, name)?;
     let mut info = context
         .cluster

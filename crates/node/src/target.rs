@@ -87,7 +87,7 @@ impl Context {
             }
             // Validation reaches no shard, so it may have used a former binding or payload schema.
             TargetError::Failed(error @ Error::InvalidInput(_)) => {
-                let current = Target::from_name(&*self.read_recent_map().await, name)?;
+                let current = Target::from_name(&*self.read_recent_map().await?, name)?;
                 if current.collection.id == target.collection.id
                     && current.collection.config.payload_schema
                         == target.collection.config.payload_schema
@@ -129,11 +129,15 @@ impl Context {
 
     /// Returns the current map, or the local one if the metadata group has no quorum. Clients read
     /// a collection's description before they search it, and the data path must outlive that group.
-    pub(crate) async fn read_recent_map(&self) -> Arc<ShardMap> {
+    pub(crate) async fn read_recent_map(&self) -> Result<Arc<ShardMap>> {
         const READ_TIMEOUT: Duration = Duration::from_secs(2);
         match timeout(READ_TIMEOUT, self.cluster.read_linearizable_map()).await {
-            Ok(Ok(map)) => map,
-            _ => self.cluster.load_map(),
+            Ok(Ok(map)) => Ok(map),
+            _ if self.cluster.may_have_rolled_back_map() => Err(Error::Unavailable(format!(
+                "Peer {} has not read the current shard map since its start",
+                self.cluster.get_node_id()
+            ))),
+            _ => Ok(self.cluster.load_map()),
         }
     }
 

@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
 };
 
-use liveshard_model::ReplicaId;
+use liveshard_model::{NodeId, ReplicaId};
 use liveshard_runtime::{FileFormat, Runtime, VolatileFile};
 use liveshard_wal::{Wal, WalSequence};
 use parking_lot::Mutex;
@@ -30,6 +30,8 @@ struct Content {
     /// sequence. A replica of an old disk is absent until it has caught up, so that another restart
     /// does not make that disk look current.
     intact_replica_ids: BTreeSet<ReplicaId>,
+    /// The highest id among the peers of all processes, whatever disk they started from.
+    last_peer_id: Option<NodeId>,
 }
 
 /// Identifies one start of a data directory.
@@ -61,7 +63,11 @@ impl BootRecord {
         let file =
             runtime.open_volatile_file(&format!("liveshard-{:016x}", ids.first_process_id))?;
         let start_sequence = wal.get_durable_sequence();
-        let previous = read_record(&*file).ok().filter(|(sequence, previous)| {
+        let previous = read_record(&*file).ok();
+        let last_peer_id = previous
+            .as_ref()
+            .and_then(|(_, previous)| previous.last_peer_id);
+        let previous = previous.filter(|(sequence, previous)| {
             previous.process_id == ids.previous_process_id && *sequence <= start_sequence
         });
         let has_matched = previous.is_some();
@@ -70,6 +76,7 @@ impl BootRecord {
         let content = Content {
             process_id: ids.process_id,
             intact_replica_ids,
+            last_peer_id,
         };
         // The sequence may decrease only after the previous content is gone.
         write_content(&*file, &content)?;
@@ -89,6 +96,20 @@ impl BootRecord {
         if let Err(error) = self.file.write_at(0, &durable_sequence.to_le_bytes()) {
             self.runtime
                 .stop_node(format!("cannot update the boot record: {error}"));
+        }
+    }
+
+    pub fn get_last_peer_id(&self) -> Option<NodeId> {
+        self.content.lock().last_peer_id
+    }
+
+    pub fn record_peer_id(&self, peer_id: NodeId) {
+        let mut content = self.content.lock();
+        if content.last_peer_id < Some(peer_id) {
+            content.last_peer_id = Some(peer_id);
+            if let Err(error) = write_content(&*self.file, &content) {
+                tracing::warn!(%error, "cannot add a peer to the boot record");
+            }
         }
     }
 

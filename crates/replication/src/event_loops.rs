@@ -155,6 +155,11 @@ impl Replication {
             .collect();
         view.live_nodes = Arc::new(generations.keys().copied().collect());
         view.connection_generations = generations;
+        if let Some(record) = &self.0.context.stamps.boot_record
+            && let Some(&peer_id) = view.live_nodes.last()
+        {
+            record.record_peer_id(peer_id);
+        }
         for group in self.list_groups() {
             group.step_driver(|driver| {
                 driver.raft.set_live_nodes(view.live_nodes.clone());
@@ -192,7 +197,9 @@ impl Replication {
                 warning_time = Instant::now();
                 warn_about_awaited_nodes(&groups, &down_nodes);
             }
-            context.stamps.announce_stamp(down_nodes, is_audit);
+            context
+                .stamps
+                .announce_stamp(down_nodes, is_audit, || has_recovering_replica(&groups));
             if is_audit {
                 self.audit_groups(&groups);
             }
@@ -204,12 +211,16 @@ impl Replication {
         let context = &self.0.context;
         let mut down_nodes = BTreeSet::new();
         for group in groups {
-            let awaited_nodes = group.0.driver.lock().raft.list_awaited_nodes();
-            for node_id in awaited_nodes {
+            let awaited_voters = group.0.driver.lock().raft.list_awaited_voters();
+            for voter @ Member { node_id, .. } in awaited_voters {
                 if context.stamps.request_waiver(
                     group.0.member.replica_id,
-                    node_id,
+                    voter,
                     group.0.start_time.elapsed(),
+                    || {
+                        (self.0.is_sole_voter_confirmed.get())
+                            .is_some_and(|predicate| predicate(group))
+                    },
                 ) {
                     group.step_driver(|driver| driver.raft.waive_node(node_id));
                 } else if context.transport.get_peer_status(node_id).is_down {
@@ -242,8 +253,12 @@ fn has_repaired_log(group: &Group) -> bool {
     group.0.driver.lock().raft.get_vote_floor() == Some(LogId::default())
 }
 
+fn has_recovering_replica(groups: &[Group]) -> bool {
+    groups.iter().any(|group| group.get_status().is_recovering)
+}
+
 fn warn_about_awaited_nodes(groups: &[Group], down_nodes: &BTreeSet<NodeId>) {
-    if !down_nodes.is_empty() && groups.iter().any(|group| group.get_status().is_recovering) {
+    if !down_nodes.is_empty() && has_recovering_replica(groups) {
         let peer_ids: Vec<_> = down_nodes.iter().map(|node_id| node_id.0).collect();
         tracing::warn!(
             ?peer_ids,

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -32,6 +32,8 @@ use crate::{
     stamps::Stamps,
 };
 
+type GroupPredicate = Box<dyn Fn(&Group) -> bool + Send + Sync>;
+
 /// All groups of one node. Clones share them.
 #[derive(Clone)]
 pub struct Replication(pub(crate) Arc<Registry>);
@@ -41,6 +43,7 @@ pub(crate) struct Registry {
     pub context: Arc<Context>,
     pub peer_view: Mutex<PeerView>,
     pub is_shutting_down: AtomicBool,
+    pub is_sole_voter_confirmed: OnceLock<GroupPredicate>,
     groups: RwLock<BTreeMap<ReplicaId, RunningGroup>>,
     /// The progress of the old-disk check (G8) for each replica of an earlier process. It survives
     /// the restart of a group that installs a checkpoint.
@@ -88,6 +91,7 @@ impl Replication {
             }),
             peer_view: Mutex::default(),
             is_shutting_down: AtomicBool::new(false),
+            is_sole_voter_confirmed: OnceLock::new(),
             groups: RwLock::default(),
             last_earlier_replica_id: Mutex::default(),
             request_ids: RequestIdAllocator::default(),
@@ -310,6 +314,42 @@ impl Replication {
             predicate.set(Box::new(is_node_lost)).is_ok(),
             "the predicate is set once"
         );
+    }
+
+    /// A restarted sole voter whose disk may be old stays passive until `is_confirmed` (G8). Call it
+    /// once. `is_confirmed` must not block.
+    pub fn set_sole_voter_predicate(
+        &self,
+        is_confirmed: impl Fn(&Group) -> bool + Send + Sync + 'static,
+    ) {
+        let result = self.0.is_sole_voter_confirmed.set(Box::new(is_confirmed));
+        assert!(result.is_ok(), "the predicate is set once");
+    }
+
+    /// Returns the highest id of a peer that this data directory has reached since the machine booted.
+    pub fn get_last_recorded_peer_id(&self) -> Option<NodeId> {
+        self.0
+            .context
+            .stamps
+            .boot_record
+            .as_ref()?
+            .get_last_peer_id()
+    }
+
+    /// Whether some stored replica is known to have forgotten nothing (G8).
+    pub fn has_intact_replica(&self) -> bool {
+        let stamps = &self.0.context.stamps;
+        (self.list_stored_groups().into_iter()).any(|id| stamps.is_replica_intact(id))
+    }
+
+    /// Until the returned guard is dropped, peers that may have an old disk wait for the report of
+    /// `replica_id` without a timeout (G8).
+    pub fn mark_replica_as_opening(&self, replica_id: ReplicaId) -> impl Drop + use<> {
+        let stamps = self.0.context.stamps.clone();
+        stamps.opening_replica_ids.lock().insert(replica_id);
+        scopeguard::guard(stamps, move |stamps| {
+            stamps.opening_replica_ids.lock().remove(&replica_id);
+        })
     }
 
     /// Makes the replicas up to `last_id` run the old-disk check even if the WAL has no state of them.

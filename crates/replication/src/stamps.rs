@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::NodeId;
+use liveshard_model::{NodeId, ReplicaId};
 use liveshard_runtime::{FileFormat, Runtime};
 use liveshard_transport::{Message, TrafficClass, Transport};
 use liveshard_wal::{Wal, WalSequence};
@@ -82,6 +82,8 @@ pub(crate) struct Verdict {
     last_other_process_id: Option<u64>,
     /// The awaited nodes that the sender knows to be lost.
     lost_nodes: BTreeSet<NodeId>,
+    /// The replicas whose files the sender is reading.
+    opening_replica_ids: BTreeSet<ReplicaId>,
 }
 
 impl Message for Verdict {
@@ -121,6 +123,8 @@ impl PeerRecord {
 struct Verification {
     /// The peers that have accepted this process's stamp, each with its latest verdict.
     witnesses: BTreeMap<NodeId, Verdict>,
+    /// Since when each awaited witness has been up without interruption.
+    return_times: BTreeMap<NodeId, Instant>,
     awaited_nodes: BTreeSet<NodeId>,
     announced_sequence: WalSequence,
     /// Whether a replica may have relied on the stamps instead of a voter's report.
@@ -136,6 +140,7 @@ pub(crate) struct Stamps {
     pub boot_record: Option<BootRecord>,
     /// Whether the logs and votes of a node will never return.
     pub is_node_lost: OnceLock<Box<dyn Fn(NodeId) -> bool + Send + Sync>>,
+    pub opening_replica_ids: Mutex<BTreeSet<ReplicaId>>,
     process_id: u64,
     start_sequence: WalSequence,
     /// That of the previous process.
@@ -178,6 +183,7 @@ impl Stamps {
             start_time: Instant::now(),
             boot_record: boot_record.ok(),
             is_node_lost: OnceLock::new(),
+            opening_replica_ids: Mutex::default(),
             process_id: file.process_id,
             start_sequence: wal.get_durable_sequence(),
             shutdown_mark,
@@ -246,6 +252,7 @@ impl Stamps {
             is_behind: true,
             last_other_process_id: None,
             lost_nodes: BTreeSet::new(),
+            opening_replica_ids: BTreeSet::new(),
         };
         self.transport.send_message(from, &verdict);
         false
@@ -253,13 +260,18 @@ impl Stamps {
 
     /// Sends the own stamp to each peer that has not accepted one yet. Sends it to all peers if
     /// `awaited_nodes` has changed, or if `is_audit` and the peers may have news or lack some.
-    pub fn announce_stamp(&self, awaited_nodes: BTreeSet<NodeId>, is_audit: bool) {
+    pub fn announce_stamp(
+        &self,
+        awaited_nodes: BTreeSet<NodeId>,
+        is_audit: bool,
+        has_recovering_replica: impl FnOnce() -> bool,
+    ) {
         let stamp = self.get_own_stamp();
         let mut recipients = self.transport.list_peers();
         let mut verification = self.verification.lock();
         let has_news = stamp.durable_sequence > verification.announced_sequence;
         if awaited_nodes != verification.awaited_nodes
-            || (is_audit && (has_news || !awaited_nodes.is_empty()))
+            || (is_audit && (has_news || !awaited_nodes.is_empty() || has_recovering_replica()))
         {
             verification.announced_sequence = stamp.durable_sequence;
             verification.awaited_nodes = awaited_nodes.clone();
@@ -306,6 +318,7 @@ impl Stamps {
             last_other_process_id: heard_ids.into_iter().flatten().find(|&id| id != process_id),
             is_behind: false,
             lost_nodes,
+            opening_replica_ids: self.opening_replica_ids.lock().clone(),
         };
         self.transport.send_message(from, &verdict);
     }

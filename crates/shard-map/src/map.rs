@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc};
 
-use imbl::OrdMap;
+use imbl::{OrdMap, Vector};
 use liveshard_model::{
     Alias, AliasOperation, ClusterId, CollectionId, Error, MapVersion, NodeId, ReplicaId,
     RestoreId, Result, ShardKey, SnapshotId, TransferId,
@@ -22,6 +22,8 @@ pub struct ShardMap {
     /// Increases by one with every successful command.
     pub version: MapVersion,
     pub nodes: OrdMap<NodeId, Arc<Node>>,
+    /// The peer addresses of the most recently removed nodes, newest first.
+    pub removed_addresses: Vector<String>,
     pub metadata_group: MetadataGroup,
     pub collections: OrdMap<CollectionId, Arc<Collection>>,
     /// The keys of `collection_names` and `aliases` are disjoint.
@@ -73,6 +75,7 @@ impl ShardMap {
             snapshots: OrdMap::new(),
             restores: OrdMap::new(),
             finished_restores: OrdMap::new(),
+            removed_addresses: Vector::new(),
             throttle_bytes_per_second: None,
             last_ids: LastIds::default(),
         };

@@ -7,8 +7,7 @@ use liveshard_replica::{ShardReplica, ShardTable, to_member};
 use liveshard_replication::Group;
 use liveshard_shard_map::{Collection, Replica, Shard, ShardMap};
 use liveshard_storage::{Manifest, ReplicaStore};
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::{sync::watch, time::sleep};
 
 use crate::{
     context::Context,
@@ -23,7 +22,6 @@ use crate::{
 /// Bounds the delay of a cutover whose target has restarted.
 const MAX_WARMED_BYTES: u64 = 4 << 30;
 const DISCARD_RETRY_DELAY: Duration = Duration::from_secs(1);
-const MAP_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Supervisor {
     context: Arc<Context>,
@@ -79,7 +77,6 @@ impl Supervisor {
     async fn maintain_replica(&mut self) -> Infallible {
         // The files of an earlier process may have left the page cache.
         let is_cache_cold = self.staging.has_directory().await.unwrap_or(true);
-        self.refresh_map_if_sole_voter().await;
         loop {
             let result = match self.start_replica(is_cache_cold).await {
                 Ok(replica) => self.run_until_reinstall(&replica).await,
@@ -95,33 +92,6 @@ impl Supervisor {
         }
     }
 
-    /// A restarted sole voter has no other voter to ask whether its disk is old, and it may have
-    /// forgotten the voters that were added since. Only the current map shows them (G8).
-    async fn refresh_map_if_sole_voter(&self) {
-        let Context {
-            cluster,
-            replication,
-            ..
-        } = &*self.context;
-        if self.shard.replicas == [self.member]
-            && replication
-                .list_stored_groups()
-                .contains(&self.member.replica_id)
-        {
-            let read_map = async {
-                while cluster.read_linearizable_map().await.is_err() {
-                    sleep(MAP_RETRY_DELAY).await;
-                }
-            };
-            if timeout(replication.get_rebuild_delay(), read_map)
-                .await
-                .is_err()
-            {
-                tracing::warn!("starting the sole voter without a current map");
-            }
-        }
-    }
-
     /// Opens the replica, starts its group and publishes it. Fails with `Error::NotFound` if it has
     /// no files and must be copied from another replica.
     async fn start_replica(&mut self, is_cache_cold: bool) -> Result<Arc<ShardReplica>> {
@@ -132,6 +102,8 @@ impl Supervisor {
             table,
             ..
         } = &*self.context;
+        let _opening = replication.mark_replica_as_opening(self.member.replica_id);
+        runtime.pass_failpoint("transfer.open_replica").await;
         self.staging.finish_install().await?;
         let directory = self.staging.get_replica_directory();
         let store = match ReplicaStore::open(storage, directory).await {

@@ -14,7 +14,7 @@ use liveshard_shard_map::Replica;
 pub(crate) use replica::ReplicaHost;
 pub(crate) use state_machine::Checkpoint;
 
-fn to_member(
+pub(crate) fn to_member(
     Replica {
         replica_id,
         node_id,

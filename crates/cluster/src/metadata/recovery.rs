@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
@@ -181,6 +181,7 @@ impl Cluster {
         runtime
             .pass_failpoint("cluster.publish_recovered_map")
             .await;
+        (self.membership.knows_all_members).store(true, Ordering::SeqCst);
         store.receive_snapshot(map);
         self.read_linearizable_map().await?;
         Ok(RecoveryOutcome {

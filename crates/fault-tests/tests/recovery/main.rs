@@ -5,6 +5,7 @@ mod full_disk;
 mod majority_loss;
 mod old_disk;
 mod operations;
+mod sole_voter;
 
 use std::ops::Range;
 

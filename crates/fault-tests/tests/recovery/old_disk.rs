@@ -18,7 +18,10 @@ async fn start_cluster(simulation: &Simulation) -> (TestCluster, Workload, [Host
     (cluster, workload, hosts)
 }
 
-async fn assert_remains_unavailable(workload: &Workload, hosts: [&Host; 2]) {
+pub(super) async fn assert_remains_unavailable<const N: usize>(
+    workload: &Workload,
+    hosts: [&Host; N],
+) {
     sleep(RECOVERY_TIMEOUT).await;
     for host in hosts {
         let result = workload.count_keys(host, None).await;
@@ -26,7 +29,7 @@ async fn assert_remains_unavailable(workload: &Workload, hosts: [&Host; 2]) {
     }
 }
 
-async fn write_key(workload: &Workload, host: &Host) {
+pub(super) async fn write_key(workload: &Workload, host: &Host) {
     let write = Write::Upsert(workload.allocate_write_id());
     workload.write_keys(host, &[0], write).await.unwrap();
 }
@@ -41,29 +44,53 @@ async fn reboot_beside_dead_host(simulation: &Simulation) -> (Workload, [Host; 3
     (workload, [dead, rebooted, intact])
 }
 
+/// Returns a dead host with the only copy of a write, a host that forgot it, and one that missed it.
+async fn roll_back_beside_dead_witness(
+    simulation: &Simulation,
+    stop_host: fn(&SimulatedNode),
+) -> (Workload, LogMonitor, [Host; 3]) {
+    let (cluster, workload, [witness, old, lagging]) = start_cluster(simulation).await;
+    let (monitor, network) = (LogMonitor::start(&cluster), simulation.get_network());
+    network.isolate_nodes([&lagging.machine]);
+    sleep(GUARANTEE_TIMEOUT).await;
+    let image = old.machine.get_disk().save_image();
+    write_key(&workload, &witness).await;
+
+    witness.machine.cut_power();
+    monitor.record_disk_loss(old.get_node_id());
+    stop_host(&old.machine);
+    old.machine.get_disk().restore_image(&image);
+    network.reset_connections(&old.machine, &lagging.machine);
+    network.heal_partitions();
+    old.restart_process();
+    assert_remains_unavailable(&workload, [&old, &lagging]).await;
+    (workload, monitor, [witness, old, lagging])
+}
+
 #[test]
 fn old_disk_loses_no_write_while_its_only_witness_is_unreachable() {
     for stop_host in [SimulatedNode::kill_process, SimulatedNode::cut_power] {
         run_seeds(async |simulation| {
-            let (cluster, workload, [witness, old, lagging]) = start_cluster(&simulation).await;
-            let (monitor, network) = (LogMonitor::start(&cluster), simulation.get_network());
-            network.isolate_nodes([&lagging.machine]);
-            sleep(GUARANTEE_TIMEOUT).await;
-            let image = old.machine.get_disk().save_image();
-            write_key(&workload, &witness).await;
-
-            witness.machine.cut_power();
-            monitor.record_disk_loss(old.get_node_id());
-            stop_host(&old.machine);
-            old.machine.get_disk().restore_image(&image);
-            network.reset_connections(&old.machine, &lagging.machine);
-            network.heal_partitions();
-            old.restart_process();
-            assert_remains_unavailable(&workload, [&old, &lagging]).await;
+            let (workload, _monitor, [witness, ..]) =
+                roll_back_beside_dead_witness(&simulation, stop_host).await;
             witness.restart_process();
             workload.finish_and_check().await;
         });
     }
+}
+
+#[test]
+fn old_disk_loses_no_write_while_its_only_witness_opens_the_replica() {
+    run_seeds(async |simulation| {
+        let (workload, _monitor, [witness, old, lagging]) =
+            roll_back_beside_dead_witness(&simulation, SimulatedNode::cut_power).await;
+        let failpoints = witness.machine.get_failpoints();
+        let opening = failpoints.hold_failpoint("transfer.open_replica");
+        witness.restart_process();
+        assert_remains_unavailable(&workload, [&old, &lagging]).await;
+        drop(opening);
+        workload.finish_and_check().await;
+    });
 }
 
 #[test]

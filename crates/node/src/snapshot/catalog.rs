@@ -68,7 +68,7 @@ pub(super) async fn list_snapshots(
     context: &Context,
     scope: SnapshotScope,
 ) -> Result<Vec<(SnapshotId, SnapshotPublication)>> {
-    let map = context.read_recent_map().await;
+    let map = context.read_recent_map().await?;
     let mut resolved_scope = scope.clone();
     if let Some(collection) = map.resolve_name(&scope.collection_name) {
         resolved_scope.collection_name.clone_from(&collection.name);

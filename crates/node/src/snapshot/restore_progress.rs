@@ -132,8 +132,8 @@ pub(super) async fn wait_for_restore(
     )))
 }
 
-pub(super) async fn list_restores(context: &Context) -> Vec<RestoreInfo> {
-    let map = context.read_recent_map().await;
+pub(super) async fn list_restores(context: &Context) -> Result<Vec<RestoreInfo>> {
+    let map = context.read_recent_map().await?;
     let mut infos = Vec::new();
     for (&id, finished) in &map.finished_restores {
         let outcome = Some(finished.outcome.clone());
@@ -163,5 +163,5 @@ pub(super) async fn list_restores(context: &Context) -> Vec<RestoreInfo> {
         });
     }
     infos.sort_by_key(|info| info.id);
-    infos
+    Ok(infos)
 }

@@ -109,7 +109,7 @@ impl SnapshotService for Node {
 
     async fn list_restores(&self) -> Result<Vec<RestoreInfo>> {
         let (context, _permit) = self.admit_request()?;
-        Ok(restore_progress::list_restores(context).await)
+        restore_progress::list_restores(context).await
     }
 
     async fn abort_restore(&self, id: RestoreId) -> Result<()> {

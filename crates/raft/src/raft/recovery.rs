@@ -57,9 +57,9 @@ impl Raft {
             .map_or(Some(LogId::default()), |recovery| recovery.vote_floor)
     }
 
-    /// Returns the nodes that can block the recovery: those of voters that are down or have not
-    /// reported. A sole voter has nobody to ask, and awaits its own node.
-    pub fn list_awaited_nodes(&self) -> Vec<NodeId> {
+    /// Returns the voters that can block the recovery: those that are down or have not reported.
+    /// A sole voter has nobody to ask, and awaits itself.
+    pub fn list_awaited_voters(&self) -> Vec<Member> {
         let Some(recovery) = &self.recovery else {
             return Vec::new();
         };
@@ -68,7 +68,6 @@ impl Raft {
             .list_voters()
             .filter(|voter| self.is_witness(configuration, *voter))
             .filter(|voter| !self.is_live(*voter) || !recovery.reports.contains_key(voter))
-            .map(|voter| voter.node_id)
             .collect()
     }
 

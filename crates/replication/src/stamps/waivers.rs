@@ -4,9 +4,11 @@
 use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
 
 use liveshard_model::{NodeId, ReplicaId};
+use liveshard_raft::Member;
 use liveshard_runtime::Runtime;
 use liveshard_wal::WalSequence;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::{Stamps, Verification, save_file};
 
@@ -24,29 +26,37 @@ pub(super) struct ShutdownMark {
 }
 
 impl Stamps {
-    /// Returns whether `replica_id`, which has waited for `wait_time`, may recover without `node_id`.
-    /// No wait suffices for a node that is down: it may have the only copy of acknowledged writes.
+    /// Returns whether `replica_id`, which has waited for `wait_time`, may recover without `voter`.
+    /// No wait suffices for a voter that is down or opening: it may have the only copy of
+    /// acknowledged writes.
     pub fn request_waiver(
         &self,
         replica_id: ReplicaId,
-        node_id: NodeId,
+        voter: Member,
         wait_time: Duration,
+        is_sole_voter_confirmed: impl FnOnce() -> bool,
     ) -> bool {
+        let node_id = voter.node_id;
+        let is_intact = self.is_replica_intact(replica_id);
+        let is_sole_voter = node_id == self.transport.get_node_id();
+        if is_sole_voter
+            && !(is_intact || self.has_matching_mark(replica_id) || is_sole_voter_confirmed())
+        {
+            return false;
+        }
         let peers = self.transport.list_peers();
         let is_down = |node_id| self.transport.get_peer_status(node_id).is_down;
         let mut verification = self.verification.lock();
-        let mut silent_peers = peers
-            .iter()
-            .copied()
-            .filter(|peer| !verification.witnesses.contains_key(peer));
+        let mut silent_peers = peers.clone();
+        silent_peers.retain(|peer| !verification.witnesses.contains_key(peer));
         let is_waived = if self.found_behind.is_cancelled() || self.is_catching_up() {
             false
-        } else if node_id == self.transport.get_node_id() {
+        } else if is_sole_voter {
             // To an isolated node all peers are down, so their silence alone proves nothing.
-            2 * silent_peers.clone().count() <= peers.len() + 1 && silent_peers.all(is_down)
+            2 * silent_peers.len() <= peers.len() + 1 && silent_peers.into_iter().all(is_down)
         } else {
-            let is_intact = self.is_replica_intact(replica_id);
             let is_dispensable = if is_down(node_id) {
+                verification.return_times.remove(&node_id);
                 is_intact
                     || verification
                         .witnesses
@@ -54,15 +64,23 @@ impl Stamps {
                         .any(|verdict| verdict.lost_nodes.contains(&node_id))
                     || self.is_lost(node_id)
                     || self.has_confirmed_mark(replica_id, node_id, &verification)
-            } else if verification.witnesses.contains_key(&node_id) {
-                is_intact || wait_time >= self.options.rebuild_delay
+            } else if let Some(verdict) = verification.witnesses.get(&node_id) {
+                let is_opening = verdict.opening_replica_ids.contains(&voter.replica_id);
+                let return_time = verification.return_times.entry(node_id);
+                let up_time = return_time.or_insert_with(Instant::now).elapsed();
+                is_intact || (!is_opening && wait_time.min(up_time) >= self.options.rebuild_delay)
             } else {
                 is_intact && wait_time >= self.options.rebuild_delay
             };
-            is_dispensable && 2 * silent_peers.count() <= peers.len()
+            is_dispensable && 2 * silent_peers.len() <= peers.len()
         };
         verification.has_waived_node |= is_waived;
         is_waived
+    }
+
+    fn has_matching_mark(&self, replica_id: ReplicaId) -> bool {
+        self.boot_record.iter().any(|record| record.has_matched)
+            && (self.shutdown_mark.iter()).any(|mark| mark.intact_replica_ids.contains(&replica_id))
     }
 
     fn has_confirmed_mark(
@@ -81,7 +99,7 @@ impl Stamps {
         mark.dead_node_id == node_id
             && mark.final_sequence <= self.start_sequence
             && mark.intact_replica_ids.contains(&replica_id)
-            && (self.boot_record.iter().any(|record| record.has_matched)
+            && (self.has_matching_mark(replica_id)
                 || (self.transport.list_peers().iter())
                     .all(|peer| *peer == node_id || has_confirmed(peer)))
     }
@@ -112,7 +130,7 @@ impl Stamps {
         save_file(runtime, &file).await;
     }
 
-    fn is_replica_intact(&self, replica_id: ReplicaId) -> bool {
+    pub fn is_replica_intact(&self, replica_id: ReplicaId) -> bool {
         self.options.assumes_current_disk
             || (self.boot_record.as_ref())
                 .is_some_and(|record| record.is_replica_intact(replica_id))

@@ -2,7 +2,7 @@
 
 use liveshard_model::{Error, NodeId, Result, TransferId};
 
-use super::{edit_node, remove_entries};
+use super::edit_node;
 use crate::{
     JoinNode, Node, NodeLocation, NodeState, ShardMap, TransferEvent, TransferStage, VoterChange,
     map::allocate_id,
@@ -100,9 +100,21 @@ pub fn remove_node(map: &mut ShardMap, node_id: NodeId, force: bool) -> Result<(
 }
 
 fn remove_leaving_nodes(map: &mut ShardMap) {
-    remove_entries(&mut map.nodes, |node| {
-        node.state == NodeState::Leaving && map.metadata_group.find_member(node.id).is_none()
+    let metadata_group = map.metadata_group.clone();
+    remove_matching_nodes(map, |node| {
+        node.state == NodeState::Leaving && metadata_group.find_member(node.id).is_none()
     });
+}
+
+pub(super) fn remove_matching_nodes(map: &mut ShardMap, is_removed: impl Fn(&Node) -> bool) {
+    const MAX_ADDRESS_COUNT: usize = 64;
+    for node in map.nodes.clone().values().filter(|node| is_removed(node)) {
+        map.nodes.remove(&node.id);
+        (map.removed_addresses).push_front(node.location.peer_address.clone());
+        if map.removed_addresses.len() > MAX_ADDRESS_COUNT {
+            map.removed_addresses.pop_back();
+        }
+    }
 }
 
 pub fn start_voter_change(

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_model::{Error, NodeId, Result, ShardKey, TransferId};
 
-use super::{edit_shard, remove_entries};
+use super::{edit_shard, nodes::remove_matching_nodes, remove_entries};
 use crate::{
     NodeState, RecoverySource, Replica, Shard, ShardMap, Transfer, TransferCause, TransferOutcome,
     TransferStage, check_invariants, map::allocate_id,
@@ -93,7 +93,7 @@ fn decide_voters(
 }
 
 pub(super) fn remove_lost_nodes(map: &mut ShardMap, node_ids: &[NodeId]) -> Result<()> {
-    remove_entries(&mut map.nodes, |node| node_ids.contains(&node.id));
+    remove_matching_nodes(map, |node| node_ids.contains(&node.id));
     if map.nodes.is_empty() {
         return Err(Error::InvalidInput(
             "Cannot remove all members of the cluster".into(),

@@ -1,0 +1,134 @@
+//! A node restarts from a disk on which it is a group's only voter (G8).
+
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
+use liveshard_model::{Payload, Service, UpdateCollection};
+use liveshard_simulator::{SimulatedNode, wait_until};
+use tokio::time::sleep;
+
+use super::{
+    old_disk::{assert_remains_unavailable, write_key},
+    *,
+};
+
+async fn replicate_collection(cluster: &TestCluster) {
+    cluster
+        .retry_request(|node| async move {
+            let update = UpdateCollection {
+                replication_factor: Some(3),
+                tuning_patch: Payload::default(),
+            };
+            node.update_collection(NAME, update).await
+        })
+        .await;
+    wait_until(RECOVERY_TIMEOUT, || {
+        cluster.list_first_shard_hosts(NAME).len() == 3
+    })
+    .await;
+}
+
+/// Returns a stopped founder whose disk is from before the cluster grew to three nodes.
+async fn roll_back_founder(
+    simulation: &Simulation,
+    stop_host: fn(&SimulatedNode),
+) -> (Workload, Host) {
+    let cluster = TestCluster::start(simulation, 1).await;
+    let (workload, founder) = (load_collection(&cluster, 1).await, cluster.get_host(0));
+    sleep(GUARANTEE_TIMEOUT).await;
+    let image = founder.machine.get_disk().save_image();
+    (0..2).for_each(|_| cluster.add_host().restart_process());
+    replicate_collection(&cluster).await;
+    cluster.wait_for_convergence().await;
+    write_key(&workload, &founder).await;
+    stop_host(&founder.machine);
+    founder.machine.get_disk().restore_image(&image);
+    (workload, founder)
+}
+
+async fn check_isolated_start(simulation: &Simulation, workload: &Workload, founder: &Host) {
+    simulation.get_network().isolate_nodes([&founder.machine]);
+    founder.restart_process();
+    assert_remains_unavailable(workload, [founder]).await;
+    let names = founder.run_request(|node| async move { node.list_collections().await });
+    assert_error_contains(names.await, "has not read the current shard map");
+    simulation.get_network().heal_partitions();
+    workload.finish_and_check().await;
+}
+
+#[test]
+fn former_sole_voter_does_not_serve_beside_lagging_peers() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        let workload = load_collection(&cluster, 1).await;
+        let old = cluster.list_first_shard_hosts(NAME).remove(0);
+        let mut peers = cluster.list_hosts();
+        peers.retain(|host| host.get_node_id() != old.get_node_id());
+        let ((lagging, current), network) = (peers.split_at(2), simulation.get_network());
+        network.isolate_nodes(lagging.iter().map(|host| &host.machine));
+        sleep(GUARANTEE_TIMEOUT).await;
+        let image = old.machine.get_disk().save_image();
+        replicate_collection(&cluster).await;
+        write_key(&workload, &old).await;
+
+        old.machine.cut_power();
+        old.machine.get_disk().restore_image(&image);
+        current.iter().for_each(|host| host.machine.cut_power());
+        for lagging_host in lagging {
+            for host in current.iter().chain([&old]) {
+                network.reset_connections(&host.machine, &lagging_host.machine);
+            }
+        }
+        network.heal_partitions();
+        old.restart_process();
+        assert_remains_unavailable(&workload, [&old, &lagging[0]]).await;
+        current.iter().for_each(Host::restart_process);
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn old_founder_waits_for_the_probes_of_forgotten_members() {
+    run_seeds(async |simulation| {
+        let (workload, founder) = roll_back_founder(&simulation, SimulatedNode::cut_power).await;
+        workload.start_clients(6);
+        founder.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn old_founder_waits_for_its_join_addresses() {
+    run_seeds(async |simulation| {
+        let (workload, founder) = roll_back_founder(&simulation, SimulatedNode::cut_power).await;
+        founder.update_options(|options| options.cluster.join_addresses.push("host1:7000".into()));
+        check_isolated_start(&simulation, &workload, &founder).await;
+    });
+}
+
+#[test]
+fn old_founder_waits_for_the_peers_in_its_boot_record() {
+    run_seeds(async |simulation| {
+        let (workload, founder) = roll_back_founder(&simulation, SimulatedNode::kill_process).await;
+        check_isolated_start(&simulation, &workload, &founder).await;
+    });
+}
+
+#[test]
+fn rebooted_founder_continues_once_the_operator_removes_its_dead_peer() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 1).await;
+        let (workload, founder) = (load_collection(&cluster, 1).await, cluster.get_host(0));
+        let dead = cluster.add_host();
+        dead.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        dead.machine.cut_power();
+        founder.machine.cut_power();
+        founder.restart_process();
+        assert_remains_unavailable(&workload, [&founder]).await;
+        let node_id = dead.get_node_id();
+        let removal =
+            founder.run_request(|node| async move { node.remove_node(node_id, true).await });
+        removal.await.unwrap();
+        workload.finish_and_check().await;
+    });
+}
