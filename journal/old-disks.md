@@ -84,6 +84,9 @@ nodes waited after its next reboot for the two that had been removed. The map no
 Ignoring all silent addresses once any node had been removed would have needed no new state, but would have left a
 cluster unprotected after one replacement.
 
+The same check started a node once without its volume. Its join replaced its own former id, so the intact disk with a
+shard's only replica could never return. Such a join is now refused until an operator gives the shard up.
+
 ## Result
 
 The random simulation uses a rebuild delay of 5 s for old disks again, with faults of up to 8 s.

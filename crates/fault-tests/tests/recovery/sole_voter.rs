@@ -132,3 +132,31 @@ fn rebooted_founder_continues_once_the_operator_removes_its_dead_peer() {
         workload.finish_and_check().await;
     });
 }
+
+#[test]
+fn only_replica_survives_a_start_from_the_wrong_disk() {
+    for is_empty in [false, true] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, 3).await;
+            let workload = load_collection(&cluster, 1).await;
+            let host = cluster.list_first_shard_hosts(NAME).remove(0);
+            let disk = host.machine.get_disk();
+            let old_image = disk.save_image();
+            write_key(&workload, &host).await;
+            sleep(GUARANTEE_TIMEOUT).await;
+            host.machine.cut_power();
+            let current_image = disk.save_image();
+
+            disk.restore_image(&old_image);
+            if is_empty {
+                disk.wipe_content();
+            }
+            host.restart_process();
+            assert_remains_unavailable(&workload, [&host]).await;
+            host.machine.cut_power();
+            disk.restore_image(&current_image);
+            host.restart_process();
+            workload.finish_and_check().await;
+        });
+    }
+}

@@ -9,7 +9,8 @@ use crate::{
 };
 
 impl ShardMap {
-    /// Returns the nodes that `join` replaces. Fails if its address has a newer owner.
+    /// Returns the nodes that `join` replaces. Fails if its address has a newer owner, or if one of
+    /// them has the only replica of a shard.
     pub fn list_predecessors(&self, join: &JoinNode) -> Result<Vec<NodeId>> {
         let address = &join.location.peer_address;
         let address_owner = (self.nodes.values())
@@ -25,7 +26,24 @@ impl ShardMap {
             )));
         }
         let owner_id = address_owner.map(|owner| owner.id);
-        Ok(owner_id.into_iter().chain(join.predecessor_id).collect())
+        (owner_id.into_iter().chain(join.predecessor_id))
+            .map(|node_id| self.check_replaceable(node_id).map(|()| node_id))
+            .collect()
+    }
+
+    /// A replaced node can never return, and its disk may merely be unmounted.
+    fn check_replaceable(&self, node_id: NodeId) -> Result<()> {
+        if (self.nodes.get(&node_id)).is_some_and(|node| node.state != NodeState::Leaving)
+            && let Some((collection, shard, _)) = (self.iter_node_members(node_id))
+                .find(|(_, shard, replica)| shard.replicas == [*replica])
+        {
+            return Err(Error::InvalidInput(format!(
+                "Cannot replace peer {node_id}: it has the only replica of shard {} of collection \
+                 `{}`. Start it with its current data directory, or remove it with `force` if that is lost",
+                shard.key.shard_id, collection.name
+            )));
+        }
+        Ok(())
     }
 }
 

@@ -50,7 +50,21 @@ fn apply_event(fixture: &mut Fixture, event: Event, choices: [Index; 3]) -> Resu
     let (from_node_id, to_node_id) = (choices[2].get(&shard.replicas).node_id, node_id);
     match event {
         Event::Join { host_index } => {
-            _ = fixture.join_node(create_location(host_index, host_index % 3))
+            let location = create_location(host_index, host_index % 3);
+            let map = fixture.map.clone();
+            // A node with the only replica of a shard is replaced only after its forced removal.
+            for shard in map.iter_shards() {
+                if let [node_id] = shard.list_node_ids()[..]
+                    && (map.nodes.get(&node_id))
+                        .is_some_and(|node| node.location.peer_address == location.peer_address)
+                {
+                    fixture.try_command(Command::RemoveNode {
+                        node_id,
+                        force: true,
+                    })?;
+                }
+            }
+            fixture.join_node(location);
         }
         Event::Fail {
             is_past_delay: true,
