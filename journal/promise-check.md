@@ -172,3 +172,4 @@ of the peers. Random draws found only findings 7, 8, 11 and 12, and the historie
 | c17d5dc: only the record files of an only copy must stay corrupt | Stricter: all other files must now be repaired. |
 | 715c617: the linearizability search tries the log order first | As strict: the hint only restricts the orders, and a failure falls back to the full search. |
 | c682f16, 84f443f, 40870e3, d823cff | Moved helpers, a new field and new tests. No assertion or limit changed. |
+| 4cebee5: F13's full source has a capacity of 1,024 bytes, not 1, and a deadline of 10 s | Stricter in time, but a different fault. With 1 byte the reserve is 0, so writes fail without the node considering its disk full. That case still completes, in more than 10 s, and is no longer tested. |
