@@ -22,9 +22,12 @@ mod server;
 pub use grpc::serve_grpc;
 pub use monitoring::{Event, EventLevel, EventLog, NodeMetrics, NodeStatus};
 pub use rest::serve_rest;
-pub use server::{ApiKeys, Server, ServerOptions, TlsIdentity};
+pub use server::{ApiKeys, Server, ServerOptions, TlsIdentity, read_pem_file};
 
 const SERVER_TITLE: &str = "liveshard";
+
+/// Windows tools write it at the start of UTF-8 files.
+const BYTE_ORDER_MARK: char = '\u{feff}';
 
 /// The Qdrant version whose protocol is served. Clients compare it with their own version.
 const PROTOCOL_VERSION: &str = "1.21.0";

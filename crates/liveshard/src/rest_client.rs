@@ -2,15 +2,16 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use backon::{ExponentialBuilder, Retryable};
+use liveshard_api::read_pem_file;
 use reqwest::{
     Certificate, Client, Method, RequestBuilder, StatusCode, Url, header::AUTHORIZATION,
 };
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
 
-use crate::terminal::escape_text;
+use crate::{security::validate_secret, terminal::escape_text};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the server's own timeouts, whose errors name the cause.
@@ -59,15 +60,22 @@ impl RestClient {
     ) -> Result<Self> {
         let mut builder = Client::builder();
         if let Some(key) = api_key {
+            let origin = base_url.origin().ascii_serialization();
+            validate_secret(&key).with_context(|| format!("invalid API key for {origin}"))?;
             let value = format!("Bearer {key}")
                 .parse()
                 .context("the API key has a character that HTTP headers do not allow")?;
             builder = builder.default_headers([(AUTHORIZATION, value)].into_iter().collect());
         }
         if let Some(path) = &ca_cert_path {
-            let content = std::fs::read(path)
+            let content = read_pem_file(path)
                 .with_context(|| format!("cannot read the CA certificate {path:?}"))?;
-            builder = builder.tls_certs_only(Certificate::from_pem_bundle(&content)?);
+            let certificates = Certificate::from_pem_bundle(&content).unwrap_or_default();
+            ensure!(
+                !certificates.is_empty(),
+                "cannot load the CA certificate {path:?}: expected PEM format, as ASCII or UTF-8"
+            );
+            builder = builder.tls_certs_only(certificates);
         }
         let client = builder
             .connect_timeout(CONNECT_TIMEOUT)

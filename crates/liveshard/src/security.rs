@@ -58,13 +58,23 @@ pub struct SecurityOptions {
 }
 
 impl SecurityOptions {
-    /// Fails if an address other than loopback lacks its credential.
+    /// Fails if a secret is invalid, or an address other than loopback lacks its credential.
     pub fn to_server_options(
         &self,
         http_address: &str,
         grpc_address: &str,
         peer_address: &str,
     ) -> Result<ServerOptions> {
+        for (flag, secret) in [
+            ("--api-key", &self.api_key),
+            ("--alt-api-key", &self.alt_api_key),
+            ("--read-only-api-key", &self.read_only_api_key),
+            ("--cluster-secret", &self.cluster_secret),
+        ] {
+            if let Some(secret) = secret {
+                validate_secret(secret).with_context(|| format!("invalid {flag}"))?;
+            }
+        }
         for (flag, address, credential_flag, credential) in [
             ("--http-addr", http_address, "--api-key", &self.api_key),
             ("--grpc-addr", grpc_address, "--api-key", &self.api_key),
@@ -136,4 +146,17 @@ impl SecurityOptions {
             .context("invalid --cluster-secret")?;
         Ok(runtime.with_network(Arc::new(network)))
     }
+}
+
+/// Rejects the non-printing characters that a secret gets from the file in which it was saved.
+pub fn validate_secret(secret: &str) -> Result<()> {
+    ensure!(
+        !secret.contains('\u{feff}'),
+        "the value contains a byte order mark (U+FEFF); save its file as UTF-8 without one"
+    );
+    ensure!(
+        !secret.contains(['\r', '\n']),
+        "the value contains a line ending (CR or LF); save its file without CRLF or a final newline"
+    );
+    Ok(())
 }

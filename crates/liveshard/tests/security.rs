@@ -1,7 +1,7 @@
 //! Settings and credentials of real `liveshard serve` processes.
 #![allow(clippy::disallowed_methods)]
 
-use std::{fs, process::Command, sync::Arc, time::Duration};
+use std::{fs, path::Path, process::Command, sync::Arc, time::Duration};
 
 use liveshard_testkit::{ClusterOptions, LiveshardLauncher, LocalCluster, wait_until};
 use qdrant_client::qdrant::{ListCollectionsRequest, collections_client::CollectionsClient};
@@ -63,6 +63,13 @@ fn invalid_settings_are_named() {
         ),
         ("api_key = ''", "invalid --api-key"),
         ("api_key = 'confidential '", "invalid --api-key"),
+        (r#"api_key = "confidential\r""#, "line ending"),
+        (r#"api_key = "\uFEFFconfidential""#, "byte order mark"),
+        (r#"cluster_secret = "confidential\r""#, "line ending"),
+        (
+            r#"cluster_secret = "\uFEFFconfidential""#,
+            "byte order mark",
+        ),
         ("api_key = confidential", "line 2"),
         ("api_key = ['confidential']", "invalid setting `api_key`"),
         ("api_keys = 'confidential'", "unknown setting `api_keys`"),
@@ -146,6 +153,62 @@ async fn cluster_serves_with_keys_and_tls_and_names_a_wrong_secret() -> anyhow::
             },
         )
         .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn files_may_have_a_byte_order_mark_and_crlf() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let write_file = |name: &str, text: &str| {
+        let path = directory.path().join(name);
+        fs::write(&path, format!("\u{feff}{}", text.replace('\n', "\r\n"))).map(|()| path)
+    };
+    let config_path = write_file("node.toml", "")?;
+    let launcher = Arc::new(LiveshardLauncher {
+        binary_path: BINARY_PATH.into(),
+        extra_arguments: vec![format!("--config={}", config_path.display())],
+    });
+    let mut cluster =
+        LocalCluster::start_nodes(launcher, ClusterOptions::new(directory.path(), 1)).await?;
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
+    let certificate_path = write_file("cert.pem", &identity.cert.pem())?;
+    let key_path = write_file("key.pem", &identity.signing_key.serialize_pem())?;
+    write_file(
+        "node.toml",
+        &format!("api_key = '{SECRET}'\ntls_cert = {certificate_path:?}\ntls_key = {key_path:?}\n"),
+    )?;
+    let node = &mut cluster.get_nodes_mut()[0];
+    node.kill_process();
+    node.start_process()?;
+
+    let url = format!("https://{}", node.get_config().http_address);
+    let run_status = |api_key: &str, ca_path: &Path| {
+        Command::new(BINARY_PATH)
+            .args(["status", "--url", &url, "--api-key", api_key, "--ca-cert"])
+            .arg(ca_path)
+            .output()
+    };
+    wait_until("a status over TLS", TIMEOUT, POLL_INTERVAL, async || {
+        Ok(run_status(SECRET, &certificate_path)?.status.success())
+    })
+    .await?;
+    for (api_key, ca_path, expected) in [
+        (format!("{SECRET}\r"), &certificate_path, "line ending"),
+        (
+            format!("\u{feff}{SECRET}"),
+            &certificate_path,
+            "byte order mark",
+        ),
+        (
+            SECRET.to_owned(),
+            &key_path,
+            "cannot load the CA certificate",
+        ),
+    ] {
+        let message = String::from_utf8(run_status(&api_key, ca_path)?.stderr)?;
+        assert!(message.contains(expected), "{message}");
+        assert!(!message.contains(SECRET), "{message}");
     }
     Ok(())
 }

@@ -10,8 +10,12 @@ use axum::{
 use futures::TryStreamExt;
 use liveshard_model::{Error, Result, Service};
 use serde::de::DeserializeOwned;
+use serde_path_to_error::Segment;
 
-use crate::{admin::json_form::JsonForm, errors::build_parse_error, requests::run_conversion};
+use crate::{
+    BYTE_ORDER_MARK, admin::json_form::JsonForm, errors::build_parse_error,
+    requests::run_conversion,
+};
 
 /// Applies after decompression.
 const MAX_BODY_BYTES: usize = 32 << 20;
@@ -25,9 +29,6 @@ const MAX_INLINE_BODY_BYTES: usize = 128 << 10;
 
 /// The limit of `serde_json`.
 const MAX_JSON_DEPTH: usize = 127;
-
-/// Windows tools write it at the start of UTF-8 files.
-const BYTE_ORDER_MARK: char = '\u{feff}';
 
 pub struct Call {
     pub service: Arc<dyn Service>,
@@ -132,8 +133,9 @@ fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
         // Path tracking costs time per vector component, so only a failed parse uses it.
         let tracked =
             serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_str(text));
+        let is_known = |segment: &Segment| !matches!(segment, Segment::Unknown);
         let description = match tracked {
-            Err(tracked) if tracked.path().iter().len() > 0 => {
+            Err(tracked) if tracked.path().iter().any(is_known) => {
                 format!("invalid JSON body at `{}`: {error}", tracked.path())
             }
             _ => format!("invalid JSON body: {error}"),

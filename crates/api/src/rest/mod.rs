@@ -61,7 +61,8 @@ pub async fn serve_rest(
     let router = Protocol::Rest
         .guard_routes(router, server.clone())
         .layer(compression)
-        .layer(RequestDecompressionLayer::new());
+        // The guard refuses the other encodings, with a message.
+        .layer(RequestDecompressionLayer::new().pass_through_unaccepted(true));
     serve_connections(listener, Protocol::Rest, router, server, shutdown).await;
     Ok(())
 }

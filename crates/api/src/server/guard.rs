@@ -6,7 +6,10 @@ use axum::{
     Router,
     body::Body,
     extract::{MatchedPath, Request},
-    http::{StatusCode, Version},
+    http::{
+        HeaderValue, StatusCode, Version,
+        header::{ACCEPT_ENCODING, CONTENT_ENCODING},
+    },
     middleware::{self, Next},
     response::Response,
 };
@@ -51,6 +54,8 @@ pub(super) enum Refusal {
     PublicBodyBytes(usize),
     #[error("the request body did not arrive within {0:?} (--body-timeout)")]
     BodyTimeout(Duration),
+    #[error("unsupported Content-Encoding of the request body; expected gzip or identity")]
+    ContentEncoding,
 }
 
 #[derive(Clone, Copy, strum::EnumCount, strum::VariantNames)]
@@ -93,6 +98,11 @@ impl Protocol {
     fn admit_request(self, server: &Server, request: &Request) -> Result<BodyKind, Refusal> {
         let (access, is_streamed) = match self {
             Self::Rest => {
+                // Decompression has removed the header of a gzip body.
+                let encoding = request.headers().get(CONTENT_ENCODING);
+                if encoding.is_some_and(|encoding| encoding != "identity") {
+                    return Err(Refusal::ContentEncoding);
+                }
                 let route = request.extensions().get().map_or("", MatchedPath::as_str);
                 (
                     get_rest_access(request.method(), route),
@@ -138,11 +148,19 @@ impl Protocol {
                 (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted)
             }
             Refusal::PublicBodyBytes(_) => (StatusCode::BAD_REQUEST, Code::InvalidArgument),
+            Refusal::ContentEncoding => (StatusCode::UNSUPPORTED_MEDIA_TYPE, Code::Unimplemented),
             // `DeadlineExceeded` would mean that the outcome of a write is unknown.
             Refusal::BodyTimeout(_) => (StatusCode::REQUEST_TIMEOUT, Code::Aborted),
         };
         match self {
-            Self::Rest => rest::build_error_response(status, refusal.to_string(), 0.0),
+            Self::Rest => {
+                let mut response = rest::build_error_response(status, refusal.to_string(), 0.0);
+                if matches!(refusal, Refusal::ContentEncoding) {
+                    let encodings = HeaderValue::from_static("gzip");
+                    response.headers_mut().insert(ACCEPT_ENCODING, encodings);
+                }
+                response
+            }
             Self::Grpc => {
                 let is_overloaded = code == Code::ResourceExhausted;
                 grpc::build_status(code, refusal.to_string(), is_overloaded).into_http()

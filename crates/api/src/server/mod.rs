@@ -12,7 +12,10 @@ use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use tokio::sync::Semaphore;
 
-pub use self::{access::ApiKeys, tls::TlsIdentity};
+pub use self::{
+    access::ApiKeys,
+    tls::{TlsIdentity, read_pem_file},
+};
 pub(crate) use self::{
     body::MAX_PUBLIC_BODY_BYTES, connections::serve_connections, guard::Protocol,
 };

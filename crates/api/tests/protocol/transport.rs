@@ -40,6 +40,34 @@ async fn rest_body_limit_applies_after_decompression() {
 }
 
 #[tokio::test]
+async fn unsupported_content_encoding_is_named() {
+    let harness = Harness::new().await;
+    let send_count = async |encoding| {
+        let request = harness.build_request("POST C/points/count").body("{}");
+        let request = request.header("content-encoding", encoding);
+        request.send().await.unwrap()
+    };
+    assert_eq!(send_count("identity").await.status(), 200);
+    for encoding in ["br", "utf-8"] {
+        let response = send_count(encoding).await;
+        assert_eq!(response.status(), 415);
+        assert_eq!(response.headers()["accept-encoding"], "gzip");
+        let body: serde_json::Value = response.json().await.unwrap();
+        let message = body["status"]["error"].as_str().unwrap();
+        assert!(message.contains("Content-Encoding"), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn syntax_error_between_top_level_keys_has_no_path() {
+    let harness = Harness::new().await;
+    let request = harness.build_request("POST C/points/count");
+    let response = request.body(r#"{"exact": true,}"#).send().await.unwrap();
+    let text = response.text().await.unwrap();
+    assert!(text.contains("JSON body: trailing comma"), "{text}");
+}
+
+#[tokio::test]
 async fn only_large_rest_responses_are_compressed() {
     let harness = Harness::new().await;
     for (query_count, is_compressed) in [(10, false), (1000, true)] {
