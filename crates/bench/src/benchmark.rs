@@ -15,12 +15,13 @@ use crate::checker::{Recall, Violations, check_searches};
 use crate::client::Client;
 use crate::deployment::{Deployment, assign_cpus};
 use crate::ingest::{IngestReport, ingest_catalog, verify_catalog};
-use crate::load::{Load, Record, TrafficMix, Workload};
+use crate::load::Load;
 use crate::options::{CollectionOptions, CommonOptions};
 use crate::queries::QuerySet;
 use crate::requests::SearchEffort;
 use crate::statistics::WindowSummary;
 use crate::tuning::{TUNING_QUERY_COUNT, tune_effort};
+use crate::workload::{Record, TrafficMix, Workload};
 
 /// The result of a scenario: a summary as text, and all figures as JSON.
 pub trait Report: fmt::Display + Serialize {

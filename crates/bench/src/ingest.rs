@@ -15,9 +15,9 @@ use serde_json::{Map, json};
 use crate::catalog::INDEXED_FIELDS;
 use crate::checker::{Violations, check_retrieval};
 use crate::deployment::{Deployment, POLL_INTERVAL};
-use crate::load::Workload;
 use crate::options::{CommonOptions, System};
 use crate::qdrant;
+use crate::workload::Workload;
 
 const BATCH_BYTES: usize = 2 << 20;
 const CONCURRENT_BATCH_COUNT: usize = 12;

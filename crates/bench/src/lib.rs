@@ -22,6 +22,7 @@ mod requests;
 mod statistics;
 mod steady;
 mod tuning;
+mod workload;
 
 pub use benchmark::{Report, run_scenario};
 pub use distributed::{DistributedOptions, DistributedReport, measure_distributed_load};

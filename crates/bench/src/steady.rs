@@ -10,12 +10,12 @@ use serde::Serialize;
 use crate::benchmark::{Benchmark, Report, RunReport, WindowReport};
 use crate::catalog::FilterKind;
 use crate::ingest::{upload_points, wait_until_green};
-use crate::load::TrafficMix;
 use crate::operations::{OperationReport, measure_operations};
 use crate::options::CommonOptions;
 use crate::queries::LARGE_LIMIT;
 use crate::requests::SearchEffort;
 use crate::tuning::iterate_effort_levels;
+use crate::workload::TrafficMix;
 
 const HIGH_RECALL: f64 = 0.99;
 /// `--server-cpus` adjusts the rate in steps of this duration, until it is within the tolerance.

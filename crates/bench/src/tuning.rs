@@ -8,9 +8,9 @@ use itertools::Itertools;
 
 use crate::catalog::FilterKind;
 use crate::checker::{SearchAnswer, Violations, check_searches};
-use crate::load::Workload;
 use crate::queries::{QueryKey, QuerySet};
 use crate::requests::{SearchEffort, parse_hits};
+use crate::workload::Workload;
 
 pub const TUNING_QUERY_COUNT: usize = 600;
 const CONCURRENT_SEARCH_COUNT: usize = 16;

@@ -1,14 +1,17 @@
 //! Each test corrupts a correct answer and expects the checker to name the defect.
 
-use std::time::Duration;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
+use qdrant_client::qdrant::vector_output::Vector;
 use qdrant_client::qdrant::vectors_output::VectorsOptions;
-use qdrant_client::qdrant::{DenseVector, VectorOutput, VectorsOutput};
+use qdrant_client::qdrant::{DenseVector, RetrievedPoint, VectorOutput, VectorsOutput};
 
-use super::ViolationKind::*;
+use super::violations::ViolationKind::{self, *};
 use super::*;
-use crate::catalog::QueryPurpose;
-use crate::ledger::WriteKind;
+use crate::catalog::{Catalog, FilterKind, Product, QueryPurpose};
+use crate::ledger::{Ledger, WriteKind};
+use crate::queries::{QueryKey, QuerySet};
 
 const KEY: QueryKey = QueryKey {
     limit: 10,

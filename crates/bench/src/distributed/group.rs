@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::deployment::POLL_INTERVAL;
-use crate::load::Partition;
+use crate::workload::Partition;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
 const CLOCK_SAMPLE_COUNT: usize = 32;

@@ -25,11 +25,12 @@ use crate::client::Client;
 use crate::deployment::Deployment;
 use crate::ingest::{create_collection, upload_points, verify_catalog, wait_until_green};
 use crate::ledger::Ledger;
-use crate::load::{Load, Partition, TrafficMix, Workload};
+use crate::load::Load;
 use crate::options::CommonOptions;
 use crate::queries::{Neighbor, QuerySet};
 use crate::requests::SearchEffort;
 use crate::statistics::{Sample, WindowSummary, to_milliseconds};
+use crate::workload::{Partition, TrafficMix, Workload};
 
 #[derive(Clone, clap::Args, Serialize)]
 pub struct DistributedOptions {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 
 use crate::benchmark::Benchmark;
-use crate::load::TrafficMix;
+use crate::workload::TrafficMix;
 
 const MAX_SEARCH_P99_MS: f64 = 50.0;
 const TRIAL_DURATION: Duration = Duration::from_secs(2);

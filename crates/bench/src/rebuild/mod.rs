@@ -28,9 +28,9 @@ use self::report::{DiskReport, PhaseReports, TargetReport};
 use self::write_probe::WriteProbe;
 use crate::benchmark::Benchmark;
 use crate::catalog::FilterKind;
-use crate::load::{Record, TrafficMix};
 use crate::options::System;
 use crate::statistics::TrafficSummary;
+use crate::workload::{Record, TrafficMix};
 
 pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> {
     options.validate_options()?;

@@ -13,8 +13,8 @@ use serde::Serialize;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
-use crate::load::Workload;
 use crate::statistics::{LatencySummary, Operation, Sample, TrafficSummary};
+use crate::workload::Workload;
 
 /// The probability that no id belongs to a given shard is under 0.01%.
 const IDS_PER_SHARD: u64 = 10;
