@@ -8,7 +8,7 @@ buffered writes and an fsync every 64 MiB, commit p99 was 434 ms on a 150 MiB/s 
 
 ## Choice
 
-One thread issues all bulk requests, one at a time (`crates/runtime/src/host/bulk_scheduler.rs`).
+One thread issues all bulk requests, one at a time (`crates/runtime/src/host/bulk_scheduler`).
 It has normal priority and does its own timing: tokio timers have 1 ms granularity, and a
 low-priority task would measure CPU contention as disk latency. `host/pacer/` decides:
 

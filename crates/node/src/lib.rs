@@ -13,6 +13,7 @@ mod retry;
 mod service;
 mod snapshot;
 mod space_monitor;
+mod startup;
 mod status;
 mod target;
 mod transfer_pacing;
@@ -20,4 +21,5 @@ mod write;
 
 pub use liveshard_backup::{BackupOptions, BackupStore};
 pub use liveshard_cluster::{ClusterOptions, Exit};
-pub use node::{Node, NodeOptions};
+pub use node::Node;
+pub use startup::NodeOptions;

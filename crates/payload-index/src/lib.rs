@@ -7,6 +7,7 @@
 //! A filter is compiled once per request (`CompiledFilter`) and bound to each shard
 //! (`BoundFilter`). See `journal/filter-planner.md`.
 
+mod bound_expression;
 mod bound_filter;
 mod compiled_filter;
 mod expression;

@@ -1,4 +1,4 @@
-//! Helpers for loops that the compiler vectorizes.
+//! Functions for loops that the compiler vectorizes.
 
 /// Compiles `function` for AVX2 and the bit manipulation instructions too, and calls that version
 /// if the CPU has them. It affects only inlined code, so `function` needs `#[inline(always)]`.

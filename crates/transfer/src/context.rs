@@ -7,10 +7,11 @@ use std::{
 
 use arc_swap::ArcSwap;
 use liveshard_cluster::Cluster;
-use liveshard_model::{ReplicaId, ShardKey};
+use liveshard_model::{NodeId, ReplicaId, ShardKey};
 use liveshard_replica::{ShardReplica, ShardTable};
 use liveshard_replication::Replication;
 use liveshard_runtime::Runtime;
+use liveshard_shard_map::ShardMap;
 use liveshard_storage::StorageContext;
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
@@ -39,5 +40,13 @@ pub(crate) struct Context {
 impl Context {
     pub fn find_replica(&self, shard_key: ShardKey) -> Option<Arc<ShardReplica>> {
         self.table.load().get(&shard_key).cloned()
+    }
+
+    /// Returns the other nodes with authoritative replicas, the preferred leader first.
+    pub fn list_peer_ids(&self, map: &ShardMap, shard_key: ShardKey) -> Vec<NodeId> {
+        let shard = map.get_shard(shard_key);
+        let mut node_ids = shard.map(|shard| shard.list_node_ids()).unwrap_or_default();
+        node_ids.retain(|&node_id| node_id != self.cluster.get_node_id());
+        node_ids
     }
 }

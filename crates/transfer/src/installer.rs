@@ -207,9 +207,7 @@ impl Installer {
     /// The preferred leader, which has the most foreground work, is otherwise last.
     fn list_sources(&self) -> Vec<NodeId> {
         let map = self.context.cluster.load_map();
-        let shard = map.get_shard(self.target.shard_key);
-        let mut node_ids = shard.map(|shard| shard.list_node_ids()).unwrap_or_default();
-        node_ids.retain(|&node_id| node_id != self.context.cluster.get_node_id());
+        let mut node_ids = self.context.list_peer_ids(&map, self.target.shard_key);
         node_ids.reverse();
         let preferred_id =
             find_running_transfer(&map, self.target).and_then(|transfer| transfer.source_node_id);

@@ -55,13 +55,7 @@ pub(crate) async fn repair_files(
 }
 
 async fn repair_file(context: &Context, target: Target, file: &StoredFile) -> Result<()> {
-    let shard = context
-        .cluster
-        .load_map()
-        .get_shard(target.shard_key)
-        .cloned();
-    let mut node_ids = shard.map(|shard| shard.list_node_ids()).unwrap_or_default();
-    node_ids.retain(|&node_id| node_id != context.cluster.get_node_id());
+    let node_ids = context.list_peer_ids(&context.cluster.load_map(), target.shard_key);
     let source = PeerSource::from_replicas(context, target, &node_ids);
 
     // The apply loop may be waiting, so the reads have the highest bulk priority.

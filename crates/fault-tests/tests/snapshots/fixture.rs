@@ -1,4 +1,4 @@
-//! A cluster with a loaded collection, and one helper per request.
+//! A cluster with a loaded collection, and one method per request.
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,0 +1,145 @@
+//! Starts the components of a node, in the order of their dependencies.
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::Duration;
+
+use liveshard_backup::{BackupOptions, Repository};
+use liveshard_cluster::{Cluster, ClusterOptions, join_cluster};
+use liveshard_model::{Error, Result};
+use liveshard_replication::{Replication, ReplicationOptions};
+use liveshard_runtime::Runtime;
+use liveshard_storage::{StorageContext, StorageOptions};
+use liveshard_transfer::Reconciler;
+use liveshard_transport::Transport;
+use liveshard_wal::{Wal, WalError, WalOptions};
+use parking_lot::Mutex;
+
+use crate::{
+    codebook,
+    context::Context,
+    operator, read, snapshot,
+    space_monitor::SpaceMonitor,
+    status,
+    transfer_pacing::{ReadLatencies, pace_transfers},
+    write,
+};
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    pub peer_listen_address: String,
+    pub cluster: ClusterOptions,
+    pub replication: ReplicationOptions,
+    pub storage: StorageOptions,
+    pub wal: WalOptions,
+    /// The period in which each file is verified once. Zero disables the scrub.
+    pub scrub_interval: Duration,
+    /// Whether a node with a corrupt WAL joins as a new incarnation instead of failing to start.
+    pub rejoins_if_wal_is_corrupt: bool,
+    pub backup: BackupOptions,
+    /// The limit on transfer disk traffic in bytes per second, unless an operator sets a throttle.
+    pub max_transfer_rate: Option<NonZeroU64>,
+}
+
+impl NodeOptions {
+    pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_hours(7 * 24);
+
+    pub fn new(peer_listen_address: String, cluster: ClusterOptions) -> Self {
+        Self {
+            peer_listen_address,
+            replication: ReplicationOptions {
+                rebuild_delay: cluster.policy.rebuild_delay,
+                ..ReplicationOptions::default()
+            },
+            cluster,
+            storage: StorageOptions::default(),
+            wal: WalOptions::default(),
+            scrub_interval: Self::DEFAULT_SCRUB_INTERVAL,
+            rejoins_if_wal_is_corrupt: false,
+            backup: BackupOptions::default(),
+            max_transfer_rate: None,
+        }
+    }
+}
+
+/// Returns `None` if the node must restart as a new incarnation.
+pub(crate) async fn start_components(
+    runtime: Runtime,
+    options: NodeOptions,
+) -> Result<Option<Arc<Context>>> {
+    let address = &options.peer_listen_address;
+    let transport = Transport::start(runtime.clone(), address)
+        .await
+        .map_err(|error| {
+            Error::Internal(format!(
+                "cannot listen on the peer address {address}: {error}"
+            ))
+        })?;
+    let space_monitor = SpaceMonitor::prepare_startup(&runtime, &options.wal).await?;
+    let membership = join_cluster(&options.cluster, &runtime, &transport).await?;
+    let wal = match Wal::open(&runtime, options.wal).await {
+        Err(WalError::Corrupt(cause)) => {
+            membership
+                .abandon_corrupt_wal(&cause, options.rejoins_if_wal_is_corrupt)
+                .await?;
+            return Ok(None);
+        }
+        result => result.map_err(|error| Error::Internal(error.to_string()))?,
+    };
+    let storage = StorageContext::open(runtime.clone(), options.storage).await?;
+    let replication = Replication::start(
+        runtime.clone(),
+        transport.clone(),
+        wal.clone(),
+        options.replication,
+    )
+    .await?;
+    let cluster = Cluster::start(membership, replication.clone());
+    let repository = Repository::start(
+        runtime.clone(),
+        transport.clone(),
+        cluster.clone(),
+        options.backup,
+    );
+    let reconciler = Reconciler::start(
+        runtime.clone(),
+        transport.clone(),
+        replication.clone(),
+        cluster.clone(),
+        storage.clone(),
+        Arc::new(repository.clone()),
+    );
+    if !options.scrub_interval.is_zero() {
+        reconciler.start_scrub(options.scrub_interval);
+    }
+    let context = Arc::new(Context {
+        read_router: read::ReadRouter::new(transport.clone()),
+        read_queue: read::ReadQueue::new(&runtime),
+        search_coalescer: read::SearchCoalescer::default(),
+        search_load: read::SearchLoad::default(),
+        leader_hints: write::LeaderHints::default(),
+        read_latencies: ReadLatencies::default(),
+        runtime,
+        transport,
+        replication,
+        cluster,
+        storage,
+        reconciler,
+        repository,
+        leased_snapshot_names: Mutex::default(),
+    });
+    read::register_handlers(&context);
+    write::register_handlers(&context);
+    status::register_handlers(&context);
+    codebook::start_tasks(&context);
+    context
+        .runtime
+        .spawn_task(space_monitor.monitor_space(context.clone(), wal))
+        .detach();
+    snapshot::start_tasks(&context);
+    let settings = operator::apply_settings(context.clone(), options.max_transfer_rate);
+    context.runtime.spawn_task(settings).detach();
+    let pacing = pace_transfers(context.clone());
+    context.runtime.spawn_task(pacing).detach();
+    Ok(Some(context))
+}
