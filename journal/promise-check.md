@@ -173,3 +173,14 @@ of the peers. Random draws found only findings 7, 8, 11 and 12, and the historie
 | 715c617: the linearizability search tries the log order first | As strict: the hint only restricts the orders, and a failure falls back to the full search. |
 | c682f16, 84f443f, 40870e3, d823cff | Moved helpers, a new field and new tests. No assertion or limit changed. |
 | 4cebee5: F13's full source has a capacity of 1,024 bytes, not 1, and a deadline of 10 s | Stricter in time, but a different fault. With 1 byte the reserve is 0, so writes fail without the node considering its disk full. That case still completes, in more than 10 s, and is no longer tested. |
+| 3cb374e: the replication simulation confirms every sole voter; cc17c4b: random map histories remove a sole owner before its replacement joins | As strict. The first keeps that layer's former behavior, and the second reaches the same states through the operator's step. |
+
+### After the fixes
+
+3cb374e and cc17c4b fixed findings 7 to 11, and the docs now state finding 12. A repetition confirmed that. New
+scenarios, written from a reading of the fixes, found three more defects.
+
+13. **An old disk waived a voter whose replica had moved away**, and elected a leader with a lagging replica while
+    the new voter was down. With three replicas, 4 of 6 runs lost acknowledged writes.
+14. **Finding 10 remained if all nodes of a shard started on empty directories.**
+15. **The founder of two nodes elected itself with an old log after it had received a newer map.**
