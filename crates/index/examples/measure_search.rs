@@ -11,22 +11,19 @@
 mod dataset;
 #[path = "../tests/index/sharded_index.rs"]
 mod sharded_index;
+mod support;
 
-use std::ops::Range;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use clap::Parser;
 use dataset::{Dataset, Distribution, generate_vectors};
-use liveshard_index::{CandidateRequest, Codebook, JobRunner, train_codebook};
+use liveshard_index::{CandidateRequest, Codebook, compute_score, train_codebook};
 use liveshard_model::{Distance, SearchEffort};
 use serde::Deserialize;
 use serde::de::value::{Error, StrDeserializer};
 use sharded_index::{ShardedIndex, find_candidates_on_nodes};
-
-/// Uses huge pages like the server's allocator. They matter for the scan.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+use support::{TokioRunner, export_vectors, get_thread_time, map_in_parallel};
 
 #[derive(Parser)]
 struct Options {
@@ -49,6 +46,12 @@ struct Options {
     /// Trains on only this many vectors, as in a collection that has grown since.
     #[arg(long)]
     trained_count: Option<usize>,
+    /// Orders the vectors by category, so that `--trained-count` omits whole categories.
+    #[arg(long)]
+    sort_by_category: bool,
+    /// Generates the queries and this many of the last vectors in another subspace.
+    #[arg(long, conflicts_with = "query_distribution")]
+    drifted_count: Option<usize>,
     #[arg(long, default_value_t = 1000)]
     query_count: usize,
     #[arg(long, default_value = "1,64", value_delimiter = ',')]
@@ -72,22 +75,19 @@ struct Options {
     /// Filters match the neighbors of one vector instead of random vectors.
     #[arg(long)]
     category: bool,
-}
-
-struct TokioRunner;
-
-impl JobRunner for TokioRunner {
-    async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        tokio::task::spawn_blocking(job)
-            .await
-            .expect("a training job panicked")
-    }
+    /// Instead of measuring, writes the vectors and then the queries to stdout as raw `f32` values.
+    #[arg(long)]
+    export: bool,
 }
 
 #[tokio::main]
 async fn main() -> std::io::Result<()> {
     let options = Options::parse();
     let dataset = load_dataset(&options)?;
+    if options.export {
+        export_vectors(&dataset.vectors)?;
+        return export_vectors(&dataset.queries);
+    }
     let sample = dataset.draw_sample(options.trained_count.unwrap_or(dataset.vectors.len()));
     let start = Instant::now();
     let codebook = train_codebook(sample, &TokioRunner).await;
@@ -171,16 +171,28 @@ fn load_dataset(options: &Options) -> std::io::Result<Dataset> {
             1,
         ),
     };
-    if let Some(distribution) = options.query_distribution {
-        vectors.truncate(vectors.len() - options.query_count);
-        vectors.extend(generate_vectors(
-            distribution,
-            options.query_count,
-            options.dimension,
-            2,
-        ));
+    if options.query_distribution.is_some() || options.drifted_count.is_some() {
+        let distribution = options.query_distribution.unwrap_or(options.distribution);
+        let count = options.query_count + options.drifted_count.unwrap_or(0);
+        vectors.truncate(vectors.len() - count);
+        vectors.extend(generate_vectors(distribution, count, options.dimension, 2));
     }
-    Ok(Dataset::new(options.distance, vectors, options.query_count))
+    let mut dataset = Dataset::new(options.distance, vectors, options.query_count);
+    if options.sort_by_category {
+        sort_by_category(&mut dataset.vectors);
+    }
+    Ok(dataset)
+}
+
+/// The category of a vector is the nearest of `CATEGORY_COUNT` evenly spaced vectors.
+fn sort_by_category(vectors: &mut [Vec<f32>]) {
+    const CATEGORY_COUNT: usize = 16;
+    let step = vectors.len().div_ceil(CATEGORY_COUNT);
+    let centers: Vec<_> = vectors.iter().step_by(step).cloned().collect();
+    vectors.sort_by_cached_key(|vector| {
+        (0..centers.len())
+            .min_by_key(|&index| compute_score(Distance::Euclid, vector, &centers[index]).to_bits())
+    });
 }
 
 fn measure_searches(
@@ -229,31 +241,4 @@ fn measure_searches(
             }
         }
     }
-}
-
-fn map_in_parallel<T: Send>(
-    count: usize,
-    map_range: impl Fn(Range<usize>) -> Vec<T> + Sync,
-) -> Vec<T> {
-    const THREAD_COUNT: usize = 16;
-    let map_range = &map_range;
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..THREAD_COUNT)
-            .map(|part| {
-                scope.spawn(move || {
-                    map_range(part * count / THREAD_COUNT..(part + 1) * count / THREAD_COUNT)
-                })
-            })
-            .collect();
-        threads
-            .into_iter()
-            .flat_map(|thread| thread.join().expect("a thread panicked"))
-            .collect()
-    })
-}
-
-/// The CPU time of this thread, which other processes disturb less than the wall clock.
-fn get_thread_time() -> Duration {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

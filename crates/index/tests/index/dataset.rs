@@ -12,6 +12,8 @@ use rand_distr::StandardNormal;
 pub enum Distribution {
     /// Anisotropic clusters of uneven size, which resemble text embeddings.
     Clustered,
+    /// Clustered, but in all dimensions instead of a subspace, so that a projection loses signal.
+    FullRank,
     /// Clustered, with log-normal lengths.
     Unnormalized,
     /// Clustered, far from the origin.
@@ -131,11 +133,15 @@ pub fn generate_vectors(
             .map(|_| (0..dimension).map(|_| random.random()).collect())
             .collect();
     }
-    let mut vectors = generate_clusters(count, dimension, random);
+    let is_full_rank = distribution == Distribution::FullRank;
+    let generator = ClusterGenerator::new(count, dimension, is_full_rank, random);
+    let mut vectors: Vec<_> = (0..count)
+        .map(|_| generator.generate_vector(random))
+        .collect();
     let originals = vectors[..count.div_ceil(50)].to_vec();
     for vector in &mut vectors {
         match distribution {
-            Distribution::Clustered | Distribution::Uniform => {}
+            Distribution::Clustered | Distribution::FullRank | Distribution::Uniform => {}
             Distribution::Unnormalized => {
                 let length = 20.0 * (0.7 * random.sample::<f32, _>(StandardNormal)).exp();
                 vector.iter_mut().for_each(|value| *value *= length);
@@ -159,61 +165,87 @@ fn choose_skewed_index(count: usize, random: &mut ChaCha8Rng) -> usize {
     (count as f64 * random.random::<f64>().powi(3)) as usize
 }
 
-fn generate_clusters(count: usize, dimension: usize, random: &mut ChaCha8Rng) -> Vec<Vec<f32>> {
-    const AXIS_COUNT: usize = 96;
-    let generate_gaussian = |len, random: &mut ChaCha8Rng| -> Vec<f32> {
-        random.sample_iter(StandardNormal).take(len).collect()
-    };
-    let compute_decay = |exponent: f32| -> Vec<f32> {
-        (0..AXIS_COUNT)
-            .map(|axis| (axis as f32 + 4.0).powf(-exponent))
-            .collect()
-    };
-    let to_unit = |mut vector: Vec<f32>| {
-        normalize_vector(&mut vector);
-        vector
-    };
-    let spectrum = compute_decay(0.45);
-    let apply_spectrum = |values: Vec<f32>| {
-        to_unit(
-            values
-                .iter()
-                .zip(&spectrum)
-                .map(|(value, weight)| value * weight)
-                .collect(),
-        )
-    };
+fn generate_gaussian(len: usize, random: &mut ChaCha8Rng) -> Vec<f32> {
+    random.sample_iter(StandardNormal).take(len).collect()
+}
 
-    // Random directions are almost orthogonal.
-    let axes: Vec<_> = (0..AXIS_COUNT)
-        .map(|_| to_unit(generate_gaussian(dimension, random)))
-        .collect();
-    let clusters: Vec<_> = (0..4 * count.isqrt())
-        .map(|_| {
-            let mut scales = compute_decay(random.random_range(0.8..1.2));
-            scales.shuffle(random);
-            (
-                apply_spectrum(generate_gaussian(AXIS_COUNT, random)),
-                apply_spectrum(scales),
-            )
-        })
-        .collect();
-    let generate_vector = |_| {
-        let (center, scales) = &clusters[choose_skewed_index(clusters.len(), random)];
-        let mut vector = generate_gaussian(dimension, random);
+fn to_unit_vector(mut vector: Vec<f32>) -> Vec<f32> {
+    normalize_vector(&mut vector);
+    vector
+}
+
+/// A mixture of anisotropic Gaussians, with isotropic noise in all dimensions.
+pub struct ClusterGenerator {
+    dimension: usize,
+    /// The basis of the subspace that contains the clusters. `None` is the standard basis.
+    axes: Option<Vec<Vec<f32>>>,
+    /// The center and the standard deviations of each cluster, on `axes`.
+    clusters: Vec<(Vec<f32>, Vec<f32>)>,
+}
+
+impl ClusterGenerator {
+    const SUBSPACE_DIMENSION: usize = 96;
+
+    pub fn new(
+        vector_count: usize,
+        dimension: usize,
+        is_full_rank: bool,
+        random: &mut ChaCha8Rng,
+    ) -> Self {
+        // Random directions are almost orthogonal.
+        let axes: Option<Vec<_>> = (!is_full_rank).then(|| {
+            (0..Self::SUBSPACE_DIMENSION)
+                .map(|_| to_unit_vector(generate_gaussian(dimension, random)))
+                .collect()
+        });
+        let axis_count = axes.as_ref().map_or(dimension, Vec::len);
+        let compute_decay = |exponent: f32| -> Vec<f32> {
+            (0..axis_count)
+                .map(|axis| (axis as f32 + 4.0).powf(-exponent))
+                .collect()
+        };
+        let spectrum = compute_decay(0.45);
+        let apply_spectrum = |values: Vec<f32>| {
+            let pairs = values.iter().zip(&spectrum);
+            to_unit_vector(pairs.map(|(value, weight)| value * weight).collect())
+        };
+        let clusters = (0..4 * vector_count.isqrt())
+            .map(|_| {
+                let mut scales = compute_decay(random.random_range(0.8..1.2));
+                scales.shuffle(random);
+                (
+                    apply_spectrum(generate_gaussian(axis_count, random)),
+                    apply_spectrum(scales),
+                )
+            })
+            .collect();
+        Self {
+            dimension,
+            axes,
+            clusters,
+        }
+    }
+
+    pub fn generate_vector(&self, random: &mut ChaCha8Rng) -> Vec<f32> {
+        let (center, scales) = &self.clusters[choose_skewed_index(self.clusters.len(), random)];
+        let mut vector = generate_gaussian(self.dimension, random);
         vector
             .iter_mut()
-            .for_each(|value| *value *= 0.4 / (dimension as f32).sqrt());
-        for (axis, offset) in generate_gaussian(AXIS_COUNT, random)
+            .for_each(|value| *value *= 0.4 / (self.dimension as f32).sqrt());
+        for (axis, offset) in generate_gaussian(center.len(), random)
             .into_iter()
             .enumerate()
         {
             let coordinate = 0.7 * center[axis] + scales[axis] * offset;
-            for (value, component) in vector.iter_mut().zip(&axes[axis]) {
-                *value += coordinate * component;
+            match &self.axes {
+                Some(axes) => {
+                    for (value, component) in vector.iter_mut().zip(&axes[axis]) {
+                        *value += coordinate * component;
+                    }
+                }
+                None => vector[axis] += coordinate,
             }
         }
-        to_unit(vector)
-    };
-    (0..count).map(generate_vector).collect()
+        to_unit_vector(vector)
+    }
 }
