@@ -108,6 +108,10 @@ pub struct CentroidTable {
 }
 
 impl CentroidTable {
+    /// Holds the lists that no group centroid represents, such as those of a rare topic. Its score
+    /// says nothing about theirs, so every ranking estimates them.
+    pub const OUTLIER_GROUP: ListId = 0;
+
     /// Each element of `groups` holds the concatenated centroids of one group.
     pub fn from_groups(groups: &[Vec<f32>], origin: &[f32]) -> Self {
         let dimension = origin.len();

@@ -20,7 +20,7 @@ pub struct Projection {
 pub struct TailStatistics {
     /// The standard deviation of the cosine between the tails of a query and of its neighbors.
     pub cosine_deviation: f32,
-    /// A longer tail indicates a kind of vector that was absent from the training sample. The
+    /// A longer tail indicates a kind of vector that was rare in the training sample. The
     /// tails of two such vectors may be parallel.
     pub max_point_length: f32,
     /// The same for queries.

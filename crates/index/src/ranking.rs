@@ -28,10 +28,14 @@ pub struct ListRanker<'a> {
 
 impl<'a> ListRanker<'a> {
     pub fn new(table: &'a CentroidTable, query: &'a Query) -> Self {
+        let mut groups = table.score_groups(query);
+        let outlier_group = groups.swap_remove(CentroidTable::OUTLIER_GROUP.into());
+        let mut pending_groups = table.groups.sort_by_rank(query, &groups);
+        pending_groups.push(outlier_group);
         Self {
             table,
             query,
-            pending_groups: table.groups.sort_by_rank(query, &table.score_groups(query)),
+            pending_groups,
             estimate_keys: Vec::new(),
             estimated_lists: Vec::new(),
             scored_lists: Vec::new(),
@@ -44,7 +48,12 @@ impl<'a> ListRanker<'a> {
         let total_count = self.taken_count + count;
         // The surplus covers the errors of the estimates and of the group order, respectively.
         let scored_target = total_count + total_count / 2 + 12;
-        let estimated_target = 3 * (total_count * self.table.get_list_count()).isqrt();
+        let outlier_count = self
+            .table
+            .get_group_lists(CentroidTable::OUTLIER_GROUP)
+            .len();
+        let estimated_target =
+            outlier_count + 3 * (total_count * self.table.get_list_count()).isqrt();
         let scored_count = self.taken_count + self.scored_lists.len();
         self.estimate_lists(estimated_target.max(scored_target));
         let indexes = take_best_indexes(

@@ -20,6 +20,7 @@ use crate::kernels::compute_dot;
 use crate::length_lists::compute_length_thresholds;
 use crate::projection::Projection;
 use crate::ranking::ListRanker;
+use crate::selection::to_sort_key;
 use crate::space::Space;
 use jobs::map_chunks;
 pub use jobs::{InlineRunner, JobRunner};
@@ -32,6 +33,9 @@ const JOB_VECTOR_COUNT: usize = 1024;
 
 /// `journal/vector-postings.md` has the gain of each iteration.
 const LLOYD_ITERATION_COUNT: usize = 2;
+
+/// One of this many lists is an outlier. See `journal/vector-rare-topics.md`.
+const LISTS_PER_OUTLIER: usize = 8;
 
 /// The state that all training jobs share.
 #[derive(Clone)]
@@ -228,7 +232,8 @@ async fn run_lloyd_iteration(
     .await
 }
 
-/// Assigns each of `centroids` to its nearest group.
+/// Assigns each of `centroids` to its nearest group, except that those with the lowest cosine to
+/// that group form `CentroidTable::OUTLIER_GROUP`.
 fn build_table(centroids: &[f32], group_centroids: &[f32], space: &Space) -> CentroidTable {
     let dimension = space.get_padded_dimension();
     let list_count = centroids.len() / dimension;
@@ -236,10 +241,23 @@ fn build_table(centroids: &[f32], group_centroids: &[f32], space: &Space) -> Cen
         // Every vector needs two lists.
         return CentroidTable::from_groups(&[centroids.repeat(2)], &space.origin);
     }
-    let mut groups = vec![Vec::new(); group_centroids.len() / dimension];
     let assignments = assign_points(centroids, group_centroids, dimension);
-    for (centroid, group) in centroids.chunks_exact(dimension).zip(assignments) {
+    let mut members: Vec<_> = centroids.chunks_exact(dimension).zip(assignments).collect();
+    members.sort_by_cached_key(|&(centroid, group)| {
+        let group_centroid = &group_centroids[group * dimension..][..dimension];
+        let [length, group_length] =
+            [centroid, group_centroid].map(|vector| compute_dot(vector, vector).sqrt());
+        to_sort_key(compute_dot(centroid, group_centroid) / length / group_length)
+    });
+    let outliers = members
+        .drain(..list_count.div_ceil(LISTS_PER_OUTLIER))
+        .flat_map(|(centroid, _)| centroid)
+        .copied()
+        .collect();
+    let mut groups = vec![Vec::new(); group_centroids.len() / dimension];
+    for (centroid, group) in members {
         groups[group].extend_from_slice(centroid);
     }
+    groups.insert(CentroidTable::OUTLIER_GROUP.into(), outliers);
     CentroidTable::from_groups(&groups, &space.origin)
 }

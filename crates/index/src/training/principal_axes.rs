@@ -158,8 +158,8 @@ fn evaluate_axes(set: &TrainingSet, axes: &Array2<f32>) -> Option<Projection> {
     projection.tails = TailStatistics {
         // The minimum is the value for random directions.
         cosine_deviation: cosine_deviation.max(((dimension - axis_count) as f32).sqrt().recip()),
-        max_point_length: find_quantile(0.99, &vectors, |vector| vector.tail_length),
-        max_query_length: find_quantile(0.99, &vectors, |vector| vector.query_tail_length),
+        max_point_length: find_outlier_threshold(&vectors, |vector| vector.tail_length),
+        max_query_length: find_outlier_threshold(&vectors, |vector| vector.query_tail_length),
     };
     let variance_fraction = find_quantile(0.5, &vectors, |vector| {
         vector.tail_length.powi(2) / compute_dot(&vector.centered_vector, &vector.centered_vector)
@@ -200,6 +200,15 @@ fn measure_cosine_deviation(query: &TestVector, vectors: &[TestVector]) -> f32 {
     } else {
         cosines.std(1.0)
     }
+}
+
+/// A high percentile of the lengths, extrapolated from their lower half. The 99th percentile alone
+/// would be set by any minority above 1% that has its own subspace, and so long, correlated tails.
+fn find_outlier_threshold(vectors: &[TestVector], get_length: impl Fn(&TestVector) -> f32) -> f32 {
+    let [low, median, high] =
+        [0.1, 0.5, 0.99].map(|fraction| find_quantile(fraction, vectors, &get_length));
+    // The logarithmic scale allows for unnormalized vectors. `min` ignores the NaN of zero lengths.
+    high.min(median * (median / low))
 }
 
 fn find_quantile(

@@ -180,6 +180,18 @@ fn projected_vectors_reach_default_recall_also_outside_the_trained_axes() {
     }
 }
 
+/// The topic has too few lists for groups of its own, and too little variance for principal axes.
+#[test]
+fn recall_holds_for_queries_in_a_rare_topic() {
+    for dimension in [384, 1536] {
+        let vectors = [(49_000, 1), (1000 + 3 * QUERY_COUNT, 2)]
+            .map(|(count, seed)| generate_vectors(Distribution::Clustered, count, dimension, seed));
+        let dataset = Dataset::new(Distance::Cosine, vectors.concat(), 3 * QUERY_COUNT);
+        let fixture = Fixture::new(dataset, 50_000);
+        fixture.assert_default_recall(&fixture.all_ids, 10);
+    }
+}
+
 #[test]
 fn vectors_without_principal_axes_are_not_projected() {
     let dataset = generate_dataset(Distribution::Uniform, Distance::Euclid, 14_000, 700);
