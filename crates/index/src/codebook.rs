@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use crate::FormatError;
 use crate::centroids::CentroidTable;
 use crate::codes::CodeLayout;
+use crate::kernels::compute_dot;
 use crate::ranking::{ListRanker, ProbePlan};
 use crate::search::Effort;
-use crate::space::Space;
+use crate::space::{Query, Space};
 use crate::training::Distortion;
 
 const MAGIC: [u8; 4] = *b"LSCB";
@@ -65,9 +66,17 @@ impl Codebook {
         }
     }
 
+    pub(crate) fn prepare_query(&self, vector: &[f32]) -> Query {
+        let mut query = self.space.prepare_query(vector);
+        if query.is_dot && self.length_thresholds.is_empty() {
+            query.origin_score = Some(compute_dot(&query.values, &self.space.origin));
+        }
+        query
+    }
+
     /// Ranks the lists once, for a query that is sent to several nodes.
     pub fn plan_probes(&self, query: &[f32]) -> ProbePlan {
-        let query = self.space.prepare_query(query);
+        let query = self.prepare_query(query);
         ProbePlan {
             lists: ListRanker::new(&self.table, &query).take_lists(PLANNED_LIST_COUNT),
         }

@@ -136,6 +136,8 @@ pub struct Query {
     pub is_dot: bool,
     /// Whether all vectors have unit length.
     is_angular: bool,
+    /// The score of the zero vector, if scores are dot products with vectors of similar lengths.
+    pub origin_score: Option<f32>,
     /// Zero without a projection. `values` and `squared_norm` do not include the tail.
     pub tail_length: f32,
     pub tail_weights: TailWeights,
@@ -155,6 +157,7 @@ impl Query {
             level_sum: levels.iter().map(|&level| i32::from(level)).sum(),
             is_dot: false,
             is_angular: false,
+            origin_score: None,
             tail_length: 0.0,
             tail_weights: TailWeights::default(),
             fine_vector: FineVector::new(&values),
@@ -172,9 +175,13 @@ impl Query {
 
     /// Converts the score of a centroid to the value by which centroids are ranked. For unit
     /// vectors that is the cosine minus 1: the distance would favor the short centroids of diffuse
-    /// lists, which hold few neighbors.
+    /// lists, which hold few neighbors. The dot product would neglect those lists, so with an
+    /// `origin_score` the rank is the cosine too.
     #[inline(always)]
     pub fn to_centroid_rank(&self, score: f32, centroid_length: f32) -> f32 {
+        if let Some(origin_score) = self.origin_score {
+            return (score - origin_score) / centroid_length.max(f32::MIN_POSITIVE);
+        }
         if !self.is_angular {
             return score;
         }

@@ -128,7 +128,7 @@ pub fn search_postings(
         SearchEffort::Scaled(percent) => default_effort.scale_by_percent(percent),
         SearchEffort::Default | SearchEffort::Exact => default_effort,
     };
-    let query = codebook.space.prepare_query(request.query);
+    let query = codebook.prepare_query(request.query);
     let sources = sources::Sources::new(shards);
     if request.effort == SearchEffort::Exact || sources.match_count <= request.limit {
         return match filter {

@@ -17,6 +17,12 @@ const MIN_PROBED_LIMIT: usize = 10;
 /// With a higher `Pool::depth_correction`, data without structure could look converged.
 const MAX_DEPTH_CORRECTION: f32 = 3.0;
 
+/// A late fraction this high shows that the query's neighbors are spread over most lists. Its best
+/// rows are then found almost as late as the sample, which limits the depth correction to that of
+/// a top-10 search of all shards. See `journal/vector-rare-topics.md`.
+const DIFFUSE_LATE_FRACTION: f32 = 0.35;
+const MAX_DIFFUSE_DEPTH_CORRECTION: f32 = 1.9;
+
 #[derive(Clone, Copy)]
 pub struct Estimate {
     /// Finite.
@@ -200,8 +206,11 @@ impl Pool {
                 && usize::from(estimate.probe_index) >= late_probe_index
         };
         let late_count = self.estimates.iter().filter(is_late).count() as f32;
-        let tolerated_fraction = self.effort.late_fraction * self.depth_correction;
-        (late_count + 0.5) / (tolerated_fraction * self.sample_count as f32)
+        let late_fraction = (late_count + 0.5) / self.sample_count as f32;
+        if late_fraction >= DIFFUSE_LATE_FRACTION {
+            self.depth_correction = self.depth_correction.min(MAX_DIFFUSE_DEPTH_CORRECTION);
+        }
+        late_fraction / (self.effort.late_fraction * self.depth_correction)
     }
 
     /// Empties the pool and returns the rows that may be among the best `limit`.

@@ -389,15 +389,24 @@ fn cost_limit_abandons_only_an_expensive_search() {
 
 #[test]
 fn merged_results_of_many_nodes_reach_default_recall() {
-    for distribution in [Distribution::Clustered, Distribution::Uniform] {
-        let dataset = generate_dataset(distribution, Distance::Cosine, 90_000, 64);
-        let codebook = train_on_prefix(&dataset, 30_000);
+    let [clustered, uniform] = [Distribution::Clustered, Distribution::Uniform]
+        .map(|distribution| generate_dataset(distribution, Distance::Cosine, 90_000, 64));
+    let unrelated = Dataset {
+        queries: generate_vectors(Distribution::Clustered, QUERY_COUNT, 384, 2),
+        ..generate_dataset(Distribution::Clustered, Distance::Cosine, 200_000, 384)
+    };
+    for (name, dataset, trained_count) in [
+        ("clustered vectors", clustered, 30_000),
+        ("uniform vectors", uniform, 30_000),
+        ("unrelated queries", unrelated, 200_000),
+    ] {
+        let codebook = train_on_prefix(&dataset, trained_count);
         let index = ShardedIndex::new(&encode_vectors(&dataset, &codebook), 16, 1, 0);
         let ids: Vec<_> = (0..dataset.vectors.len()).collect();
         let row_sets = index.to_row_sets(&ids);
         let shards = index.list_postings(&row_sets);
         let thresholds = dataset.find_thresholds(&dataset.queries, &ids, 10);
-        for node_count in [2, 16] {
+        for node_count in [2, 8, 16] {
             let search_query = |query: &Vec<f32>| {
                 let request = create_request(query, 10);
                 index.to_ids(&find_candidates_on_nodes(
@@ -408,7 +417,7 @@ fn merged_results_of_many_nodes_reach_default_recall() {
             let recall = dataset.compute_recall(&results, &thresholds, 10);
             assert!(
                 recall >= 0.95,
-                "recall is {recall} for {distribution:?} on {node_count} nodes"
+                "recall is {recall} for {name} on {node_count} nodes"
             );
         }
     }
