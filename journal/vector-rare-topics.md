@@ -37,6 +37,17 @@ adds 1,500 estimates to the 1,100 of an encoding and the 3,200 of a probe plan.
 With dot products of unit vectors, the first column was still 0.933, because the dot product ranks the
 short centroids of diffuse lists last. Ranking by cosine when all lengths are alike gave 0.959.
 
+With log-normal lengths, the winners of a rare topic are long, but not among the longest of all. The
+table varies how much of the length lists a search scans, relative to its fraction of the other lists.
+
+| Factor | 4% of 50,000 | 2% of 200,000 | 2% of 1,000,000 | µs of ordinary queries at 1,000,000, on 1 and 2 nodes |
+| --- | --- | --- | --- | --- |
+| 2 | 0.933 | 0.904 | 0.912 | 347, 553 |
+| 8 | 0.947 | 0.951 | | |
+| **16** | 0.947 | 0.956 | 0.983 | 541, 584 |
+
+The first column remains a miss: those searches already scan all length lists, which hold 6% of the vectors.
+
 ## Unrelated queries on many nodes
 
 A node with few shards tolerates a higher late fraction, because only its best rows survive the merge,

@@ -11,13 +11,19 @@ use crate::space::Query;
 /// The fraction of all vectors that each length list holds together with the earlier ones.
 const CUMULATIVE_FRACTIONS: [f32; 6] = [0.0005, 0.0015, 0.004, 0.01, 0.025, 0.06];
 
+/// The fraction of all vectors that a search scans by length is at most this multiple of the
+/// fraction of lists that it probes. See `journal/vector-rare-topics.md`.
+const PROBED_FRACTION_FACTOR: f32 = 16.0;
+
 /// The squared length above which a vector belongs to each length list, in descending order.
 /// Empty if the lengths are all alike.
-pub fn compute_length_thresholds(mut squared_lengths: Vec<f32>) -> Vec<f32> {
+pub fn compute_length_thresholds(mut squared_lengths: Vec<f32>, dimension: usize) -> Vec<f32> {
     squared_lengths.sort_unstable_by(|left, right| right.total_cmp(left));
     let get_quantile =
         |fraction: f32| squared_lengths[(fraction * squared_lengths.len() as f32) as usize];
-    if get_quantile(0.01) > 1.002 * get_quantile(0.5) {
+    // The 8-bit sample alone separates these quantiles by about `0.034 / sqrt(dimension)`.
+    let max_ratio = 1.0 + 0.06 / (dimension as f32).sqrt();
+    if get_quantile(0.01) > max_ratio * get_quantile(0.5) {
         CUMULATIVE_FRACTIONS.map(get_quantile).to_vec()
     } else {
         Vec::new()
@@ -38,8 +44,8 @@ impl Codebook {
     /// The length lists that a search of `probe_count` lists includes.
     pub(crate) fn select_length_lists(&self, query: &Query, probe_count: usize) -> Vec<ScoredList> {
         let probed_fraction = probe_count as f32 / self.get_list_count() as f32;
-        let count =
-            CUMULATIVE_FRACTIONS.partition_point(|&fraction| fraction <= 2.0 * probed_fraction);
+        let count = CUMULATIVE_FRACTIONS
+            .partition_point(|&fraction| fraction <= PROBED_FRACTION_FACTOR * probed_fraction);
         let mut lists: Vec<_> = self
             .iterate_length_lists()
             .take(count.max(1))

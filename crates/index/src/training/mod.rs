@@ -88,6 +88,7 @@ impl TrainingSet {
             vectors
                 .map(|vector| compute_dot(&vector, &vector))
                 .collect(),
+            self.space.params.dimension,
         )
     }
 
