@@ -67,7 +67,7 @@ successor that has the whole log.
   from A's return, and cannot end while A reports that it is opening the replica: at 200 GB that takes about
   as long as the default delay.
 
-## Sole voters
+## Forgotten voters
 
 The independent check (`promise-check.md`) lost acknowledged writes in two more ways, both with a disk on which the
 node was a group's only voter. The random simulation starts with its final nodes, and had met neither.
@@ -86,6 +86,16 @@ cluster unprotected after one replacement.
 
 The same check started a node once without its volume. Its join replaced its own former id, so the intact disk with a
 shard's only replica could never return. Such a join is now refused until an operator gives the shard up.
+
+A second round of the check broke each of these fixes once:
+
+- The refusal covered only shards with one replica, so three nodes without their volumes were all replaced. It now
+  covers every shard that would lose its majority. It also used the local map, which blocked one of 6,000 simulated
+  seeds for good; only a current map may refuse.
+- Any replica can have forgotten a voter. B's old disk listed A, which had since handed over to D. B waived the retired
+  A, and elected a leader with a lagging C. Every waiver now needs the voters of the current map.
+- A sole metadata voter received a newer map from its peer, and still led with its older log. It now compares both
+  after each read barrier.
 
 ## Result
 

@@ -1,10 +1,14 @@
 //! The handle through which a node reads and changes the shard map.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use liveshard_model::{Error, MapVersion, NodeId, Result, ShardKey};
 use liveshard_replication::Replication;
-use liveshard_shard_map::{Command, ShardMap};
+use liveshard_shard_map::{Command, ShardMap, apply_command};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -46,9 +50,9 @@ impl Cluster {
         let lost_nodes = Arc::new(LostNodes::new(membership.store.clone()));
         let predicate_nodes = lost_nodes.clone();
         replication.set_lost_node_predicate(move |node_id| predicate_nodes.is_node_lost(node_id));
-        let predicate_membership = membership.clone();
-        replication.set_sole_voter_predicate(move |group| {
-            predicate_membership.is_sole_voter_confirmed(group)
+        let (predicate_membership, predicate_nodes) = (membership.clone(), lost_nodes.clone());
+        replication.set_voter_predicate(move |member, configuration| {
+            predicate_membership.has_all_voters(member, configuration, &predicate_nodes)
         });
         let client = Arc::new(Client::new(membership.clone(), replication));
         let cluster = Self {
@@ -223,6 +227,10 @@ impl Cluster {
             .find_node_by_token(request.join.join_token)
             .is_none()
         {
+            if self.membership.has_read_current_map.load(Ordering::SeqCst) {
+                // The node repeats a refused join, which must not fill the metadata log.
+                apply_command(&self.load_map(), &Command::JoinNode(request.join.clone()))?;
+            }
             for node_id in self.load_map().list_predecessors(&request.join)? {
                 self.lost_nodes.record_removal_request(node_id);
             }

@@ -12,6 +12,7 @@ mod controller;
 mod descriptions;
 mod discovery;
 mod distribution;
+mod forgotten_voters;
 mod identity;
 mod join;
 mod lost_nodes;
@@ -24,7 +25,6 @@ mod options;
 mod outdated_data;
 mod rejoin;
 mod reports;
-mod sole_voter;
 
 pub use cluster::{Cluster, Exit};
 pub use membership::{Membership, join_cluster};

@@ -212,15 +212,23 @@ impl Replication {
         let mut down_nodes = BTreeSet::new();
         for group in groups {
             let awaited_voters = group.0.driver.lock().raft.list_awaited_voters();
+            let has_all_voters = || {
+                let configuration = group
+                    .0
+                    .driver
+                    .lock()
+                    .raft
+                    .get_newest_configuration()
+                    .clone();
+                (self.0.has_all_voters.get())
+                    .is_some_and(|predicate| predicate(group.0.member, &configuration))
+            };
             for voter @ Member { node_id, .. } in awaited_voters {
                 if context.stamps.request_waiver(
                     group.0.member.replica_id,
                     voter,
                     group.0.start_time.elapsed(),
-                    || {
-                        (self.0.is_sole_voter_confirmed.get())
-                            .is_some_and(|predicate| predicate(group))
-                    },
+                    has_all_voters,
                 ) {
                     group.step_driver(|driver| driver.raft.waive_node(node_id));
                 } else if context.transport.get_peer_status(node_id).is_down {

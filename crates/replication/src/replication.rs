@@ -12,7 +12,7 @@ use std::{
 
 use futures::{FutureExt, future::Shared};
 use liveshard_model::{NodeId, ReplicaId};
-use liveshard_raft::{Condition, LogId, Member, Raft, Startup};
+use liveshard_raft::{Condition, Configuration, LogId, Member, Raft, Startup};
 use liveshard_runtime::{Runtime, Task};
 use liveshard_transport::Transport;
 use liveshard_wal::Wal;
@@ -32,7 +32,7 @@ use crate::{
     stamps::Stamps,
 };
 
-type GroupPredicate = Box<dyn Fn(&Group) -> bool + Send + Sync>;
+type VoterPredicate = Box<dyn Fn(Member, &Configuration) -> bool + Send + Sync>;
 
 /// All groups of one node. Clones share them.
 #[derive(Clone)]
@@ -43,7 +43,7 @@ pub(crate) struct Registry {
     pub context: Arc<Context>,
     pub peer_view: Mutex<PeerView>,
     pub is_shutting_down: AtomicBool,
-    pub is_sole_voter_confirmed: OnceLock<GroupPredicate>,
+    pub has_all_voters: OnceLock<VoterPredicate>,
     groups: RwLock<BTreeMap<ReplicaId, RunningGroup>>,
     /// The progress of the old-disk check (G8) for each replica of an earlier process. It survives
     /// the restart of a group that installs a checkpoint.
@@ -91,7 +91,7 @@ impl Replication {
             }),
             peer_view: Mutex::default(),
             is_shutting_down: AtomicBool::new(false),
-            is_sole_voter_confirmed: OnceLock::new(),
+            has_all_voters: OnceLock::new(),
             groups: RwLock::default(),
             last_earlier_replica_id: Mutex::default(),
             request_ids: RequestIdAllocator::default(),
@@ -316,13 +316,13 @@ impl Replication {
         );
     }
 
-    /// A restarted sole voter whose disk may be old stays passive until `is_confirmed` (G8). Call it
-    /// once. `is_confirmed` must not block.
-    pub fn set_sole_voter_predicate(
+    /// A restarted replica whose disk may be old continues without a voter's report only if
+    /// `has_all_voters` holds for it and its newest configuration (G8). Call it once. It must not block.
+    pub fn set_voter_predicate(
         &self,
-        is_confirmed: impl Fn(&Group) -> bool + Send + Sync + 'static,
+        has_all_voters: impl Fn(Member, &Configuration) -> bool + Send + Sync + 'static,
     ) {
-        let result = self.0.is_sole_voter_confirmed.set(Box::new(is_confirmed));
+        let result = self.0.has_all_voters.set(Box::new(has_all_voters));
         assert!(result.is_ok(), "the predicate is set once");
     }
 

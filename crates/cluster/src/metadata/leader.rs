@@ -1,6 +1,12 @@
 //! The requests that the metadata leader serves.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use arc_swap::ArcSwapOption;
 use liveshard_model::{MapVersion, NodeId};
@@ -87,6 +93,7 @@ pub(crate) struct Voter {
     pub membership: Arc<Membership>,
     pub replication: Replication,
     pub group: Group,
+    pub applied_version: Arc<AtomicU64>,
 }
 
 pub(super) type VoterSlot = Arc<ArcSwapOption<Voter>>;
@@ -174,12 +181,27 @@ impl Voter {
     }
 
     pub async fn confirm_version(&self) -> Result<ConfirmedVersion, Refusal> {
+        let received_version = self.membership.store.get_received_version();
         let deadline = Instant::now() + BARRIER_TIMEOUT;
         let outcomes = self
             .replication
             .wait_for_read_barrier(&[&self.group], deadline)
             .await;
         outcomes[0].map_err(Refusal::new)?;
+        let map = self.membership.store.load_received_map();
+        if self.applied_version.load(Ordering::SeqCst) < received_version.0
+            && map
+                .metadata_group
+                .voters
+                .iter()
+                .copied()
+                .map(to_member)
+                .eq([self.group.get_member()])
+        {
+            tracing::error!(%received_version, "the log of the only metadata voter lacks a committed version");
+            self.replication.mark_as_behind();
+            return Err(Refusal::new("its disk is outdated"));
+        }
         Ok(ConfirmedVersion {
             version: self.membership.store.get_received_version(),
             term: self.group.get_status().term,

@@ -184,6 +184,7 @@ impl ReplicaHost {
         let Membership { runtime, store, .. } = &*self.membership;
         store.receive_snapshot(checkpoint.map.clone());
         let state_machine = MapStateMachine::new(runtime.clone(), store.clone(), &checkpoint);
+        let applied_version = state_machine.applied_version.clone();
         let member = to_member(checkpoint.replica);
         let initial_state = match checkpoint.replication_state {
             Some(replication_state) => InitialState::Checkpoint { replication_state },
@@ -199,6 +200,7 @@ impl ReplicaHost {
             membership: self.membership.clone(),
             replication,
             group,
+            applied_version,
         })
     }
 

@@ -1,6 +1,13 @@
 //! Applies the metadata log to the shard map, and stores checkpoints of the result.
 
-use std::{io, path::Path, sync::Arc};
+use std::{
+    io,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -112,6 +119,8 @@ pub(super) struct MapStateMachine {
     replica: Replica,
     /// The state at the applied index. `store` can be ahead of it.
     map: Arc<ShardMap>,
+    /// The version of `map`.
+    pub applied_version: Arc<AtomicU64>,
     uncheckpointed_count: u64,
 }
 
@@ -122,6 +131,7 @@ impl MapStateMachine {
             store,
             replica: checkpoint.replica,
             map: checkpoint.map.clone(),
+            applied_version: Arc::new(checkpoint.map.version.0.into()),
             uncheckpointed_count: 0,
         }
     }
@@ -137,6 +147,8 @@ impl StateMachine for MapStateMachine {
                 base_version: self.map.version,
                 commands: vec![Arc::new(command)],
             });
+            self.applied_version
+                .store(next_map.version.0, Ordering::SeqCst);
             self.map = Arc::new(next_map);
         });
         let outcome = CommandOutcome {

@@ -1,11 +1,11 @@
 //! Recovery from corrupt files, lost majorities, full disks and planned downtime.
 
 mod corruption;
+mod forgotten_voters;
 mod full_disk;
 mod majority_loss;
 mod old_disk;
 mod operations;
-mod sole_voter;
 
 use std::ops::Range;
 

@@ -222,7 +222,7 @@ impl Raft {
     }
 
     /// Returns the configuration of the most up-to-date known log.
-    fn get_newest_configuration(&self) -> &Configuration {
+    pub fn get_newest_configuration(&self) -> &Configuration {
         let reports = self
             .recovery
             .iter()

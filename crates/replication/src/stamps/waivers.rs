@@ -34,14 +34,14 @@ impl Stamps {
         replica_id: ReplicaId,
         voter: Member,
         wait_time: Duration,
-        is_sole_voter_confirmed: impl FnOnce() -> bool,
+        has_all_voters: impl FnOnce() -> bool,
     ) -> bool {
         let node_id = voter.node_id;
         let is_intact = self.is_replica_intact(replica_id);
-        let is_sole_voter = node_id == self.transport.get_node_id();
-        if is_sole_voter
-            && !(is_intact || self.has_matching_mark(replica_id) || is_sole_voter_confirmed())
-        {
+        let is_confirmed = is_intact
+            || self.has_matching_mark(replica_id)
+            || self.has_confirmed_mark(replica_id, node_id, &self.verification.lock());
+        if !is_confirmed && !has_all_voters() {
             return false;
         }
         let peers = self.transport.list_peers();
@@ -51,7 +51,7 @@ impl Stamps {
         silent_peers.retain(|peer| !verification.witnesses.contains_key(peer));
         let is_waived = if self.found_behind.is_cancelled() || self.is_catching_up() {
             false
-        } else if is_sole_voter {
+        } else if node_id == self.transport.get_node_id() {
             // To an isolated node all peers are down, so their silence alone proves nothing.
             2 * silent_peers.len() <= peers.len() + 1 && silent_peers.into_iter().all(is_down)
         } else {

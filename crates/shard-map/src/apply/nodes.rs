@@ -9,8 +9,7 @@ use crate::{
 };
 
 impl ShardMap {
-    /// Returns the nodes that `join` replaces. Fails if its address has a newer owner, or if one of
-    /// them has the only replica of a shard.
+    /// Returns the nodes that `join` replaces. Fails if its address has a newer owner.
     pub fn list_predecessors(&self, join: &JoinNode) -> Result<Vec<NodeId>> {
         let address = &join.location.peer_address;
         let address_owner = (self.nodes.values())
@@ -26,22 +25,28 @@ impl ShardMap {
             )));
         }
         let owner_id = address_owner.map(|owner| owner.id);
-        (owner_id.into_iter().chain(join.predecessor_id))
-            .map(|node_id| self.check_replaceable(node_id).map(|()| node_id))
-            .collect()
+        Ok(owner_id.into_iter().chain(join.predecessor_id).collect())
     }
 
     /// A replaced node can never return, and its disk may merely be unmounted.
     fn check_replaceable(&self, node_id: NodeId) -> Result<()> {
-        if (self.nodes.get(&node_id)).is_some_and(|node| node.state != NodeState::Leaving)
-            && let Some((collection, shard, _)) = (self.iter_node_members(node_id))
-                .find(|(_, shard, replica)| shard.replicas == [*replica])
-        {
-            return Err(Error::InvalidInput(format!(
-                "Cannot replace peer {node_id}: it has the only replica of shard {} of collection \
-                 `{}`. Start it with its current data directory, or remove it with `force` if that is lost",
-                shard.key.shard_id, collection.name
-            )));
+        let is_staying =
+            |id| (self.nodes.get(&id)).is_some_and(|node| node.state != NodeState::Leaving);
+        for (collection, shard, replica) in self.iter_node_members(node_id) {
+            let remaining_count = (shard.replicas.iter())
+                .filter(|other| other.node_id != node_id && is_staying(other.node_id))
+                .count();
+            if is_staying(node_id)
+                && shard.replicas.contains(&replica)
+                && 2 * remaining_count <= shard.replicas.len()
+            {
+                return Err(Error::InvalidInput(format!(
+                    "Cannot replace peer {node_id}: shard {} of collection `{}` has no majority \
+                     without it. Start it with its current data directory. If that is lost, remove \
+                     it with `force` and recover the shard",
+                    shard.key.shard_id, collection.name
+                )));
+            }
         }
         Ok(())
     }
@@ -51,9 +56,11 @@ pub fn join_node(map: &mut ShardMap, join: &JoinNode) -> Result<()> {
     if map.find_node_by_token(join.join_token).is_some() {
         return Ok(());
     }
-    let predecessors: Vec<_> = (map.list_predecessors(join)?.into_iter())
-        .filter_map(|node_id| map.nodes.remove(&node_id))
-        .collect();
+    let mut predecessors = Vec::new();
+    for node_id in map.list_predecessors(join)? {
+        map.check_replaceable(node_id)?;
+        predecessors.extend(map.nodes.remove(&node_id));
+    }
     let node_id = map.insert_node(join.join_token, join.location.clone());
     // Rebuilds give a successor the share that its predecessor still holds.
     let has_share =

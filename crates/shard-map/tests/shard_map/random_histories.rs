@@ -51,13 +51,13 @@ fn apply_event(fixture: &mut Fixture, event: Event, choices: [Index; 3]) -> Resu
     match event {
         Event::Join { host_index } => {
             let location = create_location(host_index, host_index % 3);
-            let map = fixture.map.clone();
-            // A node with the only replica of a shard is replaced only after its forced removal.
-            for shard in map.iter_shards() {
-                if let [node_id] = shard.list_node_ids()[..]
-                    && (map.nodes.get(&node_id))
-                        .is_some_and(|node| node.location.peer_address == location.peer_address)
-                {
+            let join = fixture.create_join(location.clone());
+            // A node that a shard's majority needs is replaced only after its forced removal.
+            if let Err(error) =
+                liveshard_shard_map::apply_command(&fixture.map, &Command::JoinNode(join.clone()))
+            {
+                assert!(error.to_string().contains("has no majority"), "{error}");
+                for node_id in fixture.map.list_predecessors(&join)? {
                     fixture.try_command(Command::RemoveNode {
                         node_id,
                         force: true,

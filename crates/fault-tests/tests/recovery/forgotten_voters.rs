@@ -1,7 +1,7 @@
-//! A node restarts from a disk on which it is a group's only voter (G8).
+//! A node restarts from a disk that lacks some of a group's voters (G8).
 
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
-use liveshard_model::{Payload, Service, UpdateCollection};
+use liveshard_model::{Payload, Service, ShardId, ShardOperation, UpdateCollection};
 use liveshard_simulator::{SimulatedNode, wait_until};
 use tokio::time::sleep;
 
@@ -159,4 +159,82 @@ fn only_replica_survives_a_start_from_the_wrong_disk() {
             workload.finish_and_check().await;
         });
     }
+}
+
+#[test]
+fn majority_survives_starts_from_empty_disks() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 7).await;
+        let workload = load_collection(&cluster, 3).await;
+        let mut images = Vec::new();
+        for host in cluster.list_first_shard_hosts(NAME) {
+            host.machine.cut_power();
+            images.push((host.machine.get_disk().save_image(), host.clone()));
+            host.restart_with_empty_disk();
+        }
+        sleep(RECOVERY_TIMEOUT).await;
+        for (image, host) in images {
+            host.machine.cut_power();
+            host.machine.get_disk().restore_image(&image);
+            host.restart_process();
+        }
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn old_disk_waits_for_the_successor_of_a_retired_voter() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 7).await;
+        let workload = load_collection(&cluster, 3).await;
+        let voters = cluster.list_first_shard_hosts(NAME);
+        let (retired, old, lagging) = (&voters[0], &voters[1], &voters[2]);
+        let mut others = cluster.list_hosts();
+        others.retain(|host| voters.iter().all(|voter| voter.index != host.index));
+        let successor = others.remove(0);
+        lagging.machine.kill_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        let image = old.machine.get_disk().save_image();
+        let operation = ShardOperation::Move {
+            from_node_id: retired.get_node_id(),
+            to_node_id: successor.get_node_id(),
+        };
+        let change = retired.run_request(|node| async move {
+            node.change_shard(NAME, ShardId(0), operation).await
+        });
+        change.await.unwrap();
+        wait_until(RECOVERY_TIMEOUT, || {
+            retired.find_replica(get_shard_key(&cluster)).is_none()
+                && cluster.get_collection(NAME).shards[0].transfer.is_none()
+        })
+        .await;
+        write_key(&workload, old).await;
+
+        // No node has saved a stamp that would expose the rollback.
+        (cluster.list_hosts().iter()).for_each(|host| host.machine.kill_process());
+        old.machine.get_disk().restore_image(&image);
+        voters.iter().chain(&others).for_each(Host::restart_process);
+        assert_remains_unavailable(&workload, [old, lagging]).await;
+        successor.restart_process();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn sole_metadata_voter_does_not_lead_below_the_map_of_its_peer() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 2).await;
+        let (founder, peer) = (cluster.get_host(0), cluster.get_host(1));
+        let image = founder.machine.get_disk().save_image();
+        Workload::create_collection(&cluster, NAME, 1, 1).await;
+        wait_until(GUARANTEE_TIMEOUT, || {
+            peer.load_map().unwrap().resolve_name(NAME).is_some()
+        })
+        .await;
+        founder.machine.cut_power();
+        founder.machine.get_disk().restore_image(&image);
+        founder.restart_process();
+        sleep(RECOVERY_TIMEOUT).await;
+        assert!(!founder.is_ready());
+    });
 }

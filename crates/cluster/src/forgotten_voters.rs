@@ -1,33 +1,42 @@
-//! Confirms that a restarted replica is still its group's only voter (G8). It has no other voter to
-//! ask, and an old disk has forgotten those that were added since. See `journal/old-disks.md`.
+//! Keeps a restarted replica passive while its group may have voters that it does not know (G8). An
+//! old disk has forgotten those that were added since. See `journal/old-disks.md`.
 
 use std::{sync::atomic::Ordering, time::Duration};
 
 use futures::future::join_all;
 use itertools::Itertools;
-use liveshard_replication::Group;
+use liveshard_replication::{Configuration, Member};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Cluster, Membership,
     discovery::{PROBE_INTERVAL, Probe, ProbeResponse, probe_address},
     join::FORMER_MEMBER_TIMEOUT,
+    lost_nodes::LostNodes,
     metadata::to_member,
 };
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Membership {
+    /// Whether `configuration` has every voter that can report to the local replica `member`.
+    ///
     /// A shard relies on the current map. The metadata group, which would have to supply that map,
-    /// relies on `search_for_forgotten_members`.
-    pub(crate) fn is_sole_voter_confirmed(&self, group: &Group) -> bool {
+    /// relies on the maps of peers, and its sole voter on `search_for_forgotten_members`.
+    pub(crate) fn has_all_voters(
+        &self,
+        member: Member,
+        configuration: &Configuration,
+        lost_nodes: &LostNodes,
+    ) -> bool {
         let has_read_current_map = self.has_read_current_map.load(Ordering::SeqCst);
-        if !has_read_current_map && !self.knows_all_members.load(Ordering::SeqCst) {
-            return false;
-        }
-        let (map, member) = (self.load_map(), group.get_member());
+        let (map, is_sole_voter) = (self.load_map(), configuration.list_voters().eq([member]));
         let metadata_member = map.metadata_group.find_member(self.node_id);
-        let voters = if metadata_member.map(to_member) == Some(member) {
+        let voters = if metadata_member.map(to_member) == Some(member)
+            && (!is_sole_voter
+                || has_read_current_map
+                || self.knows_all_members.load(Ordering::SeqCst))
+        {
             &map.metadata_group.voters
         } else if has_read_current_map
             && let Some((_, shard, _)) = (map.iter_node_members(self.node_id))
@@ -37,9 +46,11 @@ impl Membership {
         } else {
             return false;
         };
-        let origin = group.get_status().effective_configuration.origin;
-        voters.iter().copied().map(to_member).eq([member])
-            || origin.is_some_and(|origin| origin.map_version > map.version)
+        (configuration.origin).is_some_and(|origin| origin.map_version > map.version)
+            || voters.iter().all(|&voter| {
+                configuration.has_voter(to_member(voter))
+                    || (!is_sole_voter && lost_nodes.is_node_lost(voter.node_id))
+            })
     }
 }
 
