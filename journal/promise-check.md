@@ -184,3 +184,13 @@ scenarios, written from a reading of the fixes, found three more defects.
     the new voter was down. With three replicas, 4 of 6 runs lost acknowledged writes.
 14. **Finding 10 remained if all nodes of a shard started on empty directories.**
 15. **The founder of two nodes elected itself with an old log after it had received a newer map.**
+
+2ae754b fixed these three; its changes to tests are as strict. The repetition also passed each documented way to
+end the wait after a reboot beside a dead node. Three cases remain, all within documented limits:
+
+- A single node serves whatever disk it starts from.
+- If the founder of two nodes is rolled back, and its peer is killed before it has cached the latest map,
+  `recover metadata` continues from the earlier map. The peer then deletes a replica that had just moved to it,
+  although that has the only copy of acknowledged writes.
+- Backups and restores run at a low CPU priority. With several hundred runnable threads of other programs, some
+  of 22 MB exceeded a client timeout of 20 s; in the fastest run the median was 0.3 s.
