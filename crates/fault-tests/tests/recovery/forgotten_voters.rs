@@ -89,9 +89,12 @@ fn former_sole_voter_does_not_serve_beside_lagging_peers() {
 fn old_founder_waits_for_the_probes_of_forgotten_members() {
     run_seeds(async |simulation| {
         let (workload, founder) = roll_back_founder(&simulation, SimulatedNode::cut_power).await;
-        workload.start_clients(6);
         founder.restart_process();
-        sleep(GUARANTEE_TIMEOUT).await;
+        for _ in 0..200 {
+            // The history records the result.
+            drop(workload.retrieve_keys(&founder, &[0]).await);
+            sleep(GUARANTEE_TIMEOUT / 200).await;
+        }
         workload.finish_and_check().await;
     });
 }
@@ -213,7 +216,9 @@ fn old_disk_waits_for_the_successor_of_a_retired_voter() {
         // No node has saved a stamp that would expose the rollback.
         (cluster.list_hosts().iter()).for_each(|host| host.machine.kill_process());
         old.machine.get_disk().restore_image(&image);
-        voters.iter().chain(&others).for_each(Host::restart_process);
+        (others.iter().chain([retired])).for_each(Host::restart_process);
+        sleep(GUARANTEE_TIMEOUT).await;
+        voters[1..].iter().for_each(Host::restart_process);
         assert_remains_unavailable(&workload, [old, lagging]).await;
         successor.restart_process();
         workload.finish_and_check().await;
