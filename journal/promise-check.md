@@ -194,3 +194,6 @@ end the wait after a reboot beside a dead node. Three cases remain, all within d
   although that has the only copy of acknowledged writes.
 - Backups and restores run at a low CPU priority. With several hundred runnable threads of other programs, some
   of 22 MB exceeded a client timeout of 20 s; in the fastest run the median was 0.3 s.
+
+The last repetition had 155 scenarios, of which 95 passed and none broke a guarantee. The other 60 met a documented
+limit of a shard or a metadata group with fewer than three voters, and 8 of those lost writes.
