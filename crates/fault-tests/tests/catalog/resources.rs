@@ -76,6 +76,19 @@ fn f13_transfer_completes_when_the_source_disk_fills() {
     });
 }
 
+/// A disk of 1 byte has no reserve, so its node does not consider it full.
+#[test]
+fn f13_transfer_completes_when_writes_fail_on_the_source_disk() {
+    Layout::new(4, 1).run_scenario(async |scenario| {
+        let transfer = scenario.plan_move(0);
+        let probe = transfer.start_and_hold("transfer.create_checkpoint").await;
+        transfer.source.machine.get_disk().set_capacity(Some(1));
+        drop(probe);
+        transfer.assert_completion().await;
+        transfer.source.machine.get_disk().set_capacity(None);
+    });
+}
+
 #[test]
 fn f13_replica_is_deleted_while_its_checkpoint_waits_for_disk_space() {
     Layout::new(3, 1).run_scenario(async |scenario| {
