@@ -93,6 +93,11 @@ def list_first_attempt_maxima(report: Report) -> list[float | None]:
     return [report["rebuild"][kind]["first_attempt_max_ms"] for kind in ("searches", "writes")]
 
 
+def list_cutover_maxima(report: Report) -> list[float | None]:
+    probe = report["write_probe"]
+    return [probe["at_cutovers"]["max_ms"]] if probe else []
+
+
 Column = tuple[Callable[[Iterable[float]], float], str, Callable[[Report], Iterable[float | None]]]
 # The function that selects the worst value, its format, and the values of one run.
 COLUMNS: dict[str, Column] = {
@@ -113,6 +118,7 @@ COLUMNS: dict[str, Column] = {
     ),
     "Stall, ms": (max, ".0f", lambda run: [run["rebuild"]["longest_search_stall_ms"]]),
     "Slowest, ms": (max, ".0f", list_first_attempt_maxima),
+    "Cutover, ms": (max, ".1f", list_cutover_maxima),
     "Change, ms": (max, ".0f", lambda run: run["collection_change_ms"]),
     "Seconds": (max, ".0f", lambda run: [run["seconds_until_redundancy"]]),
     "Bandwidth": (min, ".0%", lambda run: list_target_values(run, "spare_bandwidth_share")),
