@@ -63,3 +63,12 @@ to that of a search of all shards. "Unseen topic" is 2% of 200,000 x 768, added 
 | **After a late fraction of 0.35** | 0.991 | 0.971 | 0.980 / 14,100 | 0.980 / 17,400 |
 
 The code lowers the depth correction instead of the final tolerance, which is slightly stricter.
+
+## Cost of all changes
+
+On 1,000,000 real vectors with the reporting queries, recall rose from 0.976 to 0.978. In runs that were not
+simultaneous, encoding went from 24 to 28 µs, and a search of 64 shards from 196-231 to 230-247 µs.
+
+At 20,000,000 generated vectors, recall fell from 0.985 to 0.965, and the estimate from 0.978 to 0.969. A search
+of one shard fell from 2,900 to 1,300 µs, at a lower load. The likely cause is that calibration had raised
+the effort before and no longer does; that was not checked.
