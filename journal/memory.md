@@ -44,6 +44,8 @@ their own arena. The two changes were not measured separately. With the blocks, 
 
 ## Costs and limits
 
+- Without the projection, the target is missed: one run with `--full-rank` took 690 bytes after loading and 645
+  after a restart. `docs/vector-index.md` has the current figures.
 - The build needs `make`, and compiles jemalloc.
 - jemalloc's arenas have locks, which a preempted low-priority thread can hold. The effect on tail latency was
   not measured alone.
