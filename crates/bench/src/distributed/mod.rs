@@ -15,9 +15,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
 use self::group::ClientGroup;
-use self::redundancy::{RedundancyHistory, observe_redundancy};
+use self::redundancy::{EndCondition, RedundancyHistory, observe_redundancy};
 use crate::benchmark::{Report, open_catalog};
 use crate::catalog::{FilterKind, QueryPurpose, Stream, create_rng};
 use crate::checker::{Violations, check_searches};
@@ -29,7 +30,7 @@ use crate::load::Load;
 use crate::options::CommonOptions;
 use crate::queries::{Neighbor, QuerySet};
 use crate::requests::SearchEffort;
-use crate::statistics::{Sample, WindowSummary, to_milliseconds};
+use crate::statistics::{Sample, TrafficSummary, WindowSummary, to_milliseconds};
 use crate::workload::{Partition, TrafficMix, Workload};
 
 #[derive(Clone, clap::Args, Serialize)]
@@ -49,6 +50,9 @@ pub struct DistributedOptions {
     /// Duration of each load
     #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// End a load before --duration once redundancy was lost and has been restored for this long
+    #[arg(long, value_parser = humantime::parse_duration)]
+    stop_after_recovery: Option<Duration>,
     /// Send no writes
     #[arg(long = "read-only")]
     is_read_only: bool,
@@ -87,6 +91,8 @@ struct LoadReport {
     collection_change_ms: Vec<f64>,
     /// Empty except on client 0.
     windows: Vec<Window>,
+    /// The part of the degraded windows in which a transfer was running.
+    during_transfers: Option<TrafficSummary>,
 }
 
 #[derive(Serialize)]
@@ -167,7 +173,11 @@ async fn prepare_workload(
     } else {
         eprintln!("Computing the exact neighbors of {query_count} queries");
         queries.score_points(&catalog, partition);
-        queries.merge_neighbors(group.exchange_values(queries.list_neighbors()).await?);
+        // Only client 0 merges: sending all parts to all clients would take gigabytes.
+        queries.merge_neighbors(group.gather_values(queries.list_neighbors()).await?);
+        let merged = (partition.index == 0).then(|| queries.list_neighbors());
+        let parts = group.exchange_values(merged).await?;
+        queries.merge_neighbors(parts.into_iter().flatten().collect());
     }
     let client = Client::new(
         &deployment.grpc_urls,
@@ -233,19 +243,31 @@ async fn measure_load(
     let mut load = Load::start_traffic(workload.clone(), mix, create_rng(Stream::Requests, &keys));
     load.report_progress_for("warmup", traffic.warmup).await;
     let (started_at, status) = (Instant::now(), RefCell::default());
-    let ended_at = started_at + options.duration;
+    let deadline = started_at + options.duration;
+    let (end_sender, end_receiver) = oneshot::channel::<()>();
     let send_load = async {
-        load.report_progress_until(&status, tokio::time::sleep_until(ended_at.into()))
-            .await;
-        load.stop_traffic().await
+        let wait_for_client_zero = async {
+            end_receiver.await.ok();
+            group.exchange_values(()).await
+        };
+        load.report_progress_until(&status, wait_for_client_zero)
+            .await?;
+        anyhow::Ok((Instant::now().min(deadline), load.stop_traffic().await))
     };
     let observe_cluster = async {
-        match partition.index {
-            0 => observe_redundancy(&deployment.admins, collection, ended_at, &status).await,
-            _ => RedundancyHistory::default(),
+        if partition.index > 0 {
+            drop(end_sender);
+            return RedundancyHistory::default();
         }
+        let end = EndCondition {
+            deadline,
+            recovery_duration: options.stop_after_recovery,
+            sender: end_sender,
+        };
+        observe_redundancy(&deployment.admins, collection, end, &status).await
     };
-    let (records, history) = tokio::join!(send_load, observe_cluster);
+    let (outcome, history) = tokio::join!(send_load, observe_cluster);
+    let (ended_at, records) = outcome?;
 
     let clock_error = group.measure_clock_error().await?;
     let own_writes = workload.ledger.read().export_writes(epoch);
@@ -300,6 +322,9 @@ async fn measure_load(
                 ),
             })
         });
+    let transfer_intervals = &history.transfer_intervals;
+    let transfer_samples =
+        (samples.iter()).filter(|sample| sample.overlaps_any(transfer_intervals));
     report.loads.push(LoadReport {
         search_rate,
         recall: mean_recall,
@@ -307,6 +332,8 @@ async fn measure_load(
         max_transfer_count: history.max_transfer_count,
         collection_change_ms: history.collection_change_ms,
         windows: windows.collect(),
+        during_transfers: (!transfer_intervals.is_empty())
+            .then(|| TrafficSummary::from_samples(transfer_samples)),
     });
     Ok(())
 }
@@ -358,6 +385,9 @@ impl fmt::Display for DistributedReport {
                 for (code, message) in &traffic.error_examples {
                     writeln!(formatter, "    {code}: {message}")?;
                 }
+            }
+            if let Some(traffic) = &load.during_transfers {
+                writeln!(formatter, "  during transfers: {traffic}")?;
             }
         }
         writeln!(

@@ -2,10 +2,12 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::admin::AdminClient;
 use crate::options::CollectionOptions;
@@ -22,22 +24,40 @@ pub struct RedundancyHistory {
     /// Alternately, the earliest time at which redundancy may have been lost, and the latest
     /// at which it may have been restored.
     pub transition_times: Vec<Instant>,
+    /// For each poll that showed a running transfer, the time since the previous poll.
+    pub transfer_intervals: Vec<Range<Instant>>,
     pub max_transfer_count: usize,
     pub collection_change_ms: Vec<f64>,
+}
+
+impl RedundancyHistory {
+    fn has_recovered_for(&self, duration: Duration) -> bool {
+        self.transition_times.len().is_multiple_of(2)
+            && (self.transition_times.last()).is_some_and(|time| time.elapsed() >= duration)
+    }
+}
+
+/// The observation ends at `deadline`, or `recovery_duration` after redundancy was restored.
+pub struct EndCondition {
+    pub deadline: Instant,
+    pub recovery_duration: Option<Duration>,
+    /// Signals the end, without waiting for a pending collection change.
+    pub sender: oneshot::Sender<()>,
 }
 
 pub async fn observe_redundancy(
     admins: &[AdminClient],
     collection: &CollectionOptions,
-    end_time: Instant,
+    end: EndCondition,
     status: &RefCell<String>,
 ) -> RedundancyHistory {
     let changer = &CollectionChanger::new(admins);
-    let poll_placements = async move {
-        let mut history = RedundancyHistory::default();
+    let mut history = RedundancyHistory::default();
+    let poll_placements = async {
         let (mut admin_index, mut redundant_at) = (0, Instant::now());
         let mut previous_missing_count = 0;
-        while Instant::now() + POLL_INTERVAL < end_time {
+        while !(end.recovery_duration).is_some_and(|duration| history.has_recovered_for(duration)) {
+            let previous_poll_time = Instant::now();
             sleep(POLL_INTERVAL).await;
             let sent_at = Instant::now();
             let Ok(Ok(placement)) =
@@ -56,6 +76,7 @@ pub async fn observe_redundancy(
             }
             if transfer_count > 0 {
                 changer.work_started.notify_one();
+                (history.transfer_intervals).push(previous_poll_time..Instant::now());
             }
             history.max_transfer_count = history.max_transfer_count.max(transfer_count);
             status.replace(format!(
@@ -73,9 +94,12 @@ pub async fn observe_redundancy(
                 history.transition_times.push(redundant_at);
             }
         }
-        history
     };
-    let (history, collection_change_ms) = changer.measure_changes_during(poll_placements).await;
+    let poll_until_end = async {
+        timeout_at(end.deadline.into(), poll_placements).await.ok();
+        end.sender.send(()).ok();
+    };
+    let ((), collection_change_ms) = changer.measure_changes_during(poll_until_end).await;
     RedundancyHistory {
         collection_change_ms,
         ..history
