@@ -7,7 +7,7 @@ use liveshard_runtime::{Connection, Executor, Listener, Task};
 use parking_lot::Mutex;
 use tokio::{
     io::AsyncWriteExt,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -34,8 +34,13 @@ impl Acceptor {
         loop {
             match self.listener.accept().await {
                 Ok(connection) => {
-                    let shared = self.shared.clone();
+                    let (shared, accept_time) = (self.shared.clone(), Instant::now());
                     let admission = async move {
+                        // The caller has timed out. Without this check, a saturated executor would
+                        // run only such handshakes, and its queue would exhaust the file descriptors.
+                        if accept_time.elapsed() > HANDSHAKE_TIMEOUT {
+                            return;
+                        }
                         if let Err(error) = admit_connection(shared.clone(), connection).await {
                             report_mismatch(&shared, "a connecting node", &error);
                             tracing::debug!(%error, "peer handshake failed");
