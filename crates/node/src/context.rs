@@ -14,7 +14,7 @@ use liveshard_transfer::Reconciler;
 use liveshard_transport::{Rpc, Transport};
 
 use crate::{
-    read::{ReadQueue, ReadRouter, SearchCoalescer, SearchLoad},
+    read::{DelegatePermits, ReadQueue, ReadRouter, SearchCoalescer, SearchLoad},
     snapshot::LeasedNames,
     transfer_pacing::ReadLatencies,
     write::LeaderHints,
@@ -33,6 +33,7 @@ pub(crate) struct Context {
     pub read_queue: ReadQueue,
     pub search_coalescer: SearchCoalescer,
     pub search_load: SearchLoad,
+    pub delegate_permits: DelegatePermits,
     pub leader_hints: LeaderHints,
     pub read_latencies: ReadLatencies,
 }

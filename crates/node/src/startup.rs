@@ -117,6 +117,7 @@ pub(crate) async fn start_components(
         read_queue: read::ReadQueue::new(&runtime),
         search_coalescer: read::SearchCoalescer::default(),
         search_load: read::SearchLoad::default(),
+        delegate_permits: Default::default(),
         leader_hints: write::LeaderHints::default(),
         read_latencies: ReadLatencies::default(),
         runtime,

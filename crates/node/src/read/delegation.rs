@@ -14,7 +14,7 @@ use liveshard_transport::{Rpc, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::oneshot,
+    sync::{Semaphore, oneshot},
     time::{Instant, timeout},
 };
 
@@ -31,6 +31,9 @@ const REQUEST_OVERHEAD_BYTES: usize = 1_000;
 /// Bounds a delegate's mean searches in flight, so that they do not wait for the coalescer's limits.
 /// Groups therefore dissolve as a cluster saturates, when each node fills its own batches.
 const MAX_CONCURRENCY: f64 = 24.0;
+/// A delegate declines searches beyond this count. After a step in the load, all nodes underestimate
+/// their rates and choose the same few delegates, whose queues would take seconds to drain.
+const MAX_DELEGATED_SEARCH_COUNT: usize = 64;
 /// With fewer searches in flight, few share a batch, and the additional hop saves nothing.
 const MIN_CONCURRENCY: f64 = 2.0;
 /// Much longer than the skew of synchronized clocks.
@@ -55,6 +58,15 @@ impl Rpc for DelegatedSearch {
     const CLASS: TrafficClass = TrafficClass::Query;
     /// After `None`, the caller coordinates the search itself, and reports its own error.
     type Response = Option<Vec<ScoredRecord>>;
+}
+
+/// One permit for each search that this node coordinates for another node.
+pub(crate) struct DelegatePermits(Arc<Semaphore>);
+
+impl Default for DelegatePermits {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(MAX_DELEGATED_SEARCH_COUNT)))
+    }
 }
 
 /// Moving averages over the coalescible searches of this node's own clients.
@@ -141,6 +153,12 @@ pub(super) async fn serve_delegated_search(
     context: Arc<Context>,
     search: DelegatedSearch,
 ) -> Option<Vec<ScoredRecord>> {
+    let permit = context
+        .delegate_permits
+        .0
+        .clone()
+        .try_acquire_owned()
+        .ok()?;
     let runtime = context.runtime.clone();
     runtime.pass_failpoint("node.delegated_search").await;
     let target = Target {
@@ -153,6 +171,7 @@ pub(super) async fn serve_delegated_search(
     let (sender, outcome) = oneshot::channel();
     let run_search = async move {
         let _ = sender.send(coalesce_search(&context, &target, &search.request).await);
+        drop(permit);
     };
     runtime
         .spawn_task(timeout(MAX_SEARCH_DURATION, run_search))

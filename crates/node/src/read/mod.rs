@@ -17,7 +17,7 @@ mod serving;
 use std::sync::Arc;
 
 pub(crate) use coalescing::SearchCoalescer;
-pub(crate) use delegation::SearchLoad;
+pub(crate) use delegation::{DelegatePermits, SearchLoad};
 pub(crate) use fan_out::{read_all_shards, read_shards};
 pub(crate) use groups::query_groups;
 pub(crate) use operations::{CollectStatistics, FindIds, ReadOperation};
