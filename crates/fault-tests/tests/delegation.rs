@@ -71,3 +71,25 @@ fn searches_are_complete_and_linearizable_whether_delegates_answer_stall_or_cras
         });
     });
 }
+
+#[test]
+fn delegates_accept_a_bounded_share_of_a_burst() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, HOST_COUNT).await;
+        let workload = Workload::create_collection(&cluster, "products", 16, 3).await;
+        let (hosts, keys) = (cluster.list_hosts(), Vec::from_iter(0..HOST_COUNT as u64));
+        let write = Write::Upsert(workload.allocate_write_id());
+        workload.write_keys(&hosts[0], &keys, write).await.unwrap();
+        run_clients(&workload, &hosts).await;
+
+        let failpoints = hosts.iter().map(|host| host.machine.get_failpoints());
+        let holds = Vec::from_iter(failpoints.map(|set| set.hold_failpoint(FAILPOINT_NAME)));
+        let searches = (hosts.iter().cycle().take(32 * HOST_COUNT))
+            .map(|host| workload.search_neighbors(host, HOST_COUNT));
+        for points in join_all(searches).await {
+            assert_eq!(points.unwrap().len(), HOST_COUNT);
+        }
+        let accepted_counts = holds.iter().map(|hold| hold.get_hit_count());
+        assert_eq!(accepted_counts.max(), Some(64));
+    });
+}
