@@ -38,6 +38,27 @@ search), 1,635 µs on 36 (12) and 5,350 µs on 120 (40). A further node thus cos
 25, and the tunnel another 54 to 73. This includes heartbeats and reading one point. With data, the code scan takes
 14% to 21% of the profile, context switches about 9%, and no other function over 5%.
 
+## A second run on 120 nodes
+
+The first capacity runs, which `docs/capacity.md` has replaced:
+
+| Nodes | Searches/s | Recall@10 | p50, p99 in ms | Cores per node: server, tunnel | Busiest server / mean |
+| --- | --- | --- | --- | --- | --- |
+| 12 | 16,000 | 0.970 | 59, 112 | 4.7, 0.6 | 1.17 |
+| 36 | 10,000 | 0.952 | 37, 61 | 2.3, 0.5 | 1.37 |
+| 120 | 8,000 | 0.961 | 52, 111 | 2.3, 0.5 | 1.44 |
+| 120 | 16,000 | 0.961 | 70, 138 | 3.6, 0.5 | 1.40 |
+
+Cheaper searches later raised the capacity of 12 nodes to 30,000. The wrong guess was that 120 would gain as much. Their
+servers used 2.51, 3.54, 3.85 and 4.15 cores at 10,000, 16,000, 18,000 and 20,000 searches/s: still 0.5 ms per part, but at a
+recall of 0.977 instead of 0.961. The gain to 20,000 came with a more even load. Without data the servers used only 0.9
+cores at 24,000, so the index dominates, and the next step would be a stop tolerance that aims at a merged recall of 0.95.
+
+Also observed, and not changed:
+
+- 19 shards on 36 nodes in six racks got 19 distinct replica sets, where 12 would do. 64 shards on 120 nodes got the best 40.
+- Two nodes trained the codebook for 10 million points at the same time, for 95 s. The second result was refused.
+
 ## A score bound from a sample of the nodes
 
 A part cost 630 µs on 16 processes with 50,000 points each: about 30% for scanning, 12% for refining estimates, 25%

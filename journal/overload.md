@@ -41,3 +41,19 @@ batches that had already paid for their messages. 30 machines of 2 vCPUs, 7,000 
 A batch now waits while two are in flight, for at most 100 ms, so that two stalled batches do not hold all searches.
 Together with cheaper searches and messages, the same cluster then sustained 5,500 searches/s, and completed 6,270 of
 7,000 and 5,570 of 14,000. At 14,000 even refusals took 430 ms, probably in the two client machines.
+
+## Limits that outlast an idle period
+
+On 36 nodes, two loads below the capacity, 5 and 11 s after an overload, had 372 and 27 refusals, although no node detected
+a new overload. An interval ends only when the next request arrives, so the idle time belongs to an interval with a
+refusal, and does not count as recovery. This is not fixed.
+
+## Peer handshakes on starved nodes
+
+120 processes with a cluster secret were started on 8 CPUs that other jobs also used. They did not form a cluster in 10
+minutes, and 21 of them exhausted 20,000 file descriptors. A node reconnects to every silent peer about once per second,
+and an isolated one also probes each every 250 ms, with a TLS handshake each time. The handshake timeout began only when its
+task first ran, so nothing bounded the queue of accepted connections. It now also applies from the acceptance.
+
+This cause was inferred from the code. The attempts still have no backoff. 120 machines of 8 vCPUs and 48 of 1 vCPU formed
+their clusters within 5 s; the simulation of 1,000 nodes has no TLS and says nothing about it.

@@ -65,3 +65,19 @@ of about 1.5 s. A node whose own clients send fewer than 20 reads/s has no signa
 After the second row's rebuild, the p50 stayed at 38 ms instead of 30. Each new node had taken one replica, and the
 others had gone to serving nodes, in pairs of shards that no other node had. A lost node's shards now stay together
 on a new node, up to the mean replica count. Two copies then share one disk, but the cover of 120 nodes stays 40.
+
+## 120 nodes again
+
+Single runs at 10,000 searches/s, with 32 concurrent transfers:
+
+| Version | p99 before, and until redundancy | Until redundancy | Failed requests | Slowest collection change |
+| --- | --- | --- | --- | --- |
+| Before these changes; the machines were destroyed | 138, 462 ms | 55 s | 17 | 565 ms |
+| `2ae754b`; the machines were disconnected, erased and restarted | 142, 204 ms | 67 s | 0 | 323 ms |
+
+The p99 during transfers was 164 ms. The rest comes from the 2 s around the failure, with one-second p99s of 672 and
+593 ms. The shards had 40 distinct replica sets before and after. On 12 nodes at 12,000 searches/s, the same
+procedure gave 39 ms before, 57 ms until redundancy, and 51 ms during transfers.
+
+For one destroyed node the earlier version gave 117 and 119 ms, and 31 s. It copied single shards of 2.2 and 17.6 GB in 39 and
+326 s, restarted them in 1.2 and 5.1 s, and then used 340 to 510 and 1,870 MiB.

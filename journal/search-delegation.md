@@ -34,6 +34,29 @@ is saturated, so a lower cost shows as a lower latency. The additional hop costs
 The last row is the earlier way of running a batch on a replica, where each yield and each task could wake a thread.
 A task now runs as many searches as fit in 1.5 ms, judged by the time of the first.
 
+## A step in the load
+
+On 120 nodes with a capacity of 20,000 searches/s, a load of 10,000 or more that began after a few idle seconds caused
+refusals for up to 6 s. Per-second network counters showed a few nodes that sent about 100 MB/s, while the median sent 22 to
+54, and mostly those nodes then reported an overload. A node estimates its rate from its last 32 searches, which included
+the idle time. All nodes thus formed large groups, and sent up to 3,800 searches of 280 kB to a few delegates.
+
+A delegate now declines searches beyond 64, and the caller then measures its rate anew. Discarding old arrivals was not
+built, because it would not cover a step from a low rate.
+
+48 machines of 1 vCPU, 16 shards of one point, 2 s of 6,000 searches/s after 2 idle seconds. The builds alternated three
+times, with three steps each:
+
+| Variant | Steps with errors | Failed searches | p99 of successes, ms |
+| --- | --- | --- | --- |
+| No bound | 8 of 9 | 6,451 | 377 to 1,773 |
+| At most 64 | 0 of 9 | 0 | 249 to 359 |
+
+An earlier comparison on 36 machines of 8 vCPUs did not alternate, and one host took back over 2 cores during its second half.
+Three steps to 16,000 searches/s had a p99 of 228 to 254 ms and no error without the bound, and 124 to 200 ms and 399
+refusals with it (`overload.md` has their cause). Of 44,000 offered searches/s, 29,500 succeeded without it and 23,600 with it.
+The bound's effect under overload was not separated from that host's.
+
 ## What did not work
 
 - The first version hedged a slow delegate. The losing search was cancelled, and if it was executing a batch, all
