@@ -55,5 +55,6 @@ minutes, and 21 of them exhausted 20,000 file descriptors. A node reconnects to 
 and an isolated one also probes each every 250 ms, with a TLS handshake each time. The handshake timeout began only when its
 task first ran, so nothing bounded the queue of accepted connections. It now also applies from the acceptance.
 
-This cause was inferred from the code. The attempts still have no backoff. 120 machines of 8 vCPUs and 48 of 1 vCPU formed
+This cause was inferred from the code, and the fix is unconfirmed: 60 processes on one CPU stayed below 500 descriptors
+with and without it, and at most half of them became ready. The attempts still have no backoff. 120 machines of 8 vCPUs and 48 of 1 vCPU formed
 their clusters within 5 s; the simulation of 1,000 nodes has no TLS and says nothing about it.
