@@ -7,8 +7,8 @@ roofline is 108 s, because foreground writes use about 0.25 MiB/s. A foreground 
 bulk request of about 1 ms. And when one of a shard's three replicas dies, the others serve 1.5 times their
 searches, which no pacing avoids: controls without a rebuild have p99 ratios of 1.17 to 1.33.
 
-All figures are from a virtual machine with 32 CPUs that ran only these benchmarks, up to four at once.
-`docs/rebuild-benchmarks.md` has the final figures of all scenarios.
+Unless a section names another, figures are from a virtual machine with 32 CPUs that ran only these benchmarks, up
+to four at once. `docs/rebuild-benchmarks.md` has the final figures of all scenarios.
 
 | One run of `kill-2gb` | `86b11f9` | `8150d2b` | With the changes below |
 | --- | --- | --- | --- |
@@ -57,11 +57,34 @@ The weaker preference for local reads may lower p99. It was not adopted, because
 - Qdrant at 300 searches per second on 12 shards, at a load average above 100, had a p99 over 50 ms before the
   kill and never finished its rebuild.
 
+## The final measurements
+
+`transfer-cpu-and-network.md` and `rack-replacement.md` have the later changes, and `baseline.md` their total gain.
+The scenarios now offer 60% of the surviving capacity instead of 600 searches per second, which raised every ratio.
+The small machines ran `c682f16`.
+
+**Does the limit on read latency (`dcfa765`) starve rebuilds?** Every rebuild finished, and a lightly loaded node still
+gets 93% to 95% of its disk. The slowest targets got 2 to 4 MiB/s, on saturated nodes. That is below this limit's floor
+of 8 MB/s, so the CPU limit caused it. Builds with and without the commit were not compared in these scenarios.
+
+**Wrong guess: that three runs on 8-vCPU machines would give usable ratios.** At a constant 1,800 searches per second,
+a node used 30% of its CPU at one time and 60% at another, and 75% on a second machine. Ratios of one scenario ranged
+from 1.2 to 3.7. Eight pinned CPUs of a busy 32-CPU machine were no better. Only an idle machine, or
+`--alternate-transfers`, gave repeatable figures.
+
+**Why is `backup` near 2?** In two profiles, the restore's threads used 2% to 5% of a node's CPU, beside 75% for the
+load. Two bursts of 0.3 to 0.4 s give the worst seconds. At the start, transfer threads zero new huge pages, for
+60 ms per node. At the end, opening the replicas takes up to 32% of the CPU, on threads with nice 10. Neither explains
+why the median also rises in between; the kernel's workers and the emulated disks were not profiled. The limit on read
+latency tolerates 5 ms above the baseline p95, so it hardly acts at these latencies. It was not tightened, because the
+small machines had ratios of 2 with restores that were already slower than its floor.
+
 ## Open
 
-- The search p99 ratio exceeds 1.2 in most scenarios with one CPU per node. The three that have a control are
-  within 1.1 times its ratio.
-- With `slow-target`, p99 rises during the transfer. The cause is unknown.
-- With eviction and three targets, two sources read for all of them, and each target gets 46% of its bandwidth.
-- A restart takes about 18 s per node on a 20 MiB/s disk. Recovery reads whole WAL files with direct I/O.
+- `backup` has little margin below 2. Not tried: opening replicas at the transfers' priority, one at a time.
+- Reindexing after a retraining saturates nodes that were at 60% of their capacity. A search runs once per codebook,
+  and the coordinator shares a probe plan only for the new one. Not tried: sharing both plans.
+- The slow second after a cutover under a memory limit was seen once, and its cause is unconfirmed.
+- A restart takes up to 13 s per node on a 20 MiB/s disk.
 - With three racks of two nodes, one node receives all replicas of its dead neighbor.
+- `rebuild --replication-factor 2` accepts a kill, after which liveshard has no quorum and the run can only time out.
