@@ -73,6 +73,17 @@ No setting wins every column. Scalar int8 has the best geometric mean at 384 dim
 1536, so the benchmark chooses by dimension. The 1536-d runs with 2 and 4 bits were stopped while still indexing,
 after 780 CPU-seconds.
 
+At 1,000,000 points the lead of 4-bit TurboQuant was gone: on one node it gave 452 to 509 unfiltered searches per
+CPU-second against 490 to 516 for int8, and less in every filter. Binary codes were not repeated at that size, although
+they had won the two selective filters.
+
+## A starved load generator
+
+Two runs with one shard were discarded, because other jobs shared the generator's CPUs. Its p99 send delay was up to
+1.7 s in the first and 0.3 s in the second, instead of 4 ms. Late requests arrive in bursts, which make batches larger
+and searches look cheaper: 1,765 to 1,949 per CPU-second, against 1,731 to 1,823 in the published run. In two windows
+of the first run, 9,096 requests timed out.
+
 ## Throttled disks
 
 In a prototype, cgroup v1 throttling missed kernel writeback, so the limit sits below ext4, in a FUSE file behind
