@@ -197,3 +197,13 @@ end the wait after a reboot beside a dead node. Three cases remain, all within d
 
 The last repetition had 155 scenarios, of which 95 passed and none broke a guarantee. The other 60 met a documented
 limit of a shard or a metadata group with fewer than three voters, and 8 of those lost writes.
+
+### On the final server
+
+The same 155 scenarios gave 94 passes, 60 limits and one failure: a write had been refused and yet applied. The checker
+was wrong. Its HTTP library silently repeats a `PUT` after a lost connection, so a killed node had presumably applied
+the first attempt, and its next process refused the second. Another non-author provoked this with 282 kills: 11 of 631
+repeated and refused writes were applied, and none of 2,030 that were sent once. Without the repetition, none of 1,568
+refused writes was applied, and three runs of the corrected scenario passed.
+
+F13's source with a capacity of 1 byte is tested again, beside the one with 1,024.
