@@ -57,6 +57,8 @@ The weaker preference for local reads may lower p99. It was not adopted, because
 - Qdrant at 300 searches per second on 12 shards, at a load average above 100, had a p99 over 50 ms before the
   kill and never finished its rebuild.
 
+- An unthrottled rebuild on CPUs that a fault test saturated had a p99 of 118 ms before the kill, and reached 71 MiB/s.
+
 ## The final measurements
 
 `transfer-cpu-and-network.md` and `rack-replacement.md` have the later changes, and `baseline.md` their total gain.
@@ -66,6 +68,9 @@ The small machines ran `c682f16`.
 **Does the limit on read latency (`dcfa765`) starve rebuilds?** Every rebuild finished, and a lightly loaded node still
 gets 93% to 95% of its disk. The slowest targets got 2 to 4 MiB/s, on saturated nodes. That is below this limit's floor
 of 8 MB/s, so the CPU limit caused it. Builds with and without the commit were not compared in these scenarios.
+Its slow start does cost about 3 s on fast disks: 2.2 GB on tmpfs took 4.8, 5.5 and 14 s under 500 searches per second,
+and 2.7 s under 20, which are too few for the limit. A run before both limits had reached 1,087 MiB/s, with a p99
+ratio of 1.26.
 
 **Wrong guess: that three runs on 8-vCPU machines would give usable ratios.** At a constant 1,800 searches per second,
 a node used 30% of its CPU at one time and 60% at another, and 75% on a second machine. Ratios of one scenario ranged
@@ -84,6 +89,7 @@ small machines had ratios of 2 with restores that were already slower than its f
 - `backup` has little margin below 2. Not tried: opening replicas at the transfers' priority, one at a time.
 - Reindexing after a retraining saturates nodes that were at 60% of their capacity. A search runs once per codebook,
   and the coordinator shares a probe plan only for the new one. Not tried: sharing both plans.
+- `replace-rack-capped` had a ratio of 5.3 in its only run, and needs repeats on an idle machine.
 - The slow second after a cutover under a memory limit was seen once, and its cause is unconfirmed.
 - A restart takes up to 13 s per node on a 20 MiB/s disk.
 - With three racks of two nodes, one node receives all replicas of its dead neighbor.
