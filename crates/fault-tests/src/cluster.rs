@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use liveshard_history::Interval;
-use liveshard_model::{NodeId, Result};
+use liveshard_model::{NodeId, Payload, Result, Service, UpdateCollection};
 use liveshard_node::{ClusterOptions, Node, NodeOptions};
 use liveshard_runtime::{Runtime, Task};
 use liveshard_shard_map::{Collection, ControllerPolicy, NodeLocation, ShardMap};
@@ -194,6 +194,17 @@ impl TestCluster {
         let request = &request;
         self.retry_on_hosts(|host| async move { host.run_request(request).await })
             .await
+    }
+
+    pub async fn set_replication_factor(&self, name: &'static str, replication_factor: u32) {
+        self.retry_request(|node| async move {
+            let update = UpdateCollection {
+                replication_factor: Some(replication_factor),
+                tuning_patch: Payload::default(),
+            };
+            node.update_collection(name, update).await
+        })
+        .await;
     }
 
     /// Calls `attempt` with random hosts until it succeeds. Panics after [`RECOVERY_TIMEOUT`].

@@ -5,10 +5,20 @@ use std::time::Duration;
 use futures::future::join_all;
 use liveshard_fault_tests::{Host, TestCluster, Workload};
 use liveshard_history::Write;
-use liveshard_simulator::run_simulation;
+use liveshard_simulator::{Simulation, run_simulation};
 
 const HOST_COUNT: usize = 24;
 const FAILPOINT_NAME: &str = "node.delegated_search";
+
+/// Stores one point for each host.
+async fn start_loaded_cluster(simulation: &Simulation) -> (Workload, Vec<Host>) {
+    let cluster = TestCluster::start(simulation, HOST_COUNT).await;
+    let workload = Workload::create_collection(&cluster, "products", 16, 3).await;
+    let (hosts, keys) = (cluster.list_hosts(), Vec::from_iter(0..HOST_COUNT as u64));
+    let write = Write::Upsert(workload.allocate_write_id());
+    workload.write_keys(&hosts[0], &keys, write).await.unwrap();
+    (workload, hosts)
+}
 
 /// A client on each of `hosts` alternately rewrites its own point and searches for all points.
 async fn run_clients(workload: &Workload, hosts: &[Host]) {
@@ -30,11 +40,7 @@ async fn run_clients(workload: &Workload, hosts: &[Host]) {
 #[test]
 fn searches_are_complete_and_linearizable_whether_delegates_answer_stall_or_crash() {
     run_simulation(1, async |simulation| {
-        let cluster = TestCluster::start(&simulation, HOST_COUNT).await;
-        let workload = Workload::create_collection(&cluster, "products", 16, 3).await;
-        let (hosts, keys) = (cluster.list_hosts(), Vec::from_iter(0..HOST_COUNT as u64));
-        let write = Write::Upsert(workload.allocate_write_id());
-        workload.write_keys(&hosts[0], &keys, write).await.unwrap();
+        let (workload, hosts) = start_loaded_cluster(&simulation).await;
         let failpoints = hosts.iter().map(|host| host.machine.get_failpoints());
 
         let counters = Vec::from_iter(failpoints.clone().map(|set| set.count_hits(FAILPOINT_NAME)));
@@ -75,11 +81,7 @@ fn searches_are_complete_and_linearizable_whether_delegates_answer_stall_or_cras
 #[test]
 fn delegates_accept_a_bounded_share_of_a_burst() {
     run_simulation(1, async |simulation| {
-        let cluster = TestCluster::start(&simulation, HOST_COUNT).await;
-        let workload = Workload::create_collection(&cluster, "products", 16, 3).await;
-        let (hosts, keys) = (cluster.list_hosts(), Vec::from_iter(0..HOST_COUNT as u64));
-        let write = Write::Upsert(workload.allocate_write_id());
-        workload.write_keys(&hosts[0], &keys, write).await.unwrap();
+        let (workload, hosts) = start_loaded_cluster(&simulation).await;
         run_clients(&workload, &hosts).await;
 
         let failpoints = hosts.iter().map(|host| host.machine.get_failpoints());

@@ -5,7 +5,7 @@ use std::{path::Path, time::Duration};
 
 use liveshard_fault_tests::{Host, RECOVERY_TIMEOUT, TestCluster, Workload, checkers::LogMonitor};
 use liveshard_history::Write;
-use liveshard_model::{Error, Payload, Service, UpdateCollection};
+use liveshard_model::{Error, Service};
 use liveshard_simulator::{DiskImage, DiskOperation, run_simulation, wait_until};
 use tokio::time::{sleep, timeout};
 
@@ -219,15 +219,7 @@ fn disk_of_a_former_sole_voter_does_not_elect_itself() {
         let host = cluster.list_first_shard_hosts(NAME).remove(0);
         sleep(Duration::from_millis(250)).await;
         let image = host.machine.get_disk().save_image();
-        cluster
-            .retry_request(|node| async move {
-                let update = UpdateCollection {
-                    replication_factor: Some(3),
-                    tuning_patch: Payload::default(),
-                };
-                node.update_collection(NAME, update).await
-            })
-            .await;
+        cluster.set_replication_factor(NAME, 3).await;
         cluster.wait_for_convergence().await;
         workload.load_static_points(10).await;
 

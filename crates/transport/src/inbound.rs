@@ -141,9 +141,9 @@ async fn serve_member(
 ) {
     let result = async {
         let (read_half, write_half) = match class {
-TrafficClass::Bulk | TrafficClass::Transfer => connection.into_bulk_halves()?,
-_ => connection.into_halves()?,
-};
+            TrafficClass::Bulk | TrafficClass::Transfer => connection.into_bulk_halves()?,
+            _ => connection.into_halves()?,
+        };
         let (sender, writer) = create_send_queue(class);
         let pacer = (class == TrafficClass::Transfer).then(|| shared.runtime.get_bulk_io());
         tokio::select! {

@@ -170,16 +170,10 @@ impl Workload {
     /// The target is the last vector of a random mutable key, so that results include such keys.
     fn create_query(&self, limit: usize) -> QueryRequest {
         let key = self.choose_key();
+        let target = QueryTarget::from_vector(create_vector(key, self.get_last_upsert_id(key)));
         QueryRequest {
-            target: QueryTarget::from_vector(create_vector(key, self.get_last_upsert_id(key))),
-            prefetches: Vec::new(),
-            vector_name: VectorName::new(),
-            filter: Filter::default(),
-            limit,
-            offset: 0,
-            score_threshold: None,
-            effort: SearchEffort::Default,
             projection: create_full_projection(),
+            ..QueryRequest::new(target, limit)
         }
     }
 

@@ -1,7 +1,7 @@
 //! A node restarts from a disk that lacks some of a group's voters (G8).
 
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
-use liveshard_model::{Payload, Service, ShardId, ShardOperation, UpdateCollection};
+use liveshard_model::{Service, ShardId, ShardOperation};
 use liveshard_simulator::{SimulatedNode, wait_until};
 use tokio::time::sleep;
 
@@ -11,15 +11,7 @@ use super::{
 };
 
 async fn replicate_collection(cluster: &TestCluster) {
-    cluster
-        .retry_request(|node| async move {
-            let update = UpdateCollection {
-                replication_factor: Some(3),
-                tuning_patch: Payload::default(),
-            };
-            node.update_collection(NAME, update).await
-        })
-        .await;
+    cluster.set_replication_factor(NAME, 3).await;
     wait_until(RECOVERY_TIMEOUT, || {
         cluster.list_first_shard_hosts(NAME).len() == 3
     })
