@@ -77,6 +77,10 @@ At 1,000,000 points the lead of 4-bit TurboQuant was gone: on one node it gave 4
 CPU-second against 490 to 516 for int8, and less in every filter. Binary codes were not repeated at that size, although
 they had won the two selective filters.
 
+Both runs with one shard of 1,000,000 1536-d vectors ended early, because the tuner stops the whole run if one mix cannot
+reach the target recall. Qdrant reached 0.816 with the price filter, and 0.893 with three conditions. The second run,
+on one node, gave 471 to 503 unfiltered searches per CPU-second; the docs use the first run's 587 to 692.
+
 ## A starved load generator
 
 Two runs with one shard were discarded, because other jobs shared the generator's CPUs. Its p99 send delay was up to

@@ -97,6 +97,9 @@ A second round of the check broke each of these fixes once:
 - A sole metadata voter received a newer map from its peer, and still led with its older log. It now compares both
   after each read barrier.
 
+With the fixes disabled, 2 of the 9 new tests still passed. One did not direct its reads to the founder, and in the other
+the retired voter still ran its replica and reported. Both now fail without their fix.
+
 ## Result
 
 The random simulation uses a rebuild delay of 5 s for old disks again, with faults of up to 8 s.

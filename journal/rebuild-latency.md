@@ -94,3 +94,9 @@ small machines had ratios of 2 with restores that were already slower than its f
 - A restart takes up to 13 s per node on a 20 MiB/s disk.
 - With three racks of two nodes, one node receives all replicas of its dead neighbor.
 - `rebuild --replication-factor 2` accepts a kill, after which liveshard has no quorum and the run can only time out.
+
+## An attempt to settle G3
+
+Three more runs of `backup` were meant to decide on an otherwise idle machine whether the bound holds. They gave 2.99,
+0.56 and 1.41, and decided nothing: another benchmark ran during the first, and the second had a steady p99 of 53 ms
+instead of about 10.
