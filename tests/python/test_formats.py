@@ -14,7 +14,7 @@ from dev_cluster import BINARY_PATH, NODE_COUNT, TIMEOUT_SECONDS, fetch_result, 
 from format_fixture import FIXTURE_DIRECTORY, FormatFixture
 
 NEWER_VERSION = 1000
-NEWER_VERSION_PATTERN = rf"format version is {NEWER_VERSION}, expected \d+; a newer release"
+NEWER_VERSION_PATTERN = rf"format version is {NEWER_VERSION}, expected at most \d+; a newer"
 
 
 @pytest.fixture(

@@ -32,6 +32,7 @@ pub(crate) enum MapUpdate {
 }
 
 pub(crate) struct MapStore {
+    runtime: Runtime,
     /// The commands that led to `received`, oldest first. The lock serializes updates.
     history: Mutex<VecDeque<Arc<Command>>>,
     received: watch::Sender<Arc<ShardMap>>,
@@ -50,7 +51,9 @@ impl MapStore {
                 map.cluster_id == initial_map.cluster_id && map.version > initial_map.version
             })
             .unwrap_or(initial_map);
+        runtime.raise_cluster_version(map.cluster_version);
         Self {
+            runtime: runtime.clone(),
             history: Mutex::default(),
             received: watch::Sender::new(map.clone()),
             published: ArcSwap::new(map.clone()),
@@ -86,6 +89,7 @@ impl MapStore {
             _ => {}
         }
         if map.version > known_version {
+            self.runtime.raise_cluster_version(map.cluster_version);
             self.received.send_replace(map);
         }
     }

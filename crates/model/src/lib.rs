@@ -4,6 +4,7 @@
 //! The client-facing JSON and protobuf forms belong to `liveshard-api`.
 
 mod cluster;
+mod cluster_version;
 mod collection;
 mod datetime;
 mod disk_space;
@@ -30,6 +31,7 @@ mod tokenizer;
 mod validation;
 
 pub use cluster::*;
+pub use cluster_version::*;
 pub use collection::*;
 pub use datetime::*;
 pub use disk_space::*;

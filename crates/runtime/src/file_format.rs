@@ -10,7 +10,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Runtime, disk::add_path_to_error};
 
-/// The type and the format version of a stored file.
+/// The type of a stored file, and the format version that is written.
 #[derive(Clone, Copy, Debug)]
 pub struct FileFormat {
     pub magic: [u8; 8],
@@ -25,10 +25,27 @@ impl FileFormat {
         content.into()
     }
 
-    /// Fails with [`io::ErrorKind::InvalidData`] if the magic, checksum or version is wrong.
+    /// Returns the format that writes `version`, such as an earlier one for an earlier release.
+    pub const fn with_version(self, version: u32) -> Self {
+        Self { version, ..self }
+    }
+
+    /// Decodes a format whose versions differ only by appended enum variants.
     pub fn decode_value<T: DeserializeOwned>(&self, content: &[u8]) -> io::Result<T> {
+        self.decode_by_version(content, |_, body| postcard::from_bytes(body))
+    }
+
+    /// Calls `decode_body` with the stored version, which is between 1 and `self.version`.
+    /// Fails with [`io::ErrorKind::InvalidData`] if the magic, checksum, version or body is wrong.
+    pub fn decode_by_version<'a, T>(
+        &self,
+        content: &'a [u8],
+        decode_body: impl FnOnce(u32, &'a [u8]) -> postcard::Result<T>,
+    ) -> io::Result<T> {
         self.verify_content(content)
-            .and_then(|body| postcard::from_bytes(body).map_err(|error| error.to_string()))
+            .and_then(|(version, body)| {
+                decode_body(version, body).map_err(|error| error.to_string())
+            })
             .map_err(|message| io::Error::new(io::ErrorKind::InvalidData, message))
     }
 
@@ -59,7 +76,7 @@ impl FileFormat {
         }
     }
 
-    fn verify_content<'a>(&self, content: &'a [u8]) -> Result<&'a [u8], String> {
+    fn verify_content<'a>(&self, content: &'a [u8]) -> Result<(u32, &'a [u8]), String> {
         let describe_truncation = || format!("content is truncated to {} bytes", content.len());
         let (covered, checksum) = content.split_last_chunk().ok_or_else(describe_truncation)?;
         let (magic, rest) = covered
@@ -77,16 +94,16 @@ impl FileFormat {
             ));
         }
         let version = u32::from_le_bytes(*version);
-        if version != self.version {
+        if !(1..=self.version).contains(&version) {
             let cause = match version > self.version {
                 true => "; a newer release of liveshard wrote it",
                 false => "",
             };
             return Err(format!(
-                "format version is {version}, expected {}{cause}",
+                "format version is {version}, expected at most {}{cause}",
                 self.version
             ));
         }
-        Ok(body)
+        Ok((version, body))
     }
 }

@@ -1,8 +1,16 @@
 //! The per-node handle to every source of nondeterminism.
 
-use std::{fmt, io, sync::Arc, time::Duration};
+use std::{
+    fmt, io,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
 
 use futures::future::BoxFuture;
+use liveshard_model::ClusterVersion;
 use tokio::task::AbortHandle;
 
 use crate::{BulkIo, Disk, Failpoints, Network, Reclaimer, Task, VolatileFile, task::run_job};
@@ -53,6 +61,7 @@ struct Services {
     failpoints: Failpoints,
     bulk_io: BulkIo,
     reclaimer: Reclaimer,
+    cluster_version: Arc<AtomicU32>,
 }
 
 impl Runtime {
@@ -71,6 +80,7 @@ impl Runtime {
             failpoints,
             bulk_io,
             reclaimer,
+            cluster_version: Arc::new(ClusterVersion::V1.0.into()),
         }))
     }
 
@@ -140,6 +150,18 @@ impl Runtime {
     /// Terminates the node at once, as in a crash, after an error such as a failed fsync.
     pub fn stop_node(&self, reason: impl fmt::Display) -> ! {
         self.0.platform.stop_node(&reason.to_string())
+    }
+
+    /// Returns the cluster version of the node's newest shard map, or version 1 before it has a map.
+    /// Other nodes can know a higher one, so it decides what to encode, never what to decode.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        ClusterVersion(self.0.cluster_version.load(Ordering::Acquire))
+    }
+
+    pub fn raise_cluster_version(&self, version: ClusterVersion) {
+        self.0
+            .cluster_version
+            .fetch_max(version.0, Ordering::AcqRel);
     }
 
     pub fn get_disk(&self) -> &Arc<dyn Disk> {

@@ -4,6 +4,7 @@
 mod apply;
 mod collection;
 mod command;
+mod encoding;
 mod invariants;
 mod map;
 mod node;

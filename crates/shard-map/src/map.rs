@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc};
 
 use imbl::{OrdMap, Vector};
 use liveshard_model::{
-    Alias, AliasOperation, ClusterId, CollectionId, Error, MapVersion, NodeId, ReplicaId,
-    RestoreId, Result, ShardKey, SnapshotId, TransferId,
+    Alias, AliasOperation, ClusterId, ClusterVersion, CollectionId, Error, MapVersion, NodeId,
+    ReplicaId, RestoreId, Result, ShardKey, SnapshotId, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,10 +16,18 @@ use crate::{
 
 /// One version of the agreed cluster state. A clone shares all structure with its original, and
 /// `apply_command` is the only way to produce the next version.
+///
+/// The derived encoding covers the base fields, which are those of cluster version 1 and cannot
+/// change. `encoding.rs` adds the skipped fields.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ShardMap {
+    #[serde(skip)]
     pub cluster_id: ClusterId,
+    #[serde(skip)]
+    pub cluster_version: ClusterVersion,
     /// Increases by one with every successful command.
+    #[serde(skip)]
     pub version: MapVersion,
     pub nodes: OrdMap<NodeId, Arc<Node>>,
     /// The peer addresses of the most recently removed nodes, newest first.
@@ -40,6 +48,15 @@ pub struct ShardMap {
     /// Replaces the transfer rate limit of every node.
     pub throttle_bytes_per_second: Option<NonZeroU64>,
     pub(crate) last_ids: LastIds,
+    #[serde(skip)]
+    pub additions: MapAdditions,
+}
+
+/// The fields of cluster version 2. They have their default values in a map of version 1.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MapAdditions {
+    /// The map version that last raised `ShardMap::cluster_version`.
+    pub upgrade_version: MapVersion,
 }
 
 /// The highest allocated id of each kind. Ids start at 1.
@@ -61,6 +78,7 @@ impl ShardMap {
     pub fn new(cluster_id: ClusterId, join_token: JoinToken, location: NodeLocation) -> Self {
         let mut map = Self {
             cluster_id,
+            cluster_version: ClusterVersion::LATEST,
             version: MapVersion(1),
             nodes: OrdMap::new(),
             metadata_group: MetadataGroup {
@@ -78,6 +96,7 @@ impl ShardMap {
             removed_addresses: Vector::new(),
             throttle_bytes_per_second: None,
             last_ids: LastIds::default(),
+            additions: MapAdditions::default(),
         };
         let node_id = map.insert_node(join_token, location);
         map.metadata_group.voters = vec![map.allocate_replica(node_id)];

@@ -25,7 +25,7 @@ fn failpoint_holds_only_its_own_node() {
 }
 
 #[test]
-fn file_format_rejects_other_versions_and_every_corrupt_byte() {
+fn file_format_rejects_newer_versions_and_every_corrupt_byte() {
     run_simulation(0, async |simulation| {
         let node = simulation.add_node("a");
         let (runtime, path) = (node.get_runtime(), Path::new("file"));
@@ -35,13 +35,14 @@ fn file_format_rejects_other_versions_and_every_corrupt_byte() {
         };
         assert_eq!(format.read_file::<u8>(&runtime, path).await.unwrap(), None);
         let content = format.encode_value(&7u8);
-        let error = FileFormat {
-            version: 2,
-            ..format
-        }
-        .decode_value::<u8>(&content)
-        .unwrap_err();
-        assert_eq!(error.to_string(), "format version is 1, expected 2");
+        let newer_format = format.with_version(2);
+        let decoded = newer_format.decode_by_version(&content, |version, body| Ok((version, body)));
+        assert_eq!(decoded.unwrap(), (1, &[7u8][..]));
+        let error = (format.decode_value::<u8>(&newer_format.encode_value(&7u8))).unwrap_err();
+        assert_eq!(
+            error.to_string(),
+            "format version is 2, expected at most 1; a newer release of liveshard wrote it"
+        );
         for offset in 0..content.len() {
             assert!(format.decode_value::<u8>(&content[..offset]).is_err());
             format.write_file(&runtime, path, &7u8).await.unwrap();

@@ -1,0 +1,31 @@
+//! The version that decides which messages, log commands and file formats a cluster uses.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The shard map holds this value. It rises once every member supports a higher one, and never
+/// falls. A node sends and stores only what a release of the cluster's version can decode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClusterVersion(pub u32);
+
+impl ClusterVersion {
+    /// Release 0.1.0.
+    pub const V1: Self = Self(1);
+    /// Release 0.2.0.
+    pub const V2: Self = Self(2);
+    /// The highest version that this release supports. New clusters start with it.
+    pub const LATEST: Self = Self::V2;
+}
+
+impl Default for ClusterVersion {
+    fn default() -> Self {
+        Self::V1
+    }
+}
+
+impl fmt::Display for ClusterVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}

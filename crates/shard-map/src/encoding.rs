@@ -1,0 +1,90 @@
+//! The binary form of the shard map, which depends on its cluster version.
+//!
+//! | Cluster version | Fields |
+//! | --- | --- |
+//! | 1 | `cluster_id`, `version`, base fields |
+//! | 2 | `cluster_id`, `VERSION_MARKER`, `cluster_version`, `version`, base fields, `additions` |
+
+use std::fmt;
+
+use liveshard_model::{ClusterVersion, MapVersion};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{Error, SeqAccess, Visitor},
+};
+
+use crate::ShardMap;
+
+/// No map has this version, so it distinguishes the later forms from that of cluster version 1.
+const VERSION_MARKER: MapVersion = MapVersion(0);
+const MAX_ELEMENT_COUNT: usize = 6;
+
+#[derive(Serialize)]
+struct BorrowedBaseFields<'a>(#[serde(with = "ShardMap")] &'a ShardMap);
+
+#[derive(Deserialize)]
+struct BaseFields(#[serde(with = "ShardMap")] ShardMap);
+
+impl Serialize for ShardMap {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let base_fields = BorrowedBaseFields(self);
+        if self.cluster_version == ClusterVersion::V1 {
+            return (self.cluster_id, self.version, base_fields).serialize(serializer);
+        }
+        (
+            self.cluster_id,
+            VERSION_MARKER,
+            self.cluster_version,
+            self.version,
+            base_fields,
+            &self.additions,
+        )
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ShardMap {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(MAX_ELEMENT_COUNT, MapVisitor)
+    }
+}
+
+struct MapVisitor;
+
+impl<'de> Visitor<'de> for MapVisitor {
+    type Value = ShardMap;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a shard map")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<ShardMap, A::Error> {
+        let cluster_id = read_element(&mut elements)?;
+        let (cluster_version, version) = match read_element(&mut elements)? {
+            VERSION_MARKER => (read_element(&mut elements)?, read_element(&mut elements)?),
+            version => (ClusterVersion::V1, version),
+        };
+        if cluster_version > ClusterVersion::LATEST {
+            return Err(A::Error::custom(format!(
+                "cluster version is {cluster_version}, expected at most {}",
+                ClusterVersion::LATEST
+            )));
+        }
+        let BaseFields(mut map) = read_element(&mut elements)?;
+        if cluster_version >= ClusterVersion::V2 {
+            map.additions = read_element(&mut elements)?;
+        }
+        Ok(ShardMap {
+            cluster_id,
+            cluster_version,
+            version,
+            ..map
+        })
+    }
+}
+
+fn read_element<'de, A: SeqAccess<'de>, T: Deserialize<'de>>(
+    elements: &mut A,
+) -> Result<T, A::Error> {
+    (elements.next_element()?).ok_or_else(|| A::Error::custom("the shard map is truncated"))
+}
