@@ -122,12 +122,14 @@ class Catalog:
             grpc_options={"grpc.use_local_subchannel_pool": 1, "grpc.enable_http_proxy": 0},
         )
 
-    def create_collection(self, dimension: int, distance: str, shard_count: int) -> None:
+    def create_collection(
+        self, dimension: int, distance: str, shard_count: int, replication_factor: int = 1
+    ) -> None:
         self.client.create_collection(
             COLLECTION_NAME,
             models.VectorParams(size=dimension, distance=models.Distance(distance)),
             shard_number=shard_count,
-            replication_factor=1,
+            replication_factor=replication_factor,
         )
         for name, schema in INDEXED_FIELDS.items():
             self.client.create_payload_index(

@@ -21,10 +21,13 @@ use crate::{
     selection::Selection,
 };
 
-/// Up to this many matching points on a node are all scored.
+/// Up to this many matching points in the searched views are all scored.
 const MAX_SCANNED_POINT_COUNT: f64 = 4_096.0;
 
-/// The number of candidates per anchor beyond `limit`.
+/// `limit` is rounded up to a multiple of this, so that consecutive pages rank the same candidates.
+const LIMIT_GRANULARITY: usize = 100;
+
+/// The number of candidates per anchor beyond the rounded `limit`.
 const EXTRA_CANDIDATE_COUNT: usize = 256;
 
 /// With a target, the best points lie at the boundaries of the pairs, away from the anchors.
@@ -213,7 +216,7 @@ impl ExampleRequest {
             vector_name: self.vector_name.clone(),
             distance: self.distance,
             filter: self.filter.clone(),
-            limit: self.limit + extra_count,
+            limit: self.limit.next_multiple_of(LIMIT_GRANULARITY) + extra_count,
             score_threshold: None,
             effort: self.effort,
             probe_plan: None,

@@ -15,12 +15,14 @@ mod field_order;
 mod fusion;
 mod merge;
 mod mmr;
+mod paging;
 mod rescoring;
 mod retrieve;
 mod sampling;
 mod scroll;
 mod search;
 mod selection;
+mod shard_groups;
 
 use std::sync::Arc;
 
@@ -34,11 +36,13 @@ pub use field_order::{OrderRequest, compare_ordered_records, merge_ordered_recor
 pub use fusion::{fuse_rankings, rank_by_formula};
 pub use merge::{merge_retrieved_records, merge_scroll_pages, merge_search_results};
 pub use mmr::select_diverse_hits;
+pub use paging::{PagePlan, PageSearch};
 pub use rescoring::{compare_ranks, compare_scored_records};
 pub use retrieve::retrieve_points;
 pub use sampling::{PartialSample, SampleRequest, merge_samples, sample_points};
 pub use scroll::{PartialPage, find_matching_ids, scroll_points};
 pub use search::{SearchRequest, search_points};
+pub use shard_groups::{GroupedViews, PartialHits, merge_partial_hits, search_shard_groups};
 
 /// One view of each of a set of distinct shards of one collection.
 pub type Views = Arc<[Arc<View>]>;

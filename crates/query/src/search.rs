@@ -28,7 +28,7 @@ pub struct SearchRequest {
     pub vector_name: VectorName,
     pub distance: Distance,
     pub filter: Filter,
-    /// The client's `limit` plus its `offset`.
+    /// The number of hits to return, including those of earlier pages.
     pub limit: usize,
     /// Exclusive: a lower bound for similarities and an upper bound for distances.
     pub score_threshold: Option<f32>,
@@ -45,16 +45,38 @@ pub struct SearchRequest {
 pub async fn search_points(
     runtime: &Runtime,
     views: &Views,
-    mut request: SearchRequest,
+    request: SearchRequest,
 ) -> Result<Vec<ScoredRecord>> {
+    let projection = request.projection.clone();
+    read_hits(
+        views,
+        &rank_points(runtime, views, request).await?,
+        &projection,
+    )
+    .await
+}
+
+/// Like [`search_points`], but reads no records.
+pub(crate) async fn rank_points(
+    runtime: &Runtime,
+    views: &Views,
+    mut request: SearchRequest,
+) -> Result<Vec<ScoredCandidate>> {
     let selection = Selection::new(runtime, views, std::mem::take(&mut request.filter)).await;
     let request = Arc::new(request);
-    let best = match rank_then_verify(&selection, &request).await? {
-        Some(best) => best,
-        None => verify_then_rank(&selection, &request).await?,
-    };
+    match rank_then_verify(&selection, &request).await? {
+        Some(best) => Ok(best),
+        None => verify_then_rank(&selection, &request).await,
+    }
+}
+
+pub(crate) async fn read_hits(
+    views: &Views,
+    best: &[ScoredCandidate],
+    projection: &Projection,
+) -> Result<Vec<ScoredRecord>> {
     let candidates: Vec<_> = best.iter().map(|scored| scored.candidate).collect();
-    let records = read_records(views, &candidates, &request.projection).await?;
+    let records = read_records(views, &candidates, projection).await?;
     let results = best.iter().zip(records);
     Ok(results
         .map(|(scored, record)| ScoredRecord {

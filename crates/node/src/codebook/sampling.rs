@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use futures::{Stream, StreamExt, stream};
 use liveshard_model::{Result, ShardId, Vector, VectorName};
-use liveshard_query::Views;
+use liveshard_query::GroupedViews;
 use liveshard_runtime::{Pool, Runtime};
 use liveshard_shard_map::Collection;
 use liveshard_transport::TrafficClass;
@@ -34,7 +34,7 @@ impl ReadOperation for SampleVectors {
     /// The concatenated vectors.
     type Output = Vector;
 
-    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Vector> {
+    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Vector> {
         let column = views[0]
             .get_vector_column(&self.vector_name)
             .expect("the name comes from the schema");

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::try_join_all;
 use liveshard_model::{
     CollectionId, Condition, Error, Filter, MapVersion, PayloadSchema, Predicate, ScoredRecord,
     SearchEffort,
@@ -21,7 +22,11 @@ use tokio::{
     time::timeout,
 };
 
-use super::{delegation::delegate_search, router::WIDE_READ_NODE_COUNT, search::search_all_shards};
+use super::{
+    delegation::delegate_search,
+    router::WIDE_READ_NODE_COUNT,
+    search::{is_one_page, search_all_shards},
+};
 use crate::{
     context::Context,
     target::{Target, TargetError, TargetResult},
@@ -79,13 +84,12 @@ pub(super) async fn run_searches(
     target: &Target,
     requests: Vec<SearchRequest>,
 ) -> TargetResult<Vec<Vec<ScoredRecord>>> {
-    if let [request] = &requests[..]
-        && is_coalescible(context, target, request)
+    if is_one_page(&requests)
+        && (requests.iter()).all(|request| is_coalescible(context, target, request))
     {
-        // Boxed, so that wide searches do not enlarge the future of every search.
-        return Ok(vec![
-            Box::pin(delegate_search(context, target, request)).await?,
-        ]);
+        let searches = requests.iter();
+        return try_join_all(searches.map(|request| delegate_search(context, target, request)))
+            .await;
     }
     search_all_shards(context, target, requests.into(), false).await
 }

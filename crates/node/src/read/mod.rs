@@ -13,6 +13,7 @@ mod requests;
 mod router;
 mod search;
 mod serving;
+mod shard_groups;
 
 use std::sync::Arc;
 

@@ -3,12 +3,12 @@
 use std::ops::Bound;
 
 use liveshard_model::{
-    Condition, FieldType, Filter, JsonPath, PointId, Predicate, Projection, Record, Result,
-    ScoredRecord, ScrollRequest, Statistics, limits::ResultSize,
+    Condition, Distance, FieldType, Filter, JsonPath, PointId, Predicate, Projection, Record,
+    Result, ScoredRecord, ScrollRequest, Statistics, limits::ResultSize,
 };
 use liveshard_query::{
-    self as query, ExampleRequest, FacetCounts, OrderRequest, PartialPage, PartialSample,
-    SampleRequest, Views,
+    self as query, ExampleRequest, FacetCounts, GroupedViews, OrderRequest, PartialPage,
+    PartialSample, SampleRequest,
 };
 use liveshard_runtime::Runtime;
 use liveshard_transport::TrafficClass;
@@ -38,7 +38,7 @@ pub(crate) trait ReadOperation:
     fn read_views(
         &self,
         runtime: &Runtime,
-        views: &Views,
+        views: &GroupedViews,
     ) -> impl Future<Output = Result<Self::Output>> + Send;
 }
 
@@ -56,7 +56,7 @@ impl ReadOperation for Retrieve {
         size.add_records(output)
     }
 
-    async fn read_views(&self, _: &Runtime, views: &Views) -> Result<Self::Output> {
+    async fn read_views(&self, _: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
         query::retrieve_points(views, &self.ids, &self.projection).await
     }
 }
@@ -72,7 +72,7 @@ impl ReadOperation for Scroll {
         size.add_records(&output.records)
     }
 
-    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
         query::scroll_points(runtime, views, &self.0).await
     }
 }
@@ -84,7 +84,7 @@ impl ReadOperation for Count {
     const NAME: &'static str = "node.count";
     type Output = u64;
 
-    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
         query::count_points(runtime, views, &self.0).await
     }
 }
@@ -100,7 +100,7 @@ impl ReadOperation for OrderPoints {
         size.add_records(output)
     }
 
-    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
         query::order_points(runtime, views, &self.0).await
     }
 }
@@ -116,7 +116,7 @@ impl ReadOperation for CountFacets {
     const NAME: &'static str = "node.count_facets";
     type Output = FacetCounts;
 
-    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
         query::count_facet_values(runtime, views, &self.filter, &self.key, self.field_type).await
     }
 }
@@ -132,7 +132,7 @@ impl ReadOperation for Sample {
         size.add_records(&output.records)
     }
 
-    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
         query::sample_points(runtime, views, &self.0).await
     }
 }
@@ -148,8 +148,17 @@ impl ReadOperation for SearchByExamples {
         size.add_scored_records(output)
     }
 
-    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
-        query::search_by_examples(runtime, views, &self.0).await
+    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
+        let mut results = Vec::new();
+        for group in views.get_groups(self.0.effort) {
+            results.push(query::search_by_examples(runtime, group, &self.0).await?);
+        }
+        Ok(query::merge_search_results(
+            results,
+            Distance::Dot,
+            0,
+            self.0.limit,
+        ))
     }
 }
 
@@ -165,7 +174,7 @@ impl ReadOperation for FindIds {
     const NAME: &'static str = "node.find_ids";
     type Output = Vec<PointId>;
 
-    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
         query::find_matching_ids(runtime, views, &self.filter, self.start, self.limit).await
     }
 }
@@ -178,7 +187,7 @@ impl ReadOperation for CollectStatistics {
     const NAME: &'static str = "node.collect_statistics";
     type Output = Statistics;
 
-    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
+    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
         let mut statistics = query::collect_statistics(views);
         for key in &self.0 {
             if statistics.point_count <= MAX_SCANNED_POINT_COUNT

@@ -1,6 +1,6 @@
 //! Reduces each kind of query to a vector search or an ordered read on every shard.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 use liveshard_index::SearchScope;
 use liveshard_model::{
@@ -8,11 +8,10 @@ use liveshard_model::{
     SearchEffort, Vector, VectorInput, limits::ResultSize,
 };
 use liveshard_query::{
-    ExampleRequest, OrderRequest, SampleRequest, SearchRequest, merge_ordered_records,
-    merge_samples, merge_search_results, sum_weighted_vectors,
+    ExampleRequest, OrderRequest, PagePlan, PageSearch, SampleRequest, SearchRequest,
+    merge_ordered_records, merge_samples, merge_search_results, sum_weighted_vectors,
 };
 use liveshard_runtime::Pool;
-use liveshard_shard_map::Shard;
 
 use super::{
     coalescing::run_searches,
@@ -22,6 +21,7 @@ use super::{
     read_all_shards,
     requests::read_page,
     retrieve_points,
+    shard_groups::has_group_count,
 };
 use crate::{
     context::Context,
@@ -112,18 +112,32 @@ pub(super) async fn execute_queries(
             }
         };
         let reranking = MmrReranking::plan_candidates(&mut request);
-        let offset = request.offset;
+        let page = PagePlan::new(request.offset, request.limit, request.effort);
         let search = plan_search(context, target, vector, request)?;
-        merges.push((index, search.distance, offset, reranking));
-        searches.push(search);
+        let shard_count = target.collection.shards.len();
+        let set_depth = |search, PageSearch { depth, limit }| SearchRequest {
+            limit,
+            scope: Some(SearchScope {
+                shard_count,
+                limit: depth,
+            }),
+            ..search
+        };
+        searches.extend(page.earlier_searches.iter().map(|&earlier| SearchRequest {
+            projection: Projection::default(),
+            ..set_depth(search.clone(), earlier)
+        }));
+        let distance = search.distance;
+        searches.push(set_depth(search, page.search));
+        merges.push((index, distance, page, reranking));
         tokio::task::coop::consume_budget().await;
     }
     if searches.is_empty() {
         return Ok(results);
     }
-    let outputs = run_searches(context, target, searches).await?;
-    for (mut hits, (index, distance, offset, reranking)) in outputs.into_iter().zip(merges) {
-        hits.drain(..offset.min(hits.len()));
+    let mut outputs = run_searches(context, target, searches).await?.into_iter();
+    for (index, distance, page, reranking) in merges {
+        let hits = page.select_hits(&mut outputs);
         results[index] = match reranking {
             None => hits,
             Some(reranking) => {
@@ -158,24 +172,14 @@ fn plan_search(
     request: QueryRequest,
 ) -> TargetResult<SearchRequest> {
     let collection = &target.collection;
-    // Ranking the centroids here saves work only if three or more nodes would each do it.
-    let is_local = |shard: &Arc<Shard>| shard.find_replica(context.cluster.get_node_id()).is_some();
-    let is_plan_shared = request.effort != SearchEffort::Exact
-        && collection.shards.len() > 2
-        && 2 * collection
-            .shards
-            .iter()
-            .filter(|shard| is_local(shard))
-            .count()
-            < collection.shards.len();
+    // Ranking the centroids here saves work only if three or more groups would each do it. A plan
+    // changes the order of the probes, so all coordinators must decide alike.
+    let is_plan_shared = request.effort != SearchEffort::Exact && has_group_count(collection, 3);
     let codebook = is_plan_shared
         .then(|| context.get_codebook(collection, &request.vector_name))
         .flatten();
     Ok(SearchRequest {
-        scope: Some(SearchScope {
-            shard_count: collection.shards.len(),
-            limit: request.offset + request.limit,
-        }),
+        scope: None,
         probe_plan: codebook.map(|codebook| {
             (
                 codebook.get_hash(),

@@ -1,13 +1,12 @@
 //! Vector searches over all shards. See `journal/fan-out.md`.
-//!
-//! Ids are hashed to shards, so a node with few shards rarely holds many of the best hits, and it
-//! returns fewer than the limit. If that may have cost a hit, the search is repeated in full.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use liveshard_model::{Result, ScoredRecord, SearchEffort, limits::ResultSize};
-use liveshard_query::{SearchRequest, Views, compare_ranks, merge_search_results, search_points};
+use liveshard_query::{
+    GroupedViews, PagePlan, PartialHits, SearchRequest, merge_partial_hits, search_shard_groups,
+};
 use liveshard_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -22,9 +21,6 @@ use crate::{
 const MAX_BATCH_TASKS: usize = 8;
 /// How long a task searches before it yields. Each yield and each further task wakes a thread.
 const TIME_SLICE: Duration = Duration::from_micros(1500);
-/// A node with a larger share of the shards would save too little by a lower limit.
-const MAX_REDUCED_SHARE: f64 = 0.5;
-const MAX_REPETITION_PROBABILITY: f64 = 0.004;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Search {
@@ -33,13 +29,6 @@ pub(crate) struct Search {
     shard_count: Option<u32>,
     /// Whether the requests are short ones of different clients.
     is_coalesced: bool,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct NodeHits {
-    hits: Vec<ScoredRecord>,
-    /// Whether a reduced limit may have removed hits that rank after the last one.
-    is_truncated: bool,
 }
 
 /// Returns the best `limit` hits of each request.
@@ -58,7 +47,7 @@ pub(super) async fn search_all_shards(
     let mut results = Vec::with_capacity(requests.len());
     for (index, request) in requests.iter().enumerate() {
         let parts = (outputs.iter_mut()).map(|output| std::mem::take(&mut output[index]));
-        let mut hits = merge_hits(parts, request);
+        let mut hits = merge_partial_hits(parts, request);
         if hits.is_none() {
             let operation = Search {
                 requests: [request.clone()].into(),
@@ -66,54 +55,24 @@ pub(super) async fn search_all_shards(
                 is_coalesced,
             };
             let outputs = read_all_shards(context, target, operation).await?;
-            hits = merge_hits(outputs.into_iter().flatten(), request);
+            hits = merge_partial_hits(outputs.into_iter().flatten(), request);
         }
         results.push(hits.expect("a search with the full limit is not truncated"));
     }
     Ok(results)
 }
 
-/// Returns `None` if a hit that a node omitted could belong to the result.
-fn merge_hits(
-    parts: impl Iterator<Item = NodeHits>,
-    request: &SearchRequest,
-) -> Option<Vec<ScoredRecord>> {
-    let get_rank = |hit: &ScoredRecord| (hit.score, hit.record.id);
-    let mut truncation_ranks = Vec::new();
-    let parts = parts.map(|part| {
-        truncation_ranks.extend(part.hits.last().filter(|_| part.is_truncated).map(get_rank));
-        part.hits
-    });
-    let hits = merge_search_results(parts, request.distance, 0, request.limit);
-    let is_complete = truncation_ranks.into_iter().all(|rank| {
-        (hits.get(request.limit - 1))
-            .is_some_and(|last| compare_ranks(request.distance, get_rank(last), rank).is_le())
-    });
-    is_complete.then_some(hits)
-}
-
-/// Returns the lowest limit at which a node with `share` of the shards causes a repetition with at
-/// most that share of `MAX_REPETITION_PROBABILITY`. Its count among the first `limit - 1` hits is
-/// binomial.
-fn reduce_limit(limit: usize, share: f64) -> usize {
-    if share > MAX_REDUCED_SHARE {
-        return limit;
-    }
-    let mut log_probability = limit.saturating_sub(1) as f64 * (1.0 - share).ln();
-    let mut tail_probability = 1.0;
-    for count in 1..limit {
-        tail_probability -= log_probability.exp();
-        if tail_probability <= MAX_REPETITION_PROBABILITY * share {
-            return count;
-        }
-        log_probability += ((limit - count) as f64 / count as f64 * share / (1.0 - share)).ln();
-    }
-    limit
+/// Whether `requests` are like the searches of one `PagePlan`.
+pub(super) fn is_one_page(requests: &[SearchRequest]) -> bool {
+    (1..=PagePlan::MAX_SEARCH_COUNT).contains(&requests.len())
+        && requests.is_sorted_by(|left, right| {
+            left.limit < right.limit && left.vector == right.vector && left.effort == right.effort
+        })
 }
 
 impl ReadOperation for Search {
     const NAME: &'static str = "node.search";
-    type Output = Vec<NodeHits>;
+    type Output = Vec<PartialHits>;
 
     fn measure_output(output: &Self::Output, size: &ResultSize) -> Result<()> {
         (output.iter()).try_for_each(|part| size.add_scored_records(&part.hits))
@@ -121,11 +80,11 @@ impl ReadOperation for Search {
 
     fn is_hedged(&self) -> bool {
         self.is_coalesced
-            || matches!(&*self.requests, [request] if request.effort != SearchEffort::Exact)
+            || (is_one_page(&self.requests) && self.requests[0].effort != SearchEffort::Exact)
     }
 
-    async fn read_views(&self, runtime: &Runtime, views: &Views) -> Result<Self::Output> {
-        let share = (self.shard_count).map_or(1.0, |count| views.len() as f64 / f64::from(count));
+    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
+        let shard_count = self.shard_count;
         let (mut parts, mut requests) = (Vec::new(), &*self.requests);
         let (result_size, mut min_chunk_len) = (Arc::<ResultSize>::default(), 1);
         // The first of several short searches shows how many fit in a time slice.
@@ -133,7 +92,7 @@ impl ReadOperation for Search {
             && let Some(request) = requests.split_off_first()
         {
             let start_time = Instant::now();
-            parts.push(search_views(runtime, views, request.clone(), share).await?);
+            parts.push(search_shard_groups(runtime, views, request, shard_count).await?);
             result_size.add_scored_records(&parts[0].hits)?;
             min_chunk_len = TIME_SLICE.div_duration_f64(start_time.elapsed()).ceil() as usize;
         }
@@ -149,7 +108,8 @@ impl ReadOperation for Search {
                         tokio::task::yield_now().await;
                         slice_start_time = Instant::now();
                     }
-                    let part = search_views(&task_runtime, &views, request, share).await?;
+                    let part =
+                        search_shard_groups(&task_runtime, &views, &request, shard_count).await?;
                     result_size.add_scored_records(&part.hits)?;
                     parts.push(part);
                 }
@@ -158,34 +118,5 @@ impl ReadOperation for Search {
         });
         parts.extend(try_join_all(tasks).await?.into_iter().flatten());
         Ok(parts)
-    }
-}
-
-async fn search_views(
-    runtime: &Runtime,
-    views: &Views,
-    mut request: SearchRequest,
-    share: f64,
-) -> Result<NodeHits> {
-    let (full_limit, limit) = (request.limit, reduce_limit(request.limit, share));
-    request.limit = limit;
-    let hits = search_points(runtime, views, request).await?;
-    Ok(NodeHits {
-        is_truncated: limit < full_limit && hits.len() == limit,
-        hits,
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn reduced_limit_is_a_quantile_of_the_binomial_distribution() {
-        assert_eq!(reduce_limit(10, 2.0 / 64.0), 4);
-        assert_eq!(reduce_limit(10, 0.6), 10);
-        assert_eq!([0, 1].map(|limit| reduce_limit(limit, 0.01)), [0, 1]);
-        // The mean is 25,000 and the standard deviation 137.
-        assert!((25_400..25_450).contains(&reduce_limit(100_000, 0.25)));
     }
 }

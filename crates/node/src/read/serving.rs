@@ -9,7 +9,6 @@ use std::{
 };
 
 use liveshard_model::{CollectionId, Error, MapVersion, ShardId, ShardKey};
-use liveshard_query::Views;
 use liveshard_replica::ShardReplica;
 use liveshard_replication::BarrierError;
 use liveshard_runtime::{Pool, Runtime};
@@ -17,7 +16,7 @@ use liveshard_transport::{Rpc, RpcError, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Semaphore, time::Instant};
 
-use super::ReadOperation;
+use super::{ReadOperation, shard_groups::load_grouped_views};
 use crate::context::Context;
 
 /// Longer than a failover. After it, the coordinator tries another replica.
@@ -134,10 +133,14 @@ pub(super) async fn read_local_shards<O: ReadOperation>(
     if request.map_version < minimum_version {
         return Err(ReadRefusal::StaleMap { minimum_version });
     }
-    let views: Views = replicas
-        .into_iter()
-        .map(|replica| replica.get_store().load_view())
-        .collect();
+    let views = load_grouped_views(
+        context
+            .cluster
+            .load_map()
+            .collections
+            .get(&request.collection_id),
+        replicas,
+    );
     context.runtime.pass_failpoint("node.read_views").await;
     let output = request.operation.read_views(&context.runtime, &views).await;
     output.map_err(|error| ReadRefusal::Node(ReplicaFailure::Read(error)))

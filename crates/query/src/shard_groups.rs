@@ -1,0 +1,168 @@
+//! Searches whose merged result does not depend on how the shards are divided among nodes. See
+//! `journal/stable-pages.md`.
+//!
+//! An approximate search adapts to the rows that it covers, so a node searches each group of shards
+//! separately. Ids are hashed to shards, so a small group rarely holds many of the best hits, and it
+//! ranks fewer than the limit. If that may have cost a hit, the coordinator repeats the search.
+
+use std::{ops::Deref, sync::Arc};
+
+use itertools::Itertools;
+use liveshard_model::{Result, ScoredRecord, SearchEffort};
+use liveshard_runtime::Runtime;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    SearchRequest, Views, compare_ranks, merge_search_results,
+    rescoring::ScoredCandidate,
+    search::{rank_points, read_hits},
+};
+
+/// A group with a larger share of the shards would save too little by a lower limit.
+const MAX_REDUCED_SHARE: f64 = 0.5;
+const MAX_REPETITION_PROBABILITY: f64 = 0.004;
+
+/// The views of one node's part of a read, in groups that no other choice of nodes would divide.
+/// Dereferences to all views, in the order of the groups.
+#[derive(Clone)]
+pub struct GroupedViews {
+    views: Views,
+    groups: Arc<[Views]>,
+}
+
+impl GroupedViews {
+    /// Returns the sets of views to search separately. An exact result depends on no grouping.
+    pub fn get_groups(&self, effort: SearchEffort) -> &[Views] {
+        match effort {
+            SearchEffort::Exact => std::slice::from_ref(&self.views),
+            _ => &self.groups,
+        }
+    }
+}
+
+impl FromIterator<Views> for GroupedViews {
+    fn from_iter<I: IntoIterator<Item = Views>>(groups: I) -> Self {
+        let groups: Arc<[Views]> = groups.into_iter().collect();
+        let views = match &*groups {
+            [views] => views.clone(),
+            groups => groups.concat().into(),
+        };
+        Self { views, groups }
+    }
+}
+
+impl Deref for GroupedViews {
+    type Target = Views;
+
+    fn deref(&self) -> &Views {
+        &self.views
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct PartialHits {
+    pub hits: Vec<ScoredRecord>,
+    /// Whether a reduced limit may have removed hits that rank after the last one.
+    is_truncated: bool,
+}
+
+/// Ranks as many hits as `request.scope` has, and returns the best `request.limit`. With the
+/// collection's `shard_count`, each group ranks only its likely share of them.
+pub async fn search_shard_groups(
+    runtime: &Runtime,
+    views: &GroupedViews,
+    request: &SearchRequest,
+    shard_count: Option<u32>,
+) -> Result<PartialHits> {
+    let depth = request.scope.map_or(request.limit, |scope| scope.limit);
+    // Each hit, and whether it is the last of a truncated ranking.
+    let mut ranking = Vec::<(ScoredCandidate, bool)>::new();
+    let mut first_shard_index = 0;
+    for group in views.get_groups(request.effort) {
+        let share = shard_count.map_or(1.0, |count| group.len() as f64 / f64::from(count));
+        let limit = reduce_limit(depth, share);
+        let group_request = SearchRequest {
+            limit,
+            ..request.clone()
+        };
+        let hits = rank_points(runtime, group, group_request).await?;
+        let hits = hits.into_iter().zip(1..).map(|(mut hit, hit_count)| {
+            hit.candidate.shard_index += first_shard_index;
+            (hit, hit_count == limit && limit < request.limit)
+        });
+        ranking = ranking
+            .into_iter()
+            .merge_by(hits, |(left, _), (right, _)| {
+                compare_ranks(
+                    request.distance,
+                    (left.score, left.id),
+                    (right.score, right.id),
+                )
+                .is_le()
+            })
+            .take(request.limit)
+            .take_while_inclusive(|&(_, is_truncated)| !is_truncated)
+            .collect();
+        first_shard_index += group.len();
+    }
+    let is_truncated = ranking
+        .last()
+        .is_some_and(|&(_, is_truncated)| is_truncated);
+    let best = Vec::from_iter(ranking.into_iter().map(|(hit, _)| hit));
+    Ok(PartialHits {
+        hits: read_hits(views, &best, &request.projection).await?,
+        is_truncated,
+    })
+}
+
+/// Returns `None` if a hit that a node omitted could belong to the result.
+pub fn merge_partial_hits(
+    parts: impl Iterator<Item = PartialHits>,
+    request: &SearchRequest,
+) -> Option<Vec<ScoredRecord>> {
+    let get_rank = |hit: &ScoredRecord| (hit.score, hit.record.id);
+    let mut truncation_ranks = Vec::new();
+    let parts = parts.map(|part| {
+        truncation_ranks.extend(part.hits.last().filter(|_| part.is_truncated).map(get_rank));
+        part.hits
+    });
+    let hits = merge_search_results(parts, request.distance, 0, request.limit);
+    let is_complete = truncation_ranks.into_iter().all(|rank| {
+        (hits.get(request.limit - 1))
+            .is_some_and(|last| compare_ranks(request.distance, get_rank(last), rank).is_le())
+    });
+    is_complete.then_some(hits)
+}
+
+/// Returns the lowest limit at which a group with `share` of the shards causes a repetition with at
+/// most that share of `MAX_REPETITION_PROBABILITY`. Its count among the first `limit - 1` hits is
+/// binomial.
+fn reduce_limit(limit: usize, share: f64) -> usize {
+    if share > MAX_REDUCED_SHARE {
+        return limit;
+    }
+    let mut log_probability = limit.saturating_sub(1) as f64 * (1.0 - share).ln();
+    let mut tail_probability = 1.0;
+    for count in 1..limit {
+        tail_probability -= log_probability.exp();
+        if tail_probability <= MAX_REPETITION_PROBABILITY * share {
+            return count;
+        }
+        log_probability += ((limit - count) as f64 / count as f64 * share / (1.0 - share)).ln();
+    }
+    limit
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reduced_limit_is_a_quantile_of_the_binomial_distribution() {
+        assert_eq!(reduce_limit(10, 2.0 / 64.0), 4);
+        assert_eq!(reduce_limit(10, 0.6), 10);
+        assert_eq!([0, 1].map(|limit| reduce_limit(limit, 0.01)), [0, 1]);
+        // The mean is 25,000 and the standard deviation 137.
+        assert!((25_400..25_450).contains(&reduce_limit(100_000, 0.25)));
+    }
+}
