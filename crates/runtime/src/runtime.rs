@@ -13,7 +13,10 @@ use futures::future::BoxFuture;
 use liveshard_model::ClusterVersion;
 use tokio::task::AbortHandle;
 
-use crate::{BulkIo, Disk, Failpoints, Network, Reclaimer, Task, VolatileFile, task::run_job};
+use crate::{
+    BulkIo, Disk, Failpoints, Network, Reclaimer, RequestScope, Task, VolatileFile,
+    memory_budget::MemoryBudget, task::run_job,
+};
 
 /// The threads that poll a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +25,8 @@ pub enum Executor {
     Foreground,
     /// One dedicated thread, so that heartbeats never queue behind other tasks.
     Control,
+    /// Low-priority threads for the requests that a [`RequestScope`] has found to be expensive.
+    Expensive,
     /// Low-priority threads for file maintenance and snapshots.
     Bulk,
     /// Threads that copy chunks between nodes, in little more than the idle CPU time.
@@ -33,6 +38,8 @@ pub enum Executor {
 pub enum Pool {
     /// Work that a client waits for.
     Query,
+    /// Low-priority threads, which replace `Query` in the [`RequestScope`] of an expensive request.
+    Expensive,
     /// Low-priority threads for index builds, merges and training.
     Background,
 }
@@ -61,6 +68,7 @@ struct Services {
     failpoints: Failpoints,
     bulk_io: BulkIo,
     reclaimer: Reclaimer,
+    memory_budget: Arc<MemoryBudget>,
     cluster_version: Arc<AtomicU32>,
 }
 
@@ -74,6 +82,7 @@ impl Runtime {
         let bulk_io = BulkIo::new(platform.clone(), disk.clone());
         let reclaimer = Reclaimer::new(platform.clone(), disk.clone());
         Self(Arc::new(Services {
+            memory_budget: Arc::new(MemoryBudget::new(platform.clone())),
             platform,
             disk,
             network,
@@ -107,9 +116,34 @@ impl Runtime {
         Task::spawn(&*self.0.platform, executor, future)
     }
 
+    /// Like `spawn_task`, but `future` belongs to the caller's [`RequestScope`], if there is one.
+    pub fn spawn_subtask<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        match RequestScope::find_current() {
+            Some(scope) => {
+                let future = Box::pin(future);
+                self.spawn_task(async move { scope.run_at_priority(future).await })
+            }
+            None => self.spawn_task(future),
+        }
+    }
+
     /// Runs the CPU-bound `job` on `pool`. The job is skipped if the returned future is dropped
     /// before a thread starts it. The simulator runs it inline.
     pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        pool: Pool,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match RequestScope::find_current() {
+            Some(scope) if pool == Pool::Query => scope.run_job(job).await,
+            _ => self.run_on_pool(pool, job).await,
+        }
+    }
+
+    pub(crate) async fn run_on_pool<T: Send + 'static>(
         &self,
         pool: Pool,
         job: impl FnOnce() -> T + Send + 'static,
@@ -135,6 +169,20 @@ impl Runtime {
     /// Returns how much more the process can allocate, on its machine and within its container's limit.
     pub fn get_available_memory_bytes(&self) -> u64 {
         self.0.platform.get_available_memory_bytes()
+    }
+
+    /// Returns the sum over all [`RequestScope`]s.
+    pub fn get_reserved_memory_bytes(&self) -> usize {
+        self.0.memory_budget.get_reserved_bytes()
+    }
+
+    /// Whether a request is waiting for others to release memory.
+    pub fn has_memory_waiters(&self) -> bool {
+        self.0.memory_budget.has_waiters()
+    }
+
+    pub(crate) fn get_memory_budget(&self) -> &MemoryBudget {
+        &self.0.memory_budget
     }
 
     /// Opens or creates the file `name`, which all processes of the machine share.

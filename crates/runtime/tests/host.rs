@@ -3,7 +3,9 @@
 use std::{io::ErrorKind, os::unix::process::ExitStatusExt, path::Path, process::Command};
 
 use liveshard_runtime::{
-    AlignedBuffer, BulkClass, CachePolicy, Executor, OpenMode, OpenOptions, Pool, Runtime,
+    AlignedBuffer, BulkClass, CachePolicy, Executor, OpenMode, OpenOptions, Pool, RequestScope,
+    Runtime,
+    request_scope::{check_cancellation, is_request_expensive},
 };
 use rustix::process::{Resource, Rlimit, Signal, getpriority_process, setrlimit};
 use tempfile::TempDir;
@@ -35,6 +37,45 @@ async fn write_bulk_file(
         writer.write_all(chunk).await.unwrap();
     }
     assert_eq!(writer.finish_file().await.unwrap(), content.len() as u64);
+}
+
+#[tokio::test]
+async fn long_request_moves_to_low_priority_threads_and_its_job_is_cancelled_with_it() {
+    let (runtime, _directory) = create_runtime();
+    let get_thread_name = || std::thread::current().name().unwrap().to_owned();
+    let (sender, mut events) = tokio::sync::mpsc::unbounded_channel();
+    let scope = RequestScope::new(&runtime);
+    let request = scope.run_request(async move {
+        sender.send(get_thread_name()).unwrap();
+        while !is_request_expensive() {
+            tokio::task::yield_now().await;
+        }
+        sender.send(get_thread_name()).unwrap();
+        let subtask = runtime.spawn_subtask(async move { get_thread_name() });
+        sender.send(subtask.await).unwrap();
+        let job = move || {
+            sender.send(get_thread_name()).unwrap();
+            while check_cancellation().is_ok() {
+                std::thread::yield_now();
+            }
+        };
+        runtime.run_blocking(Pool::Query, job).await;
+    });
+    let check_threads = async {
+        for name in [
+            &get_thread_name(),
+            "expensive",
+            "expensive",
+            "expensive-job",
+        ] {
+            assert_eq!(events.recv().await.unwrap(), name);
+        }
+    };
+    tokio::select! {
+        () = request => panic!("the job ended without a cancellation"),
+        () = check_threads => {}
+    }
+    assert_eq!(events.recv().await, None);
 }
 
 #[tokio::test]

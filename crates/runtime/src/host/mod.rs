@@ -6,6 +6,7 @@ mod cpu_limit;
 mod cpu_load;
 mod disk;
 mod file;
+mod memory;
 mod network;
 mod pacer;
 mod platform;

@@ -15,6 +15,7 @@ use tokio::{runtime::Handle, task::AbortHandle};
 
 use super::{
     cpu_limit::{CpuLimit, take_thread_cpu_time},
+    memory::read_available_memory_bytes,
     shared_memory::SharedMemory,
     thread_pool::{ThreadPool, ThreadPriority, run_and_yield},
 };
@@ -26,11 +27,13 @@ const TRANSFER_IDLE_CPU_FACTOR: f64 = 0.35;
 pub(super) struct HostPlatform {
     foreground_executor: Handle,
     control_executor: Handle,
+    expensive_executor: Handle,
     bulk_executor: Handle,
     transfer_executor: Handle,
     transfer_cpu_limit: Arc<Mutex<CpuLimit>>,
     owned_executors: Vec<tokio::runtime::Runtime>,
     query_pool: ThreadPool,
+    expensive_pool: ThreadPool,
     background_pool: ThreadPool,
     core_count: usize,
 }
@@ -49,21 +52,25 @@ impl HostPlatform {
         )?;
 
         let query_pool = ThreadPool::new("query", core_count, ThreadPriority::Compute)?;
+        let expensive_pool = ThreadPool::new("expensive-job", core_count, ThreadPriority::Low)?;
         let background_pool = ThreadPool::new("background", core_count, ThreadPriority::Low)?;
         let control = build_executor("control", 1, ThreadPriority::Responsive)?;
+        let expensive = build_executor("expensive", core_count, ThreadPriority::Low)?;
         let bulk = build_executor("bulk", core_count.div_ceil(4), ThreadPriority::Low)?;
         let transfer = build_executor("transfer", core_count.div_ceil(4), ThreadPriority::Lowest)?;
         Ok(Self {
             foreground_executor: Handle::current(),
             control_executor: control.handle().clone(),
+            expensive_executor: expensive.handle().clone(),
             bulk_executor: bulk.handle().clone(),
             transfer_executor: transfer.handle().clone(),
             transfer_cpu_limit: Arc::new(Mutex::new(CpuLimit::new(
                 core_count,
                 TRANSFER_IDLE_CPU_FACTOR,
             )?)),
-            owned_executors: vec![control, bulk, transfer],
+            owned_executors: vec![control, expensive, bulk, transfer],
             query_pool,
+            expensive_pool,
             background_pool,
             core_count,
         })
@@ -110,6 +117,7 @@ impl Platform for HostPlatform {
         let executor = match executor {
             Executor::Foreground => &self.foreground_executor,
             Executor::Control => &self.control_executor,
+            Executor::Expensive => &self.expensive_executor,
             Executor::Bulk => &self.bulk_executor,
             Executor::Transfer => {
                 future = limit_cpu_time(future, self.transfer_cpu_limit.clone());
@@ -125,6 +133,7 @@ impl Platform for HostPlatform {
     fn submit_job(&self, pool: Pool, job: Job) {
         match pool {
             Pool::Query => self.query_pool.submit_job(job),
+            Pool::Expensive => self.expensive_pool.submit_job(job),
             Pool::Background => self.background_pool.submit_job(job),
         }
     }
@@ -142,12 +151,7 @@ impl Platform for HostPlatform {
     }
 
     fn get_available_memory_bytes(&self) -> u64 {
-        let mut system = sysinfo::System::new();
-        system.refresh_memory();
-        let container_bytes = (system.cgroup_limits()).map_or(u64::MAX, |limits| {
-            limits.total_memory.saturating_sub(limits.rss)
-        });
-        container_bytes.min(system.available_memory())
+        read_available_memory_bytes()
     }
 
     fn open_volatile_file(&self, name: &str) -> io::Result<Arc<dyn VolatileFile>> {

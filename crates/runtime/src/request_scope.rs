@@ -1,0 +1,314 @@
+//! Accounts for the CPU time and the memory of one request on one node.
+//!
+//! A request starts on the foreground executor, so an ordinary one never changes threads. Once it
+//! proves expensive, its tasks and jobs continue on low-priority threads. The free functions apply
+//! to the scope of the calling task or job, and have no effect outside a scope. See
+//! `journal/request-isolation.md`.
+
+use std::{
+    future::poll_fn,
+    pin::{Pin, pin},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    task::{Context, Poll},
+};
+
+use futures::future::BoxFuture;
+use liveshard_model::{Error, Result};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{Executor, Pool, Runtime, memory_budget::Reservation};
+
+/// A request is expensive once it has run for this long, not counting its waits.
+const MAX_ORDINARY_RUN_TIME_NS: u64 = 20_000_000;
+/// A request is expensive once it holds this much memory.
+const MAX_ORDINARY_BYTES: usize = 4 << 20;
+
+tokio::task_local!(static CURRENT_SCOPE: Arc<RequestScope>);
+
+/// Decides whether a scope may grow to a large size, which it receives in bytes.
+pub type AdmitMemory = Box<dyn Fn(usize) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+
+/// Dropping the last reference releases the request's memory.
+pub struct RequestScope {
+    runtime: Runtime,
+    client_count: usize,
+    admit_memory: Option<AdmitMemory>,
+    reservation: Mutex<Reservation>,
+    run_time_ns: AtomicU64,
+    /// The running steps, unfinished jobs and waits for memory.
+    activity_count: AtomicUsize,
+    has_progress: AtomicBool,
+    is_expensive: AtomicBool,
+    is_cancelled: AtomicBool,
+}
+
+impl RequestScope {
+    pub fn new(runtime: &Runtime) -> Arc<Self> {
+        Self::from_parts(runtime, 1, None)
+    }
+
+    /// A scope for work on behalf of `client_count` requests that have scopes of their own.
+    pub fn with_admission(
+        runtime: &Runtime,
+        client_count: usize,
+        admit_memory: AdmitMemory,
+    ) -> Arc<Self> {
+        Self::from_parts(runtime, client_count, Some(admit_memory))
+    }
+
+    fn from_parts(
+        runtime: &Runtime,
+        client_count: usize,
+        admit_memory: Option<AdmitMemory>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            runtime: runtime.clone(),
+            client_count: client_count.max(1),
+            admit_memory,
+            reservation: Mutex::default(),
+            run_time_ns: AtomicU64::default(),
+            activity_count: AtomicUsize::default(),
+            has_progress: AtomicBool::default(),
+            is_expensive: AtomicBool::default(),
+            is_cancelled: AtomicBool::default(),
+        })
+    }
+
+    pub fn find_current() -> Option<Arc<Self>> {
+        CURRENT_SCOPE.try_get().ok()
+    }
+
+    /// Runs the request `future` in this scope. Dropping the result cancels the request's jobs.
+    pub fn run_request<T: Send + 'static>(
+        self: &Arc<Self>,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> impl Future<Output = T> {
+        let future = Box::pin(future);
+        async move {
+            let guard = scopeguard::guard((), |()| self.is_cancelled.store(true, Relaxed));
+            let output = self.run_at_priority(future).await;
+            scopeguard::ScopeGuard::into_inner(guard);
+            output
+        }
+    }
+
+    /// Runs `future` in this scope. Only its subtasks and jobs can move to low-priority threads.
+    pub async fn run_inline<T>(self: &Arc<Self>, future: impl Future<Output = T>) -> T {
+        let mut future = pin!(future);
+        poll_fn(|context| self.poll_future(future.as_mut(), context)).await
+    }
+
+    pub(crate) async fn run_at_priority<T: Send + 'static>(
+        self: &Arc<Self>,
+        mut future: BoxFuture<'static, T>,
+    ) -> T {
+        let run_while_ordinary = poll_fn(|context| {
+            if !self.is_expensive()
+                && let Poll::Ready(output) = self.poll_future(future.as_mut(), context)
+            {
+                Poll::Ready(Some(output))
+            } else if self.is_expensive() {
+                Poll::Ready(None)
+            } else {
+                Poll::Pending
+            }
+        });
+        if let Some(output) = run_while_ordinary.await {
+            return output;
+        }
+        let scope = self.clone();
+        let remainder = async move { scope.run_inline(future).await };
+        (self.runtime.spawn_task_on(Executor::Expensive, remainder)).await
+    }
+
+    pub(crate) async fn run_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (scope, _activity) = (self.clone(), self.track_activity());
+        let pool = match self.is_expensive() {
+            true => Pool::Expensive,
+            false => Pool::Query,
+        };
+        self.runtime
+            .run_on_pool(pool, move || scope.run_step(job))
+            .await
+    }
+
+    fn poll_future<F: Future + ?Sized>(
+        self: &Arc<Self>,
+        future: Pin<&mut F>,
+        context: &mut Context,
+    ) -> Poll<F::Output> {
+        self.run_step(|| future.poll(context))
+    }
+
+    fn run_step<T>(self: &Arc<Self>, step: impl FnOnce() -> T) -> T {
+        let (start_time, _activity) = (Instant::now(), self.track_activity());
+        let output = CURRENT_SCOPE.sync_scope(self.clone(), step);
+        let step_time_ns = start_time.elapsed().as_nanos() as u64;
+        self.check_run_time(self.run_time_ns.fetch_add(step_time_ns, Relaxed) + step_time_ns);
+        output
+    }
+
+    /// Returns whether `run_time_ns` makes the request expensive.
+    fn check_run_time(&self, run_time_ns: u64) -> bool {
+        let is_long = run_time_ns > MAX_ORDINARY_RUN_TIME_NS * self.client_count as u64;
+        if is_long {
+            self.set_expensive();
+        }
+        is_long
+    }
+
+    fn track_activity(&self) -> impl Sized {
+        self.activity_count.fetch_add(1, Relaxed);
+        scopeguard::guard((), |()| {
+            self.has_progress.store(true, Relaxed);
+            self.activity_count.fetch_sub(1, Relaxed);
+        })
+    }
+
+    /// Returns false if the request has waited only for disks or peers since the previous call.
+    pub fn take_progress(&self) -> bool {
+        (self.activity_count.load(Relaxed) > 0) | self.has_progress.swap(false, Relaxed)
+    }
+
+    pub fn is_expensive(&self) -> bool {
+        self.is_expensive.load(Relaxed)
+    }
+
+    pub fn set_expensive(&self) {
+        self.is_expensive.store(true, Relaxed);
+    }
+
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.reservation.lock().get_byte_count()
+    }
+
+    /// Whether the request has been admitted to the pool of large reservations.
+    pub fn is_large(&self) -> bool {
+        self.reservation.lock().is_large()
+    }
+
+    fn is_ordinary_size(&self, byte_count: usize) -> bool {
+        byte_count <= MAX_ORDINARY_BYTES * self.client_count
+    }
+
+    /// Accounts for memory that is already allocated. Never waits.
+    pub fn charge_memory(&self, byte_count: usize) -> Result<()> {
+        let (budget, mut reservation) = (self.runtime.get_memory_budget(), self.reservation.lock());
+        budget.try_add_bytes(&mut reservation, byte_count, self.client_count)?;
+        if !self.is_ordinary_size(reservation.get_byte_count()) {
+            self.set_expensive();
+        }
+        Ok(())
+    }
+
+    fn try_reserve_small_memory(&self, byte_count: usize) -> bool {
+        let (budget, mut reservation) = (self.runtime.get_memory_budget(), self.reservation.lock());
+        if reservation.is_large() {
+            return byte_count == 0;
+        }
+        self.is_ordinary_size(reservation.get_byte_count() + byte_count)
+            && (byte_count == 0
+                || (budget.try_add_bytes(&mut reservation, byte_count, self.client_count)).is_ok())
+    }
+
+    /// Like [`reserve_memory`], for a caller outside this scope. The request becomes expensive.
+    pub async fn reserve_large_memory(&self, byte_count: usize) -> Result<()> {
+        let _activity = self.track_activity();
+        if !self.is_large() {
+            self.set_expensive();
+            tokio::task::yield_now().await;
+        }
+        if let Some(admit_memory) = &self.admit_memory {
+            admit_memory(self.get_reserved_bytes() + byte_count).await?;
+        }
+        let budget = self.runtime.get_memory_budget();
+        (budget.wait_for_bytes(&self.reservation, byte_count, self.admit_memory.is_some())).await
+    }
+
+    /// States that the request holds at most `byte_count` bytes, and reserves no more.
+    pub fn finish_reservation(&self, byte_count: usize) {
+        let budget = self.runtime.get_memory_budget();
+        budget.truncate_reservation(&mut self.reservation.lock(), byte_count, true);
+    }
+}
+
+impl Drop for RequestScope {
+    fn drop(&mut self) {
+        self.finish_reservation(0);
+    }
+}
+
+/// Waits until the request may allocate `byte_count` more bytes. Fails with `Error::OutOfRange` if
+/// the request alone exceeds the node's budget, and with `Error::Overloaded` after a long wait.
+pub async fn reserve_memory(byte_count: usize) -> Result<()> {
+    let large_scope = CURRENT_SCOPE
+        .try_with(|scope| (!scope.try_reserve_small_memory(byte_count)).then(|| scope.clone()));
+    match large_scope {
+        // Boxed, so that this rare path does not enlarge the future of every request.
+        Ok(Some(scope)) => Box::pin(scope.reserve_large_memory(byte_count)).await,
+        _ => Ok(()),
+    }
+}
+
+/// Like [`reserve_memory`], until the result is dropped.
+pub async fn reserve_temporary_memory(byte_count: usize) -> Result<impl Send + use<>> {
+    reserve_memory(byte_count).await?;
+    Ok(scopeguard::guard(byte_count, release_memory))
+}
+
+/// Like [`reserve_memory`], for memory that is already allocated and must count during the wait.
+pub async fn charge_memory(byte_count: usize) -> Result<()> {
+    let charge_small_scope = |scope: &Arc<RequestScope>| match scope.is_large() {
+        true => Ok(byte_count),
+        false => scope.charge_memory(byte_count).map(|()| 0),
+    };
+    reserve_memory(
+        CURRENT_SCOPE
+            .try_with(charge_small_scope)
+            .unwrap_or(Ok(0))?,
+    )
+    .await
+}
+
+/// Returns `byte_count` bytes to the budget before the request ends.
+pub fn release_memory(byte_count: usize) {
+    if byte_count > 0 {
+        let _ = CURRENT_SCOPE.try_with(|scope| {
+            let budget = scope.runtime.get_memory_budget();
+            let mut reservation = scope.reservation.lock();
+            let retained_bytes = reservation.get_byte_count().saturating_sub(byte_count);
+            budget.truncate_reservation(&mut reservation, retained_bytes, false);
+        });
+    }
+}
+
+pub fn get_reserved_bytes() -> usize {
+    (CURRENT_SCOPE.try_with(|scope| scope.get_reserved_bytes())).unwrap_or(0)
+}
+
+/// Precedes a computation that takes about `cost_ns` without yielding. If that makes the request
+/// expensive, returns on a low-priority thread.
+pub async fn announce_cost(cost_ns: f64) {
+    if CURRENT_SCOPE.try_with(|scope| scope.check_run_time(cost_ns as u64)) == Ok(true) {
+        tokio::task::yield_now().await;
+    }
+}
+
+pub fn is_request_expensive() -> bool {
+    CURRENT_SCOPE.try_with(|scope| scope.is_expensive()) == Ok(true)
+}
+
+/// Fails once nothing waits for the request. A long job calls it between its steps.
+pub fn check_cancellation() -> Result<()> {
+    match CURRENT_SCOPE.try_with(|scope| scope.is_cancelled.load(Relaxed)) {
+        Ok(true) => Err(Error::Unavailable("the request was cancelled".into())),
+        _ => Ok(()),
+    }
+}
