@@ -9,7 +9,9 @@ pub fn compute_reserve_bytes(total_bytes: u64) -> u64 {
     MAX_RESERVE_BYTES.min(total_bytes / 8)
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub enum SpaceLevel {
     #[default]
     Sufficient,

@@ -39,7 +39,7 @@ pub enum Stage {
 }
 
 /// A step of an undecided transfer.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Change {
     pub transfer_id: TransferId,
     /// Any map version in which the transfer is running.
@@ -47,7 +47,7 @@ pub struct Change {
     pub step: ChangeStep,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum ChangeStep {
     AddLearners(Vec<Member>),
     /// Requires majorities of both the current voters and these, until a [`Decision`] arrives.
@@ -59,8 +59,10 @@ pub enum ChangeStep {
 /// Safety requires that a transfer has one decision, that the new voters are decided only after the
 /// joint configuration has committed, and that the next transfer starts only after this one's
 /// [`Stage::Finished`] has committed. Every quorum that can still form then contains a majority of
-/// `voters`, so that majority may act alone. See `journal/raft-core.md`.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// `voters`, so that majority may act alone. This holds only for responses that are sent after the
+/// decision: earlier votes, acknowledgements and read answers can belong to a term that a quorum
+/// without such a majority has ended. See `journal/raft-core.md`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Decision {
     pub transfer_id: TransferId,
     /// The map version that completed or aborted the transfer.
@@ -86,6 +88,12 @@ impl Configuration {
     pub fn get_stage(&self, transfer_id: TransferId) -> Option<Stage> {
         let origin = self.origin?;
         (origin.transfer_id == transfer_id).then_some(origin.stage)
+    }
+
+    /// Returns the transfer whose decision produced this configuration.
+    pub(crate) fn get_finished_transfer_id(&self) -> Option<TransferId> {
+        let origin = self.origin?;
+        (origin.stage == Stage::Finished).then_some(origin.transfer_id)
     }
 
     /// Returns each voter of either set once, new voters first.

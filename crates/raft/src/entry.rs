@@ -8,20 +8,22 @@ use serde::{Deserialize, Serialize};
 use crate::Configuration;
 
 /// Ordered by term, then index: of two logs, the one with the greater last id is more up to date.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct LogId {
     pub term: u64,
     pub index: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
     pub id: LogId,
     pub payload: Payload,
 }
 
 /// A configuration and the id of its entry, which is the default id for the founding one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LoggedConfiguration {
     pub id: LogId,
     pub configuration: Arc<Configuration>,
@@ -29,7 +31,7 @@ pub struct LoggedConfiguration {
 
 /// A tag byte and a body; empty for the entry that starts a term. Messages, the cache and the WAL
 /// all use this one encoding.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Payload(pub Bytes);
 
 const COMMAND_TAG: u8 = 1;

@@ -6,7 +6,7 @@ use crate::{Entry, LogId, LoggedConfiguration};
 
 /// Invariant: purged <= applied <= commit <= last, and durable <= last. The commit index can exceed
 /// the durable index, because a quorum need not include this replica.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct Log {
     /// The id at the purged index, then the first id of each later term.
     term_starts: Vec<LogId>,

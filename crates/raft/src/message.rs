@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Configuration, Entry, LogId};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Message {
     /// The sender's current term.
     pub term: u64,
@@ -22,7 +22,7 @@ impl Message {
     };
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Body {
     /// Asks whether the receiver would vote for the sender in the next term.
     PreVote {
@@ -70,7 +70,7 @@ pub enum Body {
     Absent,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Append {
     pub previous_id: LogId,
     pub entries: Vec<Entry>,
@@ -84,7 +84,7 @@ pub struct Append {
 }
 
 /// What a replica's node can currently do.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Condition {
     /// The replica is stalled or shutting down, and leads only if no other voter can.
     pub avoids_leadership: bool,
@@ -93,7 +93,7 @@ pub struct Condition {
     pub space_level: SpaceLevel,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Report {
     pub last_id: LogId,
     /// Set by a leader that has committed an entry in its term.

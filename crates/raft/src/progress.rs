@@ -13,7 +13,7 @@ const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
 /// catch-up into large WAL writes, which delay every other group and query on its disk.
 const MIN_CATCH_UP_BYTES: usize = 256 << 10;
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Hash)]
 pub(crate) struct Progress {
     pub member: Member,
     /// The member has the leader's log durably through this index. Lowering it is always safe.

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use crate::{
     BarrierError, Group, GroupStatus,
     applier::Outcome,
-    barrier::{LogBounds, ReadState},
+    barrier::PublishedState,
     checkpoint::{HARD_STATE_FORMAT, ReplicationState, read_entries},
     retention::Retention,
 };
@@ -29,7 +29,7 @@ pub(crate) struct Driver {
     /// The WAL sequence of each write that the core counts as pending.
     unsynced_writes: VecDeque<WalSequence>,
     applied_configuration: LoggedConfiguration,
-    published_read_state: Option<ReadState>,
+    published_read_state: Option<PublishedState>,
     sync_timer: StallTimer,
     apply_timer: StallTimer,
     full_log_tick_count: u32,
@@ -301,18 +301,8 @@ impl Group {
 
     fn publish_read_state(&self, driver: &mut Driver) {
         let (raft, member) = (&driver.raft, self.0.member);
-        let state = (!driver.is_stopped && !raft.is_recovering()).then(|| ReadState {
-            term: raft.get_term(),
-            leader: raft.get_leader(),
-            commit_index: raft
-                .has_committed_in_term()
-                .then(|| raft.get_log().get_commit_index()),
-            configuration_id: raft.get_log().get_last_configuration().id,
-            configuration: raft.get_configuration().clone(),
-            log_bounds: LogBounds {
-                settled_commit_index: raft.get_settled_commit_index(),
-                last_data_index: raft.get_last_data_index(),
-            },
+        let state = (!driver.is_stopped && !raft.is_recovering()).then(|| PublishedState {
+            read_state: raft.get_read_state(),
             error: driver.get_read_error(member),
         });
         if state != driver.published_read_state {

@@ -21,7 +21,7 @@ const FOUNDER_TIMEOUT_TICKS: u32 = 20;
 /// The pre-vote rounds in which the order of the voter list breaks ties.
 const PREFERENCE_ROUND_COUNT: u32 = 3;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Election {
     /// A voter without a leader starts a pre-vote when this is zero.
     remaining_ticks: u32,
@@ -34,7 +34,7 @@ pub(super) struct Election {
     unsent_vote: Option<LogId>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Hash)]
 struct PreVoteRound {
     responses: BTreeMap<Member, bool>,
     /// Until the second tick, the round waits for every live voter, since one may be better.
@@ -105,6 +105,9 @@ impl Raft {
         if let Some(votes) = &self.election.votes
             && self.configuration.is_quorum(|voter| votes.contains(&voter))
         {
+            if self.are_votes_stale(|voter| votes.contains(&voter)) {
+                return self.start_campaign();
+            }
             self.election = Election::default();
             return self.become_leader();
         }

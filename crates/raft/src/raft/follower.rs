@@ -4,7 +4,7 @@ use super::{Election, MAX_SILENT_AUDIT_COUNT, Raft, leader::CACHE_TARGET_BYTES};
 use crate::{Append, Body, Condition, Member};
 
 /// A follower's state within one term.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Following {
     /// Always on a live node.
     pub leader: Option<Member>,

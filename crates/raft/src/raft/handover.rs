@@ -14,7 +14,7 @@ const PAUSE_TICKS: u32 = 10;
 /// The least interval between attempts, so that a failing handover does not block all writes.
 const ATTEMPT_INTERVAL_TICKS: u32 = 30;
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Hash)]
 pub(super) struct Handover {
     successor: Member,
     tick_count: u32,

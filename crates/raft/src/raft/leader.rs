@@ -10,7 +10,7 @@ pub(super) const CACHE_TARGET_BYTES: usize = 8 << 20;
 /// A leader caches all its unapplied entries, and rejects proposals above this size.
 const MAX_UNAPPLIED_BYTES: usize = 64 << 20;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Leadership {
     /// The other members of the effective and of the committed configuration. A departing member
     /// thus learns that its removal has committed.
@@ -197,6 +197,7 @@ impl Raft {
             progress.expect("every voter is tracked").match_index
         });
         if quorum_index > self.log.get_commit_index()
+            && quorum_index >= self.get_min_quorum_index()
             && self.log.get_id(quorum_index).term == self.get_term()
         {
             self.log.advance_commit_index(quorum_index);

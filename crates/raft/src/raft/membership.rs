@@ -5,7 +5,7 @@ use std::sync::Arc;
 use liveshard_model::TransferId;
 
 use super::{Raft, Rejection};
-use crate::{Change, Configuration, Decision, Payload, configuration::is_majority};
+use crate::{Change, Configuration, Decision, Member, Payload, Stage, configuration::is_majority};
 
 impl Raft {
     /// Appends the configuration of `change`, unless it already is the last one in the log.
@@ -33,8 +33,12 @@ impl Raft {
     /// Makes the decided voters the effective configuration, unless the log has a newer one.
     pub fn set_decision(&mut self, decision: &Decision) {
         let decided = Arc::new(decision.to_configuration());
-        self.decided_configuration = Some(self.apply_decision(&decided).clone());
-        self.refresh_configuration();
+        let known = self.decided_configuration.as_ref();
+        if known.is_none_or(|known| known.is_older_than(&decided)) {
+            self.decided_configuration = Some(decided);
+            self.last_stale_vote_term = self.last_stale_vote_term.max(self.get_term());
+            self.refresh_configuration();
+        }
     }
 
     /// Returns whether a member may be copying a checkpoint, and will then need the log from there.
@@ -64,6 +68,28 @@ impl Raft {
         if !Arc::ptr_eq(effective, &self.configuration) {
             self.configuration = effective.clone();
         }
+    }
+
+    /// Returns the least index whose acknowledgement counts toward the effective configuration. An
+    /// acknowledgement of the [`Stage::Finished`] entry was necessarily sent after the decision.
+    pub(super) fn get_min_quorum_index(&self) -> u64 {
+        let logged = self.log.get_last_configuration();
+        (logged.configuration.get_finished_transfer_id()).map_or(0, |_| logged.id.index)
+    }
+
+    /// Returns whether the votes of this term are a quorum only by a decision that they may precede.
+    /// Votes name the candidate's log, so they cannot precede a decision that is in that log.
+    pub(super) fn are_votes_stale(&self, has_voted: impl Fn(Member) -> bool) -> bool {
+        let logged = &self.log.get_last_configuration().configuration;
+        self.get_term() <= self.last_stale_vote_term && !logged.is_quorum(has_voted)
+    }
+
+    /// Returns whether the effective configuration is a decision whose joint entry may have committed
+    /// in a later term than the current one.
+    pub(super) fn may_term_precede_decision(&self) -> bool {
+        let committed = &self.log.get_committed_configuration().configuration;
+        (self.configuration.get_finished_transfer_id())
+            .is_some_and(|transfer_id| committed.get_stage(transfer_id) < Some(Stage::Joint))
     }
 
     /// The entry changes no quorum, so it need not wait for an uncommitted joint entry.

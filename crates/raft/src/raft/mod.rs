@@ -20,7 +20,10 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
 
 use self::{election::Election, follower::Following, leader::Leadership, recovery::Recovery};
-use crate::{Body, Condition, Configuration, Entry, Log, LogId, Member, Message};
+use crate::{
+    Body, Condition, Configuration, Entry, Log, LogId, Member, Message, ReadState,
+    read_quorum::LogBounds,
+};
 
 /// The period of [`Raft::handle_tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,7 +32,7 @@ pub const AUDIT_INTERVAL: Duration = Duration::from_secs(1);
 /// A leader probes once per audit, so this many audits in a row span two missed probes.
 const MAX_SILENT_AUDIT_COUNT: u32 = 3;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HardState {
     pub term: u64,
     pub voted_for: Option<Member>,
@@ -52,7 +55,7 @@ pub struct Startup {
 
 /// Work for the driver. The two kinds of write must become durable in order, and are reported to
 /// [`Raft::confirm_writes`]. No other effect waits for them.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Effect {
     WriteHardState(HardState),
     /// Replaces the stored log from the first entry's index on.
@@ -81,7 +84,7 @@ pub enum Rejection {
     Superseded,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Hash)]
 enum PendingWrite {
     HardState(HardState),
     Entries { last_index: u64 },
@@ -89,6 +92,7 @@ enum PendingWrite {
 
 /// One replica. After any number of inputs, call [`Raft::take_effects`].
 #[derive(Debug)]
+#[cfg_attr(test, derive(Clone))]
 pub struct Raft {
     member: Member,
     hard_state: HardState,
@@ -98,6 +102,8 @@ pub struct Raft {
     /// Defines all quorums: the newer of the last logged configuration and the decided one.
     configuration: Arc<Configuration>,
     decided_configuration: Option<Arc<Configuration>>,
+    /// The highest term in which this replica may have requested votes before it knew the decision.
+    last_stale_vote_term: u64,
     leadership: Option<Leadership>,
     following: Following,
     election: Election,
@@ -123,6 +129,8 @@ impl Raft {
             log: startup.log,
             pending_writes: VecDeque::new(),
             decided_configuration: None,
+            // A candidate requests votes before its term is durable, so a crash can lose one term.
+            last_stale_vote_term: startup.hard_state.term.max(startup.checkpoint_term) + 1,
             leadership: None,
             following: Following::default(),
             election: Election::default(),
@@ -169,17 +177,23 @@ impl Raft {
         self.log.get_commit_id().term == self.get_term()
     }
 
-    /// Returns a bound on the indexes of the commands and configurations that this replica has
-    /// helped to commit, or `None` while it may have forgotten some (G8).
-    pub fn get_last_data_index(&self) -> Option<u64> {
-        (self.get_vote_floor() == Some(LogId::default())).then_some(self.log.last_data_index)
-    }
-
-    /// Returns the commit index if the effective configuration is the one at that index. Every
-    /// quorum of that configuration then has a member that holds the next committed entry.
-    pub fn get_settled_commit_index(&self) -> Option<u64> {
-        (self.configuration == self.log.get_committed_configuration().configuration)
-            .then(|| self.log.get_commit_index())
+    /// A recovering replica must not publish this state.
+    pub fn get_read_state(&self) -> ReadState {
+        let commit_index = self.log.get_commit_index();
+        let is_settled = self.configuration == self.log.get_committed_configuration().configuration;
+        let has_current_log = self.get_vote_floor() == Some(LogId::default());
+        ReadState {
+            term: self.get_term(),
+            leader: self.get_leader(),
+            configuration: self.configuration.clone(),
+            needs_new_answers: self.may_term_precede_decision(),
+            commit_index: self.has_committed_in_term().then_some(commit_index),
+            configuration_id: self.log.get_last_configuration().id,
+            log_bounds: LogBounds {
+                settled_commit_index: is_settled.then_some(commit_index),
+                last_data_index: has_current_log.then_some(self.log.last_data_index),
+            },
+        }
     }
 
     /// Returns the index through which every member is known to have the log.

@@ -14,7 +14,7 @@ use crate::{Body, Configuration, LogId, Member, Report, configuration::is_majori
 
 const POLL_INTERVAL_TICKS: u32 = 4;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Recovery {
     /// The term and the latest report of each replica that has answered since this start.
     reports: BTreeMap<Member, (u64, Report)>,

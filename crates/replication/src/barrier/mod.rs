@@ -1,15 +1,9 @@
 //! Read indexes for many groups in one round trip, without clocks.
 //!
-//! After a read arrives, its node collects the leader's term and commit index, and the terms of a
-//! quorum of the leader's configuration. If none of those terms is higher, no later leader existed
-//! when the read arrived, so the commit index covers every write acknowledged by then. The order of
-//! these observations does not matter, so they are made in parallel, and the answering node keeps no
-//! state. With three voters, the asking replica and one other suffice.
-//!
-//! A read needs no leader if no member of a quorum holds a command or a configuration beyond the
-//! local commit index. Most reads therefore wait for neither a failover nor a handover, and a read
-//! of many groups without writes in flight asks one peer instead of every leader. See
-//! `journal/read-barrier.md`.
+//! [`liveshard_raft::ReadQuorum`] decides which answers confirm a read; this module collects them in
+//! parallel. With three voters, the asking replica and one other suffice. Most reads need no leader,
+//! so they wait for neither a failover nor a handover, and a read of many groups without writes in
+//! flight asks one peer instead of every leader. See `journal/read-barrier.md`.
 
 mod peer_queue;
 mod slot;
@@ -18,7 +12,7 @@ mod table;
 use std::{sync::Arc, time::Duration};
 
 use liveshard_model::{NodeId, ReplicaId};
-use liveshard_raft::Member;
+use liveshard_raft::{Answer, Member, Ticket};
 use liveshard_transport::{Message, TrafficClass, Transport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -27,10 +21,9 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-pub(crate) use self::slot::{LogBounds, ReadState};
+pub(crate) use self::slot::PublishedState;
 use self::{
     peer_queue::OutgoingRequest,
-    slot::Answer,
     table::{Read, Table},
 };
 use crate::{
@@ -41,10 +34,6 @@ use crate::{
 /// After this delay without an answer, a read asks every voter. The delay doubles per attempt.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(80);
-
-/// Orders the reads and the requests of one node. A request is sent after its ticket is drawn, so
-/// its answers are valid for every read with a lower ticket.
-type Ticket = u64;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Query {
@@ -86,7 +75,7 @@ struct SharedBarrier {
     stamps: Arc<Stamps>,
     process_id: u64,
     table: Mutex<Table>,
-    /// Signals a change of any group's [`ReadState`] other than an advancing commit index.
+    /// Signals a change of any group's [`PublishedState`] other than an advancing commit index.
     leadership_changed: Notify,
 }
 
@@ -109,7 +98,7 @@ impl ReadBarrier {
     }
 
     /// With `None`, the local replica `member` neither asks nor answers.
-    pub fn publish_state(&self, member: Member, state: Option<ReadState>) {
+    pub fn publish_state(&self, member: Member, state: Option<PublishedState>) {
         let has_leadership_changed = self.0.table.lock().set_state(member, state);
         if has_leadership_changed {
             self.0.leadership_changed.notify_waiters();

@@ -1,17 +1,17 @@
 //! The barrier's view of all local groups. One lock covers it, so a read over many groups costs one
 //! acquisition and touches no group's own state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, hash_map::Entry};
 
 use liveshard_model::{NodeId, ReplicaId};
-use liveshard_raft::Member;
+use liveshard_raft::{Answer, Member, ReadQuorum, Ticket};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::{
-    Query, Ticket,
+    Query,
     peer_queue::{Latch, OutgoingRequest, PeerQueue},
-    slot::{Answer, ReadState, Slot},
+    slot::{PublishedState, Slot},
 };
 use crate::BarrierError;
 
@@ -75,36 +75,38 @@ pub(super) struct Table {
 
 impl Table {
     /// Returns whether more than the values of the log indexes have changed.
-    pub fn set_state(&mut self, member: Member, state: Option<ReadState>) -> bool {
-        let Some(state) = state else {
+    pub fn set_state(&mut self, member: Member, state: Option<PublishedState>) -> bool {
+        let Some(PublishedState { read_state, error }) = state else {
             return self.slots.remove(&member.replica_id).is_some();
         };
-        if let Some(slot) = self.slots.get_mut(&member.replica_id)
-            && slot.state.commit_index.is_some()
-        {
-            slot.state.commit_index = state.commit_index;
-            slot.state.log_bounds = state.log_bounds;
-            if slot.state == state {
-                return false;
+        let slot = match self.slots.entry(member.replica_id) {
+            Entry::Occupied(entry) => {
+                let slot = entry.into_mut();
+                if !slot.quorum.set_state(read_state, self.last_ticket) && slot.error == error {
+                    return false;
+                }
+                slot.error = error;
+                slot
             }
-        }
-        let mut slot = Slot::new(member, state, |node_id| {
+            Entry::Vacant(entry) => entry.insert(Slot {
+                quorum: ReadQuorum::new(member, read_state, self.last_ticket),
+                error,
+                routes: Vec::new(),
+            }),
+        };
+        slot.rebuild_routes(|node_id| {
             *self.peer_indexes.entry(node_id).or_insert_with(|| {
                 self.peers.push(PeerQueue::new(node_id));
                 self.peers.len() - 1
             })
         });
-        if let Some(previous_slot) = self.slots.get(&member.replica_id) {
-            slot.inherit_observations(previous_slot, self.last_ticket);
-        }
-        self.slots.insert(member.replica_id, slot);
         true
     }
 
     pub fn get_answer(&self, replica_id: ReplicaId) -> Answer {
         self.slots
             .get(&replica_id)
-            .map_or(Answer::ABSENT, Slot::get_answer)
+            .map_or(Answer::ABSENT, |slot| slot.quorum.get_answer())
     }
 
     pub fn take_replicas_with_silent_leader(&mut self, now: Instant) -> Vec<ReplicaId> {
@@ -112,9 +114,9 @@ impl Table {
         for (&node_id, &peer_index) in &self.peer_indexes {
             if self.peers[peer_index].take_silence(now) {
                 let followers = self.slots.values().filter(|slot| {
-                    (slot.state.leader).is_some_and(|leader| leader.node_id == node_id)
+                    (slot.quorum.get_state().leader).is_some_and(|leader| leader.node_id == node_id)
                 });
-                replica_ids.extend(followers.map(|slot| slot.member.replica_id));
+                replica_ids.extend(followers.map(|slot| slot.quorum.get_member().replica_id));
             }
         }
         replica_ids.sort_unstable();
@@ -156,29 +158,33 @@ impl Table {
                 *outcome = Err(BarrierError::NotServing);
                 continue;
             };
-            if slot.is_leader() && slot.is_leader_sufficient {
-                slot.confirm_read_index(self.last_ticket);
+            if slot.quorum.is_leader() && slot.quorum.is_leader_sufficient() {
+                slot.quorum.confirm_read_index(self.last_ticket);
             }
             *outcome = slot.get_outcome(read_ticket);
             if *outcome != PENDING || attempt.ask_without_leader(peers, slot, latch, now) {
                 continue;
             }
-            if !slot.is_leader() {
-                if may_substitute && slot.is_leader_sufficient && slot.is_quiescent() {
+            if !slot.quorum.is_leader() {
+                if may_substitute
+                    && slot.quorum.is_leader_sufficient()
+                    && slot.quorum.is_quiescent()
+                {
                     attempt.quiescent_replica_ids.push(*replica_id);
                 } else {
                     attempt.ask_member(peers, slot, 0, Some(latch));
                 }
             }
-            if !slot.is_leader_sufficient {
+            if !slot.quorum.is_leader_sufficient() {
                 attempt.flexible_replica_ids.push(*replica_id);
             }
         }
         while let Some(replica_id) = attempt.quiescent_replica_ids.pop() {
             let slot = (self.slots.get_mut(&replica_id)).expect("the first pass found the slot");
-            let position = slot.observations.iter().position(|observation| {
-                observation.is_sufficient && peers[observation.peer_index].has_latch(latch)
-            });
+            let position = slot
+                .routes
+                .iter()
+                .position(|route| route.is_sufficient && peers[route.peer_index].has_latch(latch));
             read.has_substituted_leader |= position > Some(0);
             attempt.ask_member(peers, slot, position.unwrap_or(0), Some(latch));
         }
@@ -189,7 +195,7 @@ impl Table {
                 .expect("the first pass found the slot");
             attempt.ask_voters(peers, slot, latch, now);
             if is_retry {
-                (0..slot.observations.len())
+                (0..slot.routes.len())
                     .for_each(|position| attempt.ask_member(peers, slot, position, None));
             }
         }
@@ -201,14 +207,8 @@ impl Table {
 
     pub fn record_answers(&mut self, ticket: Ticket, answers: &[(Query, Answer)]) {
         for (query, answer) in answers {
-            if let Some(slot) = self.slots.get_mut(&query.from)
-                && let mut observations = slot.observations.iter_mut()
-                && let Some(observation) =
-                    observations.find(|observation| observation.member.replica_id == query.to)
-                && ticket > observation.ticket
-            {
-                (observation.ticket, observation.answer) = (ticket, *answer);
-                slot.confirm_read_index(self.last_ticket);
+            if let Some(slot) = self.slots.get_mut(&query.from) {
+                (slot.quorum).record_answer(query.to, ticket, *answer, self.last_ticket);
             }
         }
     }
@@ -247,17 +247,17 @@ impl Attempt {
         position: usize,
         latch: Option<&Latch>,
     ) {
-        let observation = &mut slot.observations[position];
-        let peer = &mut peers[observation.peer_index];
+        let route = &mut slot.routes[position];
+        let peer = &mut peers[route.peer_index];
         if !latch.is_some_and(|latch| peer.has_latch(latch)) {
-            self.asked_peer_indexes.push(observation.peer_index);
+            self.asked_peer_indexes.push(route.peer_index);
             peer.latches.extend(latch.cloned());
         }
-        if observation.queued_after != Some(peer.last_ticket) {
-            observation.queued_after = Some(peer.last_ticket);
+        if route.queued_after != Some(peer.last_ticket) {
+            route.queued_after = Some(peer.last_ticket);
             peer.queries.push(Query {
-                from: slot.member.replica_id,
-                to: observation.member.replica_id,
+                from: slot.quorum.get_member().replica_id,
+                to: route.member.replica_id,
             });
         }
     }
@@ -272,17 +272,21 @@ impl Attempt {
         now: Instant,
     ) -> bool {
         let is_responsive = |member| {
-            !(slot.observations.iter()).any(|observation| {
-                observation.member == member && peers[observation.peer_index].is_overdue(now)
-            })
+            !(slot.routes.iter())
+                .any(|route| route.member == member && peers[route.peer_index].is_overdue(now))
         };
-        if let Some(leader) = slot.state.leader
-            && (is_responsive(leader) || !slot.state.configuration.is_quorum(is_responsive))
+        if let Some(leader) = slot.quorum.get_state().leader
+            && (is_responsive(leader)
+                || !slot
+                    .quorum
+                    .get_state()
+                    .configuration
+                    .is_quorum(is_responsive))
         {
             return false;
         }
-        for position in 0..slot.observations.len() {
-            let is_overdue = peers[slot.observations[position].peer_index].is_overdue(now);
+        for position in 0..slot.routes.len() {
+            let is_overdue = peers[slot.routes[position].peer_index].is_overdue(now);
             self.ask_member(peers, slot, position, (!is_overdue).then_some(latch));
         }
         true
@@ -298,24 +302,31 @@ impl Attempt {
         now: Instant,
     ) {
         self.asked_members.clear();
-        self.asked_members
-            .extend(slot.state.leader.into_iter().chain([slot.member]));
+        self.asked_members.extend(
+            slot.quorum
+                .get_state()
+                .leader
+                .into_iter()
+                .chain([slot.quorum.get_member()]),
+        );
         loop {
             let (position, choice) = slot
-                .observations
+                .routes
                 .iter()
                 .enumerate()
-                .filter(|(_, observation)| !self.asked_members.contains(&observation.member))
-                .min_by_key(|(_, observation)| {
-                    let peer = &peers[observation.peer_index];
-                    let has_refused = observation.answer.term > slot.state.term;
+                .filter(|(_, route)| !self.asked_members.contains(&route.member))
+                .min_by_key(|(position, route)| {
+                    let peer = &peers[route.peer_index];
+                    let answer = slot.quorum.list_observations()[*position].answer;
+                    let has_refused = answer.term > slot.quorum.get_state().term;
                     (has_refused, peer.is_overdue(now), !peer.has_latch(latch))
                 })
                 .expect("all voters form a quorum");
             self.asked_members.push(choice.member);
             let is_quorum = choice.completes_quorum
                 || slot
-                    .state
+                    .quorum
+                    .get_state()
                     .configuration
                     .is_quorum(|voter| self.asked_members.contains(&voter));
             self.ask_member(peers, slot, position, Some(latch));
