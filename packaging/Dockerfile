@@ -17,4 +17,5 @@ ENV LIVESHARD_DATA_DIR=/var/lib/liveshard/data \
 VOLUME /var/lib/liveshard
 EXPOSE 6333 6334 6335
 ENTRYPOINT ["liveshard"]
+# A single node needs --bootstrap. A new cluster needs --join on each node, and one `liveshard init`.
 CMD ["serve"]

@@ -1,4 +1,5 @@
 # An example cluster of three nodes. docs/installation.md explains the Secret that it needs.
+# The pods of a new cluster become ready after `kubectl exec liveshard-0 -- liveshard init`.
 apiVersion: v1
 kind: Service
 metadata: { name: liveshard }
@@ -52,7 +53,6 @@ spec:
             - sh
             - -c
             - |
-              if [ "$HOSTNAME" = liveshard-0 ]; then export LIVESHARD_BOOTSTRAP=true; fi
               exec liveshard serve --log-format json \
                 --peer-addr 0.0.0.0:6335 \
                 --advertise-addr "$HOSTNAME.liveshard-peers:6335" \

@@ -62,14 +62,17 @@ class SecureCluster:
         )
 
     def add_nodes(self, *racks: str) -> None:
+        is_new_cluster = not self.processes
         for index, rack in enumerate(racks, start=len(self.processes)):
             settings = tomllib.loads(self.page.list_blocks("toml")[0]) | self.settings
             settings |= {f"{name}_addr": self.get_address(index, name) for name in PORT_NAMES}
-            settings |= {"rack": rack, "bootstrap": index == 0}
+            settings["rack"] = rack
             path = self.directory / f"node-{index}/node.toml"
             path.parent.mkdir()
             path.write_text("".join(f"{key} = {json.dumps(settings[key])}\n" for key in settings))
             self.start_node(index)
+        if is_new_cluster:
+            self.page.run_command("liveshard init")
         self.wait_until_ready()
 
     def start_node(self, index: int) -> None:

@@ -25,6 +25,13 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/EventList" }
         default: { $ref: "#/components/responses/Error" }
+  /cluster/init:
+    post:
+      operationId: initCluster
+      summary: Found a new cluster on this node. Fails with 409 if the node belongs to one.
+      responses:
+        "200": { $ref: "#/components/responses/Success" }
+        default: { $ref: "#/components/responses/Error" }
   /cluster/operations:
     post:
       operationId: runOperation
@@ -305,6 +312,7 @@ components:
         shards: { type: array, items: { $ref: "#/components/schemas/Shard" } }
         transfers: { type: array, items: { $ref: "#/components/schemas/Transfer" } }
         placement_problems: { type: array, items: { $ref: "#/components/schemas/PlacementProblem" } }
+        cluster_conflicts: { type: array, items: { type: string } }
     Node:
       type: object
       required: [peer_id, peer_address, rack, is_reachable, is_metadata_voter, is_draining,

@@ -38,8 +38,8 @@ pub struct Cluster {
 pub enum Exit {
     /// The node must stop. The text is for the operator.
     Removed(String),
-    /// The node's disk is outdated (G8). When it is started again with the same arguments, it
-    /// joins as a new incarnation.
+    /// The node's disk is outdated, or it has founded a second cluster (G8). When it is started
+    /// again with the same arguments, it joins as a new incarnation.
     Rejoin,
 }
 
@@ -73,6 +73,7 @@ impl Cluster {
             .spawn_task(cluster.clone().search_for_forgotten_members())
             .detach();
         cluster.register_recovery_handlers();
+        cluster.register_description_handler();
         let server = cluster.clone();
         membership
             .transport
@@ -207,6 +208,10 @@ impl Cluster {
                 }
             }
             () = self.client.replication.wait_until_found_behind() => {}
+            predecessor = self.resolve_conflicts() => {
+                self.membership.replace_identity(predecessor).await;
+                return Exit::Rejoin;
+            }
         }
         self.membership.prepare_rejoin().await;
         Exit::Rejoin

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     ClusterOptions,
+    conflicts::Conflicts,
     map_store::{MapStore, MapUpdate},
 };
 
@@ -75,6 +76,7 @@ pub(crate) struct Discovery {
     options: ClusterOptions,
     transport: Transport,
     store: Arc<MapStore>,
+    conflicts: Arc<Conflicts>,
     state: Mutex<State>,
 }
 
@@ -92,6 +94,7 @@ impl Discovery {
         options: ClusterOptions,
         transport: Transport,
         store: Arc<MapStore>,
+        conflicts: Arc<Conflicts>,
     ) -> Self {
         let state = Mutex::new(State {
             map: store.load_map(),
@@ -103,6 +106,7 @@ impl Discovery {
             options,
             transport,
             store,
+            conflicts,
             state,
         };
         discovery.update_peers(&discovery.state.lock());
@@ -150,6 +154,7 @@ impl Discovery {
         } = announcement;
         let mut state = self.state.lock();
         if announcement.cluster_id != state.map.cluster_id {
+            self.conflicts.record_contact(announcement);
             return false;
         }
         if announcement.map_version > self.store.get_received_version() {
@@ -254,10 +259,9 @@ impl Discovery {
             changed_addresses,
             map_update,
         }) = probe_address(&self.transport, &address, &probe).await
-            && !self
-                .store
-                .load_received_map()
-                .is_node_removed(announcement.node_id)
+            && let map = self.store.load_received_map()
+            && !(announcement.cluster_id == map.cluster_id
+                && map.is_node_removed(announcement.node_id))
             && self.record_announcement(&announcement)
         {
             self.state

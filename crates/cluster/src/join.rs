@@ -1,6 +1,13 @@
 //! How a node without an identity founds a cluster or joins one (G8).
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use liveshard_model::{ClusterId, Error, Result};
@@ -12,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    ClusterOptions,
+    ClusterOptions, InitReceiver,
     discovery::{Announcement, PROBE_INTERVAL, Probe, ProbeResponse, probe_address},
     identity::JoinIntent,
     metadata::Checkpoint,
@@ -22,6 +29,8 @@ use crate::{
 pub(crate) const FORMER_MEMBER_TIMEOUT: Duration = PROBE_INTERVAL.saturating_mul(4);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long an init request waits for the peers of `join_addresses`.
+const INIT_TIMEOUT: Duration = Duration::from_secs(30);
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Asks a member to submit `join`. The response is a map that contains the new node.
@@ -44,12 +53,16 @@ pub(crate) struct Joiner {
     /// The addresses at which members have been seen. Once there is one, the node never founds
     /// a cluster.
     member_addresses: Mutex<BTreeSet<String>>,
+    has_init_request: AtomicBool,
 }
 
 enum RoundOutcome {
     Joined(Arc<ShardMap>),
     /// Every probed peer is uninitialized, and none has precedence as the founder.
-    NoCluster,
+    NoCluster {
+        /// Whether one of them is another process. An address list can name this node by any alias.
+        has_other_peer: bool,
+    },
 }
 
 impl Joiner {
@@ -60,18 +73,25 @@ impl Joiner {
             options,
             transport,
             member_addresses: Mutex::new(member_addresses.collect()),
+            has_init_request: AtomicBool::new(false),
             intent,
         }
+    }
+
+    fn is_founder_candidate(&self) -> bool {
+        self.options.bootstrap || self.has_init_request.load(Ordering::SeqCst)
     }
 
     pub fn answer_probe(&self, Probe(sender): Probe) -> ProbeResponse {
         let mut member_addresses = self.member_addresses.lock();
         // A node that cannot found a cluster joins only the one that the operator has named.
-        if self.options.bootstrap || self.options.join_addresses.is_empty() {
+        if self.is_founder_candidate() || self.options.join_addresses.is_empty() {
             member_addresses.extend(sender.map(|sender| sender.peer_address));
         }
         if member_addresses.is_empty() {
-            let bootstrap_token = self.options.bootstrap.then_some(self.intent.join_token);
+            let bootstrap_token = self
+                .is_founder_candidate()
+                .then_some(self.intent.join_token);
             ProbeResponse::Uninitialized { bootstrap_token }
         } else {
             ProbeResponse::Joining
@@ -80,48 +100,86 @@ impl Joiner {
 
     /// Returns a map that contains this node. It waits for its peers without a deadline, because
     /// nodes start in any order.
-    pub async fn obtain_membership(&self, runtime: &Runtime) -> Result<Arc<ShardMap>> {
+    pub async fn obtain_membership(
+        &self,
+        runtime: &Runtime,
+        mut init_receiver: InitReceiver,
+    ) -> Result<Arc<ShardMap>> {
         let ClusterOptions {
-            location,
             bootstrap,
+            is_loopback_only,
             join_addresses,
             ..
         } = &self.options;
-        let start_time = Instant::now();
+        let mut start_time = Instant::now();
         let mut log_time = start_time;
+        let mut init_request = None;
         loop {
+            if init_request.is_none()
+                && let Ok(request) = init_receiver.0.try_recv()
+            {
+                (init_request, start_time) = (Some(request), Instant::now());
+            }
+            init_request.take_if(|request| request.is_closed());
+            self.has_init_request
+                .store(init_request.is_some(), Ordering::SeqCst);
             let is_wait_over = start_time.elapsed() >= FORMER_MEMBER_TIMEOUT;
             let reason = match self.run_round().await {
                 Ok(RoundOutcome::Joined(map)) => return Ok(map),
-                Ok(RoundOutcome::NoCluster) if is_wait_over && *bootstrap => {
-                    let cluster_id = ClusterId(runtime.generate_random_u64());
-                    tracing::info!(%cluster_id, "founding a cluster");
-                    let map = Arc::new(ShardMap::new(
-                        cluster_id,
-                        self.intent.join_token,
-                        location.clone(),
-                    ));
-                    Checkpoint::from_founding_map(map.clone())
-                        .write_file(runtime)
-                        .await?;
+                Ok(RoundOutcome::NoCluster { .. }) if !is_wait_over => {
+                    "A former peer may yet contact this node".into()
+                }
+                Ok(RoundOutcome::NoCluster { has_other_peer })
+                    if init_request.is_some()
+                        || (*bootstrap && (has_other_peer || *is_loopback_only)) =>
+                {
+                    let map = self.found_cluster(runtime).await?;
+                    if let Some(request) = init_request {
+                        drop(request.send(Ok(())));
+                    }
                     return Ok(map);
                 }
-                Ok(RoundOutcome::NoCluster) if is_wait_over && join_addresses.is_empty() => {
+                Ok(RoundOutcome::NoCluster { .. })
+                    if *is_loopback_only && join_addresses.is_empty() =>
+                {
                     return Err(Error::InvalidInput(
                         "The data directory belongs to no cluster. Pass --bootstrap to found one, \
                          or --join with the peer address of a member"
                             .into(),
                     ));
                 }
-                Ok(RoundOutcome::NoCluster) => "No listed peer is a cluster member".into(),
+                Ok(RoundOutcome::NoCluster { .. }) if *bootstrap => {
+                    "With a peer address other than loopback, --bootstrap needs other nodes in \
+                     --join. To found a new cluster without them, run `liveshard init` once"
+                        .into()
+                }
+                Ok(RoundOutcome::NoCluster { .. }) => {
+                    "--join lists no cluster member. To found a new cluster, run `liveshard init` \
+                     once"
+                        .into()
+                }
                 Err(error) => error.to_string(),
             };
+            if let Some(request) = init_request.take_if(|_| start_time.elapsed() >= INIT_TIMEOUT) {
+                let message = format!("No cluster was founded within {INIT_TIMEOUT:?}. {reason}");
+                drop(request.send(Err(Error::Unavailable(message))));
+            }
             if log_time.elapsed() >= LOG_INTERVAL {
                 log_time = Instant::now();
                 tracing::warn!(reason, "waiting to join a cluster");
             }
             sleep(RETRY_DELAY).await;
         }
+    }
+
+    async fn found_cluster(&self, runtime: &Runtime) -> Result<Arc<ShardMap>> {
+        let cluster_id = ClusterId(runtime.generate_random_u64());
+        tracing::info!(%cluster_id, "founding a cluster");
+        let location = self.options.location.clone();
+        let map = Arc::new(ShardMap::new(cluster_id, self.intent.join_token, location));
+        let checkpoint = Checkpoint::from_founding_map(map.clone());
+        checkpoint.write_file(runtime).await?;
+        Ok(map)
     }
 
     async fn run_round(&self) -> Result<RoundOutcome> {
@@ -136,7 +194,7 @@ impl Joiner {
             })
             .collect();
 
-        let mut objections = Vec::new();
+        let (mut objections, mut has_other_peer) = (Vec::new(), false);
         while let Some((response, address)) = responses.next().await {
             let objection = match response {
                 Some(ProbeResponse::Member { announcement, .. }) => {
@@ -151,17 +209,28 @@ impl Joiner {
                     }
                     "belongs to another cluster"
                 }
-                Some(ProbeResponse::Uninitialized {
-                    bootstrap_token: Some(token),
-                }) if token.0 < self.intent.join_token.0 => "has precedence as the founder",
-                Some(ProbeResponse::Uninitialized { .. }) => continue,
+                Some(ProbeResponse::Uninitialized { bootstrap_token }) => match bootstrap_token {
+                    Some(token) if token == self.intent.join_token => continue,
+                    // The other candidate may have probed this node before the request arrived,
+                    // so the order of their tokens cannot decide.
+                    Some(_) if self.has_init_request.load(Ordering::SeqCst) => {
+                        "has --bootstrap or a running `liveshard init`, so it must be the founder"
+                    }
+                    Some(token) if token.0 < self.intent.join_token.0 => {
+                        "has precedence as the founder"
+                    }
+                    _ => {
+                        has_other_peer = true;
+                        continue;
+                    }
+                },
                 Some(ProbeResponse::Joining) => "is joining a cluster",
                 None => "does not answer",
             };
             objections.push(format!("Peer {address} {objection}"));
         }
         if objections.is_empty() && self.member_addresses.lock().is_empty() {
-            return Ok(RoundOutcome::NoCluster);
+            return Ok(RoundOutcome::NoCluster { has_other_peer });
         }
         objections.push("No cluster member is reachable".into());
         Err(Error::Unavailable(objections.join(". ")))

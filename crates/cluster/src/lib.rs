@@ -8,12 +8,14 @@
 //! `cluster.fetch_checkpoint` the install of a metadata replica.
 
 mod cluster;
+mod conflicts;
 mod controller;
 mod descriptions;
 mod discovery;
 mod distribution;
 mod forgotten_voters;
 mod identity;
+mod init;
 mod join;
 mod lost_nodes;
 mod map_store;
@@ -27,6 +29,8 @@ mod rejoin;
 mod reports;
 
 pub use cluster::{Cluster, Exit};
+pub use conflicts::{Conflict, ConflictEffect};
+pub use init::{InitReceiver, InitSender, create_init_channel};
 pub use membership::{Membership, join_cluster};
 pub use options::ClusterOptions;
 pub use reports::ReplicaReport;

@@ -1,6 +1,14 @@
 //! A node's copy of the shard map: the newest known version, its publication and its cache file.
 
-use std::{collections::VecDeque, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use arc_swap::ArcSwap;
 use liveshard_model::MapVersion;
@@ -35,6 +43,8 @@ pub(crate) struct MapStore {
     runtime: Runtime,
     /// The commands that led to `received`, oldest first. The lock serializes updates.
     history: Mutex<VecDeque<Arc<Command>>>,
+    /// Changes only under the lock of `history`.
+    is_frozen: AtomicBool,
     received: watch::Sender<Arc<ShardMap>>,
     published: ArcSwap<ShardMap>,
     publications: watch::Sender<Arc<ShardMap>>,
@@ -55,6 +65,7 @@ impl MapStore {
         Self {
             runtime: runtime.clone(),
             history: Mutex::default(),
+            is_frozen: AtomicBool::new(false),
             received: watch::Sender::new(map.clone()),
             published: ArcSwap::new(map.clone()),
             publications: watch::Sender::new(map),
@@ -65,6 +76,9 @@ impl MapStore {
     /// arrive repeatedly and in any order.
     pub fn receive_update(&self, update: MapUpdate) {
         let mut history = self.history.lock();
+        if self.is_frozen.load(Ordering::Relaxed) {
+            return;
+        }
         let mut map = self.received.borrow().clone();
         let known_version = map.version;
         match update {
@@ -92,6 +106,14 @@ impl MapStore {
             self.runtime.raise_cluster_version(map.cluster_version);
             self.received.send_replace(map);
         }
+    }
+
+    /// Returns whether the newest version satisfies `condition`. If so, later versions are ignored.
+    pub fn freeze_map_if(&self, condition: impl FnOnce(&ShardMap) -> bool) -> bool {
+        let _history = self.history.lock();
+        let is_satisfied = condition(&self.load_received_map());
+        self.is_frozen.fetch_or(is_satisfied, Ordering::Relaxed);
+        is_satisfied
     }
 
     pub fn receive_snapshot(&self, map: Arc<ShardMap>) {

@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    ClusterOptions,
+    ClusterOptions, InitReceiver,
+    conflicts::Conflicts,
     discovery::{Discovery, ProbeResponse},
     distribution,
     identity::Identity,
@@ -33,6 +34,7 @@ pub struct Membership {
     pub(crate) runtime: Runtime,
     pub(crate) transport: Transport,
     pub(crate) store: Arc<MapStore>,
+    pub(crate) conflicts: Arc<Conflicts>,
     /// Whether this process has completed a linearizable read of the map.
     pub(crate) has_read_current_map: AtomicBool,
     /// Whether the node, if it is the only metadata voter, can have forgotten no member (G8).
@@ -49,6 +51,7 @@ pub async fn join_cluster(
     options: &ClusterOptions,
     runtime: &Runtime,
     transport: &Transport,
+    init_receiver: InitReceiver,
 ) -> Result<Membership> {
     let identity = match Identity::read_file(runtime).await? {
         Some(identity) => identity,
@@ -65,7 +68,7 @@ pub async fn join_cluster(
         Identity::Joining(intent) => {
             let joiner = (responders.joiner)
                 .get_or_init(|| Joiner::new(options.clone(), transport.clone(), intent.clone()));
-            let map = joiner.obtain_membership(runtime).await?;
+            let map = joiner.obtain_membership(runtime, init_receiver).await?;
             let node_id = map
                 .find_node_by_token(intent.join_token)
                 .expect("the node has joined")
@@ -95,6 +98,7 @@ pub async fn join_cluster(
         runtime: runtime.clone(),
         transport: transport.clone(),
         store,
+        conflicts: Arc::default(),
         has_read_current_map: AtomicBool::new(false),
         knows_all_members: AtomicBool::new(is_new_member),
         majority_expiry_time: Mutex::new(Instant::now()),
@@ -144,6 +148,7 @@ impl Membership {
             self.options.clone(),
             transport.clone(),
             store.clone(),
+            self.conflicts.clone(),
         ));
         let responder = discovery.clone();
         let maintain_map = async move {

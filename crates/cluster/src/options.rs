@@ -6,8 +6,11 @@ use liveshard_shard_map::{ControllerPolicy, NodeLocation};
 pub struct ClusterOptions {
     /// The advertised peer address and the rack. Both may change across restarts.
     pub location: NodeLocation,
-    /// Whether a node with an empty data directory may found a cluster.
+    /// Whether a node with an empty data directory may found a cluster without an init request.
+    /// Unless `is_loopback_only`, that requires another node in `join_addresses`.
     pub bootstrap: bool,
+    /// Whether all peers are on this machine, so that no partition can hide a former cluster.
+    pub is_loopback_only: bool,
     /// Peer addresses of other nodes. The list may include this node.
     pub join_addresses: Vec<String>,
     /// Applies while this node is the metadata leader.

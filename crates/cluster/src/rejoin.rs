@@ -114,6 +114,11 @@ impl Membership {
                 .map(|node| node.location.peer_address.clone())
                 .collect(),
         };
+        self.replace_identity(predecessor).await;
+    }
+
+    /// Makes the next start join the cluster of `predecessor`.
+    pub(crate) async fn replace_identity(&self, predecessor: Predecessor) {
         if let Err(error) = Identity::begin_incarnation(&self.runtime, Some(predecessor)).await {
             self.runtime
                 .stop_node(format!("cannot write the identity file: {error}"));

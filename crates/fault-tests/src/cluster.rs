@@ -235,6 +235,7 @@ fn create_host(simulation: &Simulation, index: usize, join_host_count: usize) ->
             rack: format!("rack{}", index % RACK_COUNT),
         },
         bootstrap: index == 0,
+        is_loopback_only: join_host_count == 1,
         join_addresses: (0..join_host_count).map(format_address).collect(),
         policy: ControllerPolicy {
             rebuild_delay: REBUILD_DELAY,

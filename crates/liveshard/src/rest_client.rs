@@ -130,11 +130,30 @@ impl RestClient {
         &self,
         request: RequestBuilder,
     ) -> Result<T> {
+        self.send_with_retries(request, is_temporary).await
+    }
+
+    /// Like `send_request`, but retries while the server, which may be starting, does not listen.
+    pub async fn send_request_once_connected<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+    ) -> Result<T> {
+        self.send_with_retries(request, |error| {
+            error.downcast_ref().is_some_and(reqwest::Error::is_connect)
+        })
+        .await
+    }
+
+    async fn send_with_retries<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+        is_retryable: fn(&anyhow::Error) -> bool,
+    ) -> Result<T> {
         let send_attempt = || async {
             let attempt = request.try_clone().context("cannot build the request")?;
             self.send_request(attempt).await
         };
-        send_attempt.retry(RETRY_POLICY).when(is_temporary).await
+        send_attempt.retry(RETRY_POLICY).when(is_retryable).await
     }
 
     pub async fn fetch_resource<T: DeserializeOwned>(&self, path_segments: &[&str]) -> Result<T> {

@@ -59,7 +59,8 @@ pub struct ServeOptions {
     /// How long a node stays unreachable before its replicas are rebuilt on other nodes
     #[arg(long, value_name = "DURATION", default_value_t = ControllerPolicy::default().rebuild_delay.into())]
     rebuild_delay: humantime::Duration,
-    /// Found a cluster if this node and all nodes of --join are uninitialized
+    /// Found a cluster if this node and all nodes of --join are uninitialized. With a peer address
+    /// other than loopback, --join must list another node; otherwise run `liveshard init`
     #[arg(long)]
     bootstrap: bool,
     /// Peer addresses of other nodes of the cluster
@@ -107,6 +108,14 @@ impl ServeOptions {
         Ok(())
     }
 
+    fn is_loopback_only(&self) -> bool {
+        let mut addresses = std::iter::once(&self.peer_addr).chain(&self.advertise_addr);
+        addresses.all(|address| {
+            (address.to_socket_addrs())
+                .is_ok_and(|mut resolved| resolved.all(|address| address.ip().is_loopback()))
+        })
+    }
+
     fn to_node_options(&self) -> NodeOptions {
         let peer_address = self
             .advertise_addr
@@ -119,6 +128,7 @@ impl ServeOptions {
                 rack: self.rack.clone(),
             },
             bootstrap: self.bootstrap,
+            is_loopback_only: self.is_loopback_only(),
             join_addresses: self
                 .join
                 .iter()

@@ -12,6 +12,9 @@ use crate::{MapVersion, NodeId, Result, ShardId, TransferId};
 
 #[async_trait]
 pub trait OperatorService {
+    /// Founds a cluster on a node that has none, and returns once that is durable. Fails unless
+    /// all of the node's join addresses answer and are uninitialized.
+    async fn init_cluster(&self) -> Result<()>;
     /// Works without a metadata quorum.
     async fn get_overview(&self) -> Result<ClusterOverview>;
     /// Returns once `operation` is committed; its transfers continue in the background. With
@@ -89,6 +92,9 @@ pub struct ClusterOverview {
     pub shards: Vec<ShardOverview>,
     pub transfers: Vec<TransferOverview>,
     pub placement_problems: Vec<PlacementProblem>,
+    /// One message for each other cluster that is in contact with the answering node.
+    #[serde(default)]
+    pub cluster_conflicts: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

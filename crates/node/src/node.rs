@@ -1,14 +1,14 @@
 //! The phases of a node, and the admission of its requests.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
-use liveshard_cluster::{Cluster, Exit};
+use liveshard_cluster::{Cluster, ConflictEffect, Exit, InitSender, create_init_channel};
 use liveshard_model::{Error, Result};
 use liveshard_runtime::Runtime;
 use liveshard_transfer::Reconciler;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, oneshot};
 
 use crate::{
     admission::AdmissionController,
@@ -34,7 +34,8 @@ pub(crate) enum Phase {
 /// Implements `liveshard_model::Service`. It exists before it is started, so that the protocol
 /// servers can answer health checks during a long join or recovery.
 pub struct Node {
-    context: OnceLock<Arc<Context>>,
+    context: SetOnce<Arc<Context>>,
+    init_sender: SetOnce<InitSender>,
     pub(crate) phase: Mutex<Phase>,
     request_permits: Arc<Semaphore>,
     read_admission: AdmissionController,
@@ -44,7 +45,8 @@ pub struct Node {
 impl Node {
     pub fn new() -> Arc<Self> {
         Arc::new(Self {
-            context: OnceLock::new(),
+            context: SetOnce::new(),
+            init_sender: SetOnce::new(),
             phase: Mutex::new(Phase::Starting),
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS)),
             read_admission: AdmissionController::default(),
@@ -55,7 +57,9 @@ impl Node {
     /// Joins the cluster and serves. Returns if startup fails or the node cannot continue under
     /// its id. The node's tasks end only with the process.
     pub async fn run_until_exit(&self, runtime: Runtime, options: NodeOptions) -> Result<Exit> {
-        let Some(context) = start_components(runtime, options).await? else {
+        let (init_sender, init_receiver) = create_init_channel();
+        drop(self.init_sender.set(init_sender));
+        let Some(context) = start_components(runtime, options, init_receiver).await? else {
             return Ok(Exit::Rejoin);
         };
         assert!(
@@ -73,6 +77,12 @@ impl Node {
             exit = context.cluster.wait_for_exit() => Ok(exit),
             never = announce_readiness => never,
         }
+    }
+
+    pub(crate) async fn found_cluster(&self) -> Result<()> {
+        self.init_sender.wait().await.request_init().await?;
+        self.context.wait().await;
+        Ok(())
     }
 
     /// Reports the node as not ready, checkpoints its replicas and hands over its leaderships.
@@ -125,9 +135,17 @@ impl Node {
     pub(crate) fn admit_request(&self) -> Result<(&Arc<Context>, OwnedSemaphorePermit)> {
         let context = self.context.get().ok_or_else(|| {
             Error::Unavailable(
-                "The peer is starting: it is joining its cluster or reading its log".into(),
+                "The peer is starting: it is joining its cluster, reading its log or waiting for \
+                 `liveshard init`"
+                    .into(),
             )
         })?;
+        if let Some(message) = context
+            .cluster
+            .find_conflict(ConflictEffect::RefusesRequests)
+        {
+            return Err(Error::Unavailable(message));
+        }
         let permit = self
             .request_permits
             .clone()

@@ -9,9 +9,15 @@ use crate::{Node, context::Context, status::collect_transfer_progress};
 
 #[async_trait]
 impl OperatorService for Node {
+    async fn init_cluster(&self) -> Result<()> {
+        self.found_cluster().await
+    }
+
     async fn get_overview(&self) -> Result<ClusterOverview> {
         let (context, _permit) = self.admit_request()?;
         let mut overview = context.cluster.get_overview().await;
+        let conflicts = context.cluster.list_conflicts().into_iter();
+        overview.cluster_conflicts = conflicts.map(|conflict| conflict.message).collect();
         let target_ids = (overview.transfers.iter())
             .filter_map(|transfer| transfer.plan.added_peer_id)
             .collect();

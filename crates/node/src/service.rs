@@ -1,6 +1,7 @@
 //! Admits client requests and dispatches them.
 
 use async_trait::async_trait;
+use liveshard_cluster::ConflictEffect;
 use liveshard_model::*;
 
 use crate::{Node, catalog, node::Phase, read, status, target::require_collection, write};
@@ -9,6 +10,8 @@ use crate::{Node, catalog, node::Phase, read, status, target::require_collection
 impl Service for Node {
     fn is_ready(&self) -> bool {
         *self.phase.lock() == Phase::Ready
+            && (self.get_cluster())
+                .is_some_and(|cluster| cluster.find_conflict(ConflictEffect::NotReady).is_none())
     }
 
     async fn list_collections(&self) -> Result<Vec<String>> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use liveshard_backup::{BackupOptions, Repository};
-use liveshard_cluster::{Cluster, ClusterOptions, join_cluster};
+use liveshard_cluster::{Cluster, ClusterOptions, InitReceiver, join_cluster};
 use liveshard_model::{Error, Result};
 use liveshard_replication::{Replication, ReplicationOptions};
 use liveshard_runtime::Runtime;
@@ -66,6 +66,7 @@ impl NodeOptions {
 pub(crate) async fn start_components(
     runtime: Runtime,
     options: NodeOptions,
+    init_receiver: InitReceiver,
 ) -> Result<Option<Arc<Context>>> {
     let address = &options.peer_listen_address;
     let transport = Transport::start(runtime.clone(), address)
@@ -76,7 +77,7 @@ pub(crate) async fn start_components(
             ))
         })?;
     let space_monitor = SpaceMonitor::prepare_startup(&runtime, &options.wal).await?;
-    let membership = join_cluster(&options.cluster, &runtime, &transport).await?;
+    let membership = join_cluster(&options.cluster, &runtime, &transport, init_receiver).await?;
     let wal = match Wal::open(&runtime, options.wal).await {
         Err(WalError::Corrupt(cause)) => {
             membership

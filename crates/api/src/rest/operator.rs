@@ -4,6 +4,10 @@ use liveshard_model::{ClusterOverview, Result, TransferPlan};
 
 use super::call::Call;
 
+pub async fn init_cluster(call: Call) -> Result<bool> {
+    call.service.init_cluster().await.map(|()| true)
+}
+
 pub async fn get_overview(call: Call) -> Result<ClusterOverview> {
     call.service.get_overview().await
 }

@@ -62,6 +62,7 @@ pub fn build_router(server: Arc<Server>) -> Router<Arc<dyn Service>> {
     let mut router = define_routes! {
         GET "/cluster" => cluster::get_cluster;
         GET "/cluster/overview" => operator::get_overview;
+        POST "/cluster/init" => operator::init_cluster;
         POST "/cluster/operations" => operator::run_operation;
         DELETE "/cluster/peer/{peer_id}" => cluster::remove_peer;
         PUT "/cluster/peer/{peer_id}/drain" => |call| cluster::set_draining(call, true);

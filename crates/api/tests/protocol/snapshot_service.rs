@@ -19,6 +19,7 @@ macro_rules! reject_calls {
 
 reject_calls! {
     OperatorService:
+    init_cluster() -> ();
     get_overview() -> ClusterOverview;
     run_operation(ClusterOperation, bool) -> TransferPlan;
 }

@@ -36,6 +36,7 @@ pub(super) fn build_overview(
         shards,
         transfers: describe_transfers(planner),
         placement_problems,
+        cluster_conflicts: Vec::new(),
     }
 }
 

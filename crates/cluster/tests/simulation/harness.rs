@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use itertools::Itertools;
-use liveshard_cluster::{Cluster, ClusterOptions, Exit, join_cluster};
+use liveshard_cluster::{Cluster, ClusterOptions, Exit, create_init_channel, join_cluster};
 use liveshard_model::*;
 use liveshard_replication::{Replication, ReplicationOptions};
 use liveshard_runtime::Runtime;
@@ -32,7 +32,7 @@ pub struct Host {
 
 async fn start_cluster(options: ClusterOptions, runtime: Runtime) -> Result<Cluster> {
     let transport = Transport::start(runtime.clone(), &options.location.peer_address).await?;
-    let membership = join_cluster(&options, &runtime, &transport).await?;
+    let membership = join_cluster(&options, &runtime, &transport, create_init_channel().1).await?;
     let wal = Wal::open(&runtime, WalOptions::default()).await.unwrap();
     let options = ReplicationOptions {
         rebuild_delay: REBUILD_DELAY,
@@ -157,6 +157,7 @@ impl Harness {
                     rack: format!("rack{}", index % 3),
                 },
                 bootstrap: index == 0,
+                is_loopback_only: true,
                 join_addresses: Vec::from_iter((index > 0).then(|| "host0:7000".into())),
                 policy: ControllerPolicy {
                     rebuild_delay: REBUILD_DELAY,

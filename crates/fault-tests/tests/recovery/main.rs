@@ -2,6 +2,7 @@
 
 mod corruption;
 mod forgotten_voters;
+mod founding;
 mod full_disk;
 mod majority_loss;
 mod old_disk;

@@ -17,6 +17,8 @@ use crate::{
 
 #[derive(clap::Subcommand)]
 pub enum OperatorCommand {
+    /// Found a new cluster on a running node that has none; needed once per cluster
+    Init(WithSession<NoArguments>),
     /// Show the health of a cluster, and why replicas cannot be placed
     Status(WithSession<NoArguments>),
     /// List the nodes of a cluster
@@ -68,6 +70,7 @@ pub struct ShardsArguments {
 
 pub fn run_operator_command(command: OperatorCommand) -> Result<()> {
     match command {
+        OperatorCommand::Init(options) => options.run_command(init_cluster),
         OperatorCommand::Status(options) => options.run_command(show_status),
         OperatorCommand::Nodes(options) => options.run_command(list_nodes),
         OperatorCommand::Shards(options) => options.run_command(list_shards),
@@ -112,6 +115,12 @@ impl Session {
         self.run_operation(&operation, false).await?;
         self.output.print_result(&operation, confirmation)
     }
+}
+
+async fn init_cluster(session: &Session, _: NoArguments) -> Result<()> {
+    let request = (session.client).build_request(Method::POST, &["cluster", "init"], &[])?;
+    let result: bool = session.client.send_request_once_connected(request).await?;
+    (session.output).print_result(&result, "Founded a new cluster.".to_owned())
 }
 
 async fn show_status(session: &Session, _: NoArguments) -> Result<()> {

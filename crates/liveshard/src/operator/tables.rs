@@ -13,7 +13,7 @@ use crate::terminal::{escape_text, format_bytes, format_table};
 
 #[derive(Serialize)]
 pub struct ClusterStatus {
-    /// That of the worst shard, and at best `Degraded` without a metadata leader.
+    /// That of the worst shard, and at best `Degraded` without a metadata leader or with a conflict.
     health: ShardHealth,
     map_version: MapVersion,
     metadata_leader_id: Option<NodeId>,
@@ -27,6 +27,7 @@ pub struct ClusterStatus {
     transfer_count: usize,
     throttle_bytes_per_second: Option<NonZeroU64>,
     placement_problems: Vec<PlacementProblem>,
+    cluster_conflicts: Vec<String>,
 }
 
 impl ClusterStatus {
@@ -36,8 +37,8 @@ impl ClusterStatus {
         let healths = overview.shards.iter().map(|shard| shard.health);
         let count_shards = |health| healths.clone().filter(|&other| other == health).count();
         let metadata_health = match overview.metadata_leader_id {
-            Some(_) => ShardHealth::Healthy,
-            None => ShardHealth::Degraded,
+            Some(_) if overview.cluster_conflicts.is_empty() => ShardHealth::Healthy,
+            _ => ShardHealth::Degraded,
         };
         Self {
             health: healths.clone().fold(metadata_health, Ord::max),
@@ -53,6 +54,7 @@ impl ClusterStatus {
             transfer_count: overview.transfers.len(),
             throttle_bytes_per_second: overview.throttle_bytes_per_second,
             placement_problems: overview.placement_problems,
+            cluster_conflicts: overview.cluster_conflicts,
         }
     }
 }
@@ -86,6 +88,9 @@ impl fmt::Display for ClusterStatus {
                 ", throttled to {}/s per node",
                 format_bytes(rate.get())
             )?;
+        }
+        for conflict in &self.cluster_conflicts {
+            write!(formatter, "\nConflict:   {}", escape_text(conflict))?;
         }
         formatter.write_str(&format_problems(&self.placement_problems))
     }

@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, reason = "never simulated")]
 
 mod cluster;
+mod founding;
 mod migration;
 
 use std::{process::Output, sync::Arc};
