@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, num::NonZeroU64, sync::Arc, time::Duration};
 
 use liveshard_model::{
-    AliasOperation, CollectionConfig, CollectionId, ContentHash, FieldSchema, JsonPath, MapVersion,
-    NodeId, ShardKey, TransferId, UpdateCollection, VectorName,
+    AliasOperation, ClusterVersion, CollectionConfig, CollectionId, ContentHash, FieldSchema,
+    JsonPath, MapVersion, NodeId, ShardKey, TransferId, UpdateCollection, VectorName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -123,6 +123,13 @@ pub enum Command {
     },
 
     Operation(OperationCommand),
+
+    /// Every node up to `last_node_id` has durably accepted `version`. Fails if another has joined.
+    /// Release 0.1.0 cannot decode this variant or the following ones.
+    RaiseClusterVersion {
+        version: ClusterVersion,
+        last_node_id: NodeId,
+    },
 }
 
 /// The variant order is part of the stored format: append new variants.

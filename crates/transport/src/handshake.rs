@@ -3,7 +3,7 @@
 
 use std::{io, ops::RangeInclusive, time::Duration};
 
-use liveshard_model::{ClusterId, NodeId};
+use liveshard_model::{ClusterId, ClusterVersion, NodeId};
 use liveshard_runtime::Connection;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
@@ -13,9 +13,6 @@ use tokio::{
 
 use crate::{TrafficClass, frame::encode_frame, transport::Shared};
 
-/// A connection uses the highest version that both sides support. For rolling upgrades, the range of
-/// a release must include the highest version of the previous release.
-const PROTOCOL_VERSIONS: RangeInclusive<u32> = 1..=1;
 const MAX_HANDSHAKE_BYTES: u32 = 4096;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const MISMATCH_WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -40,19 +37,24 @@ pub(crate) enum Hello {
 /// The acceptance of a [`Hello`], or the reason for its refusal.
 pub(crate) type HelloReply = Result<(), String>;
 
-/// Connects and completes the handshake. A refusal has the kind `PermissionDenied`.
+/// Protocol versions are cluster versions, and a peer must support that of this node's cluster.
+fn get_protocol_versions(shared: &Shared) -> RangeInclusive<u32> {
+    shared.runtime.get_cluster_version().0..=ClusterVersion::LATEST.0
+}
+
+/// Connects, completes the handshake, and returns the highest version that both sides support.
+/// A refusal has the kind `PermissionDenied`.
 pub(crate) async fn open_connection(
     shared: &Shared,
     address: &str,
     hello: Hello,
-) -> io::Result<Box<dyn Connection>> {
+) -> io::Result<(Box<dyn Connection>, ClusterVersion)> {
     timeout(HANDSHAKE_TIMEOUT, async {
         let mut connection = shared.runtime.get_network().connect(address).await?;
-        write_handshake(&mut connection, &hello).await?;
-        read_handshake::<HelloReply>(&mut connection)
-            .await?
-            .map_err(|reason| io::Error::new(io::ErrorKind::PermissionDenied, reason))?;
-        Ok(connection)
+        write_handshake(shared, &mut connection, &hello).await?;
+        let (reply, version) = read_handshake::<HelloReply>(shared, &mut connection).await?;
+        reply.map_err(|reason| io::Error::new(io::ErrorKind::PermissionDenied, reason))?;
+        Ok((connection, version))
     })
     .await?
     .inspect_err(|error| report_mismatch(shared, address, error))
@@ -71,17 +73,20 @@ pub(crate) fn report_mismatch(shared: &Shared, peer_description: &str, error: &i
 }
 
 pub(crate) async fn write_handshake(
+    shared: &Shared,
     connection: &mut Box<dyn Connection>,
     content: &impl Serialize,
 ) -> io::Result<()> {
-    let frame = encode_frame(&(PROTOCOL_VERSIONS, content)).map_err(io::Error::other)?;
+    let frame =
+        encode_frame(&(get_protocol_versions(shared), content)).map_err(io::Error::other)?;
     connection.write_all(&frame).await?;
     connection.flush().await
 }
 
 pub(crate) async fn read_handshake<T: DeserializeOwned>(
+    shared: &Shared,
     connection: &mut Box<dyn Connection>,
-) -> io::Result<T> {
+) -> io::Result<(T, ClusterVersion)> {
     let create_error = |reason: String| io::Error::new(io::ErrorKind::InvalidData, reason);
     let byte_count = connection.read_u32().await?;
     if byte_count > MAX_HANDSHAKE_BYTES {
@@ -98,12 +103,14 @@ pub(crate) async fn read_handshake<T: DeserializeOwned>(
     connection.read_exact(&mut content).await?;
     let (versions, body): (RangeInclusive<u32>, _) =
         postcard::take_from_bytes(&content).map_err(io::Error::other)?;
-    if versions.start().max(PROTOCOL_VERSIONS.start()) > versions.end().min(PROTOCOL_VERSIONS.end())
-    {
+    let own_versions = get_protocol_versions(shared);
+    let common_version = *versions.end().min(own_versions.end());
+    if common_version < *versions.start().max(own_versions.start()) {
         return Err(create_error(format!(
-            "this node supports the peer protocol versions {PROTOCOL_VERSIONS:?} and the other side \
+            "this node supports the peer protocol versions {own_versions:?} and the other side \
              {versions:?}; upgrade a cluster by one release at a time"
         )));
     }
-    postcard::from_bytes(body).map_err(io::Error::other)
+    let content = postcard::from_bytes(body).map_err(io::Error::other)?;
+    Ok((content, ClusterVersion(common_version)))
 }

@@ -71,11 +71,16 @@ async fn admit_connection(
     shared: Arc<Shared>,
     mut connection: Box<dyn Connection>,
 ) -> io::Result<()> {
-    let hello = match timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut connection)).await? {
-        Ok(hello) => hello,
+    let hello = match timeout(HANDSHAKE_TIMEOUT, read_handshake(&shared, &mut connection)).await? {
+        Ok((hello, _)) => hello,
         Err(error) => {
             // The format of the reply lets the other side name the mismatch too.
-            let _ = write_handshake(&mut connection, &HelloReply::Err(error.to_string())).await;
+            let _ = write_handshake(
+                &shared,
+                &mut connection,
+                &HelloReply::Err(error.to_string()),
+            )
+            .await;
             return Err(error);
         }
     };
@@ -89,7 +94,7 @@ async fn admit_connection(
         }
         _ => Ok(()),
     };
-    write_handshake(&mut connection, &reply).await?;
+    write_handshake(&shared, &mut connection, &reply).await?;
     reply.map_err(io::Error::other)?;
     let Hello::Member { from, class, .. } = hello else {
         return serve_join_call(&shared, connection).await;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use liveshard_model::NodeId;
+use liveshard_model::{ClusterVersion, NodeId};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -32,6 +32,8 @@ pub struct PeerStatus {
     pub connection_generation: u64,
     /// The latest values that the peer reported.
     pub gauges: Gauges,
+    /// The highest version that both nodes supported at the latest handshake.
+    pub protocol_version: Option<ClusterVersion>,
 }
 
 pub(crate) struct Peer {
@@ -112,7 +114,8 @@ impl Peer {
             );
             async move {
                 let drive = async {
-                    let socket = open_connection(&shared, &address, hello).await?;
+                    let (socket, version) = open_connection(&shared, &address, hello).await?;
+                    peer.state.lock().status.protocol_version = Some(version);
                     connection
                         .drive_socket(socket, writer, &shared.handlers)
                         .await
@@ -154,6 +157,7 @@ impl Peer {
         let mut state = self.state.lock();
         let was_reachable = state.status.is_reachable;
         state.status = PeerStatus {
+            protocol_version: state.status.protocol_version,
             is_reachable: true,
             is_down: false,
             last_heard: Some(send_time),

@@ -8,7 +8,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use liveshard_model::{ClusterId, MapVersion, NodeId};
+use liveshard_model::{ClusterId, ClusterVersion, MapVersion, NodeId};
 use liveshard_runtime::{Executor, Runtime, Task};
 use parking_lot::Mutex;
 use tokio::{io::AsyncWriteExt, sync::watch, time::Instant};
@@ -245,7 +245,7 @@ impl Transport {
             call_id: 0,
         };
         let frame = encode_frame(&(header, request))?;
-        let connection = open_connection(&self.0, address, Hello::Join)
+        let (connection, _) = open_connection(&self.0, address, Hello::Join)
             .await
             .map_err(|error| match error.kind() {
                 io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidData => {
@@ -303,6 +303,7 @@ impl Transport {
                 is_reachable: true,
                 last_heard: Some(tokio::time::Instant::now()),
                 gauges: *self.0.gauges.lock(),
+                protocol_version: Some(ClusterVersion::LATEST),
                 ..PeerStatus::default()
             },
             None => PeerStatus {

@@ -1,5 +1,6 @@
 //! Handshakes with a peer of another release, whose frames are written out byte by byte.
 
+use liveshard_model::ClusterVersion;
 use liveshard_runtime::Connection;
 use liveshard_simulator::run_simulation;
 use liveshard_transport::{Rpc, RpcError, TrafficClass, Transport};
@@ -31,21 +32,25 @@ async fn exchange_frames(connection: &mut Box<dyn Connection>, content: [u8; 3])
 fn caller_is_accepted_only_with_a_common_version() {
     run_simulation(0, async |simulation| {
         let callee_runtime = simulation.add_node("b").get_runtime();
-        let _callee = Transport::start(callee_runtime, "b:1").await.unwrap();
+        let _callee = Transport::start(callee_runtime.clone(), "b:1")
+            .await
+            .unwrap();
         let runtime = simulation.add_node("a").get_runtime();
         let send_hello = async |min_version, max_version| {
             let mut connection = runtime.get_network().connect("b:1").await.unwrap();
             let frame =
                 exchange_frames(&mut connection, [min_version, max_version, JOIN_HELLO]).await;
-            assert_eq!(frame[..2], [1, 1]);
-            postcard::from_bytes::<Result<(), String>>(&frame[2..]).unwrap()
+            let reply = postcard::from_bytes::<Result<(), String>>(&frame[2..]).unwrap();
+            ([frame[0], frame[1]], reply)
         };
-        for (min_version, max_version) in [(1, 1), (0, 1), (1, 2)] {
-            assert_eq!(send_hello(min_version, max_version).await, Ok(()));
+        for (min_version, max_version) in [(1, 1), (0, 1), (1, 2), (2, 3)] {
+            assert_eq!(send_hello(min_version, max_version).await, ([1, 2], Ok(())));
         }
-        for (min_version, max_version) in [(0, 0), (2, 3)] {
-            let reason = send_hello(min_version, max_version).await.unwrap_err();
-            let expected_text = format!("1..=1 and the other side {min_version}..={max_version}");
+        callee_runtime.raise_cluster_version(ClusterVersion::V2);
+        assert_eq!(send_hello(1, 2).await, ([2, 2], Ok(())));
+        for (min_version, max_version) in [(0, 0), (1, 1), (3, 4)] {
+            let reason = send_hello(min_version, max_version).await.1.unwrap_err();
+            let expected_text = format!("2..=2 and the other side {min_version}..={max_version}");
             assert!(reason.contains(&expected_text), "{reason}");
         }
     });
@@ -60,12 +65,12 @@ fn caller_names_the_versions_of_a_newer_callee() {
         let mut listener = runtime.get_network().listen("b:1").await.unwrap();
         let send_reply = async {
             let mut connection = listener.accept().await.unwrap();
-            exchange_frames(&mut connection, [2, 3, ACCEPTING_REPLY]).await;
+            exchange_frames(&mut connection, [3, 4, ACCEPTING_REPLY]).await;
             connection
         };
         let (result, _connection) = tokio::join!(caller.call_address("b:1", &Ping), send_reply);
         assert!(
-            matches!(&result, Err(RpcError::Protocol(reason)) if reason.contains("1..=1 and the other side 2..=3")),
+            matches!(&result, Err(RpcError::Protocol(reason)) if reason.contains("1..=2 and the other side 3..=4")),
             "{result:?}"
         );
     });

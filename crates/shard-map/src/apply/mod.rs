@@ -7,6 +7,7 @@ mod operations;
 mod recovery;
 mod snapshots;
 mod transfers;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -105,6 +106,10 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
             expected_shard,
             source,
         } => recovery::recover_shard(map, expected_shard, source),
+        Command::RaiseClusterVersion {
+            version,
+            last_node_id,
+        } => upgrade::raise_cluster_version(map, *version, *last_node_id),
 
         Command::QueueTransfer(request) => transfers::queue_transfer(map, request),
         Command::StartTransfer {

@@ -2,7 +2,7 @@
 
 use liveshard_model::{Error, NodeId, Result, TransferId};
 
-use super::edit_node;
+use super::{edit_node, upgrade::check_join_follows_upgrade};
 use crate::{
     JoinNode, Node, NodeLocation, NodeState, ShardMap, TransferEvent, TransferStage, VoterChange,
     map::allocate_id,
@@ -56,6 +56,7 @@ pub fn join_node(map: &mut ShardMap, join: &JoinNode) -> Result<()> {
     if map.find_node_by_token(join.join_token).is_some() {
         return Ok(());
     }
+    check_join_follows_upgrade(map, join)?;
     let mut predecessors = Vec::new();
     for node_id in map.list_predecessors(join)? {
         map.check_replaceable(node_id)?;

@@ -5,3 +5,4 @@ mod membership;
 mod operations;
 mod placement;
 mod random_histories;
+mod upgrade;

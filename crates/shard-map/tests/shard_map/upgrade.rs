@@ -1,0 +1,52 @@
+//! The cluster version and the encodings of the map.
+
+use liveshard_model::*;
+use liveshard_shard_map::*;
+
+use crate::fixture::{Fixture, create_location};
+
+fn create_version_1_fixture() -> Fixture {
+    let mut fixture = Fixture::new(3, 3);
+    fixture.map.cluster_version = ClusterVersion::V1;
+    fixture.with_collection(2, 3)
+}
+
+fn create_upgrade(map: &ShardMap) -> Command {
+    Command::RaiseClusterVersion {
+        version: ClusterVersion::V2,
+        last_node_id: map.get_last_node_id(),
+    }
+}
+
+#[test]
+fn map_of_each_cluster_version_decodes_inside_another_value() {
+    let mut fixture = create_version_1_fixture();
+    let old_map = fixture.map.clone();
+    fixture.run_command(create_upgrade(&old_map));
+    assert_eq!(fixture.map.cluster_version, ClusterVersion::V2);
+    let value = (old_map, fixture.map, 7u8);
+    let content = postcard::to_stdvec(&value).unwrap();
+    assert_eq!(postcard::from_bytes(&content), Ok(value));
+}
+
+#[test]
+fn map_of_a_newer_cluster_version_is_refused() {
+    let mut map = Fixture::new(1, 1).map;
+    map.cluster_version.0 += 1;
+    let content = postcard::to_stdvec(&map).unwrap();
+    assert!(postcard::from_bytes::<ShardMap>(&content).is_err());
+}
+
+#[test]
+fn only_the_first_of_a_concurrent_join_and_upgrade_succeeds() {
+    for is_join_first in [false, true] {
+        let mut fixture = create_version_1_fixture();
+        let join = Command::JoinNode(fixture.create_join(create_location(3, 0)));
+        let mut commands = [create_upgrade(&fixture.map), join];
+        commands.rotate_left(is_join_first.into());
+        let [first, second] = commands;
+        fixture.run_command(first);
+        let result = fixture.try_command(second);
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    }
+}
