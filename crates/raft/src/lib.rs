@@ -9,8 +9,6 @@
 //! - A restarted replica assumes that its disk may be old, and first consults the other voters.
 
 mod configuration;
-#[cfg(test)]
-mod cutover_model;
 mod entry;
 mod log;
 mod message;

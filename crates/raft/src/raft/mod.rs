@@ -6,6 +6,8 @@ mod follower;
 mod handover;
 mod leader;
 mod membership;
+#[cfg(test)]
+mod model_check;
 mod recovery;
 
 use std::{
