@@ -7,6 +7,7 @@ use liveshard_model::{
     QueryRequest, QueryTarget, Record, Result, ScoredRecord, ScrollPage, ScrollRequest, Service,
     VectorName, limits,
 };
+use liveshard_runtime::request_scope::charge_memory;
 use serde::Deserialize;
 
 use crate::requests::parse_uuid;
@@ -47,6 +48,8 @@ async fn look_up_stage(
     query: Query,
     excluded_ids: &mut BTreeSet<PointId>,
 ) -> Result<QueryRequest> {
+    // An empty query has 2 bytes in a message. The service copies each query twice.
+    charge_memory(4 * size_of::<Query>()).await?;
     let mut request = query.request;
     limits::PREFETCH_COUNT.check_value(query.prefetches.len())?;
     for prefetch in query.prefetches {

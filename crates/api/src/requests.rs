@@ -4,6 +4,7 @@ use liveshard_model::{
     Condition, Error, Filter, JsonObject, JsonPath, NamedVectors, Payload, PayloadUpdate, Point,
     PointId, Predicate, RESERVED_KEY, Result, SearchEffort, UpsertCondition, Vector, WriteRequest,
 };
+use liveshard_runtime::request_scope::is_request_expensive;
 use serde::Deserialize;
 
 use crate::errors::reject_feature;
@@ -133,12 +134,13 @@ pub fn build_upsert(points: Vec<Point>, mode: UpdateMode, filter: Option<Filter>
 }
 
 /// Runs a large conversion on a blocking thread, so that it does not delay the searches that share
-/// the executor thread. A small conversion costs less than the thread handoff.
+/// the executor thread. A small conversion costs less than the thread handoff, and an expensive
+/// request is already on a low-priority thread.
 pub async fn run_conversion<T: Send + 'static>(
     is_large: bool,
     convert: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    if !is_large {
+    if !is_large || is_request_expensive() {
         return convert();
     }
     tokio::task::spawn_blocking(convert)

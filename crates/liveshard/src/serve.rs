@@ -5,13 +5,12 @@ use std::{
     num::{NonZeroU64, NonZeroUsize},
     os::unix::process::CommandExt,
     path::PathBuf,
-    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
-use liveshard_api::Server;
+use liveshard_api::{Server, ServerOptions};
 use liveshard_model::Service;
 use liveshard_node::{BackupOptions, BackupStore, ClusterOptions, Exit, Node, NodeOptions};
 use liveshard_runtime::{Pool, Runtime};
@@ -174,7 +173,7 @@ pub fn run_server(options: ServeOptions) -> Result<()> {
     // Acknowledged writes are durable and startup always recovers from the log, so the node's tasks
     // need no orderly end. They run until the process exits.
     let executor = Box::leak(Box::new(tokio::runtime::Runtime::new()?));
-    match executor.block_on(serve_until_exit(&options, Server::new(server_options)))? {
+    match executor.block_on(serve_until_exit(&options, server_options))? {
         None => Ok(()),
         Some(Exit::Removed(message)) => {
             eprintln!("Error: {message}");
@@ -190,7 +189,10 @@ pub fn run_server(options: ServeOptions) -> Result<()> {
 }
 
 /// Returns `None` after SIGTERM or SIGINT.
-async fn serve_until_exit(options: &ServeOptions, server: Arc<Server>) -> Result<Option<Exit>> {
+async fn serve_until_exit(
+    options: &ServeOptions,
+    server_options: ServerOptions,
+) -> Result<Option<Exit>> {
     let (mut terminate, mut interrupt) = (
         signal(SignalKind::terminate())?,
         signal(SignalKind::interrupt())?,
@@ -198,6 +200,7 @@ async fn serve_until_exit(options: &ServeOptions, server: Arc<Server>) -> Result
     let runtime = Runtime::from_host(&options.data_dir)
         .with_context(|| format!("cannot open --data-dir {}", options.data_dir.display()))?;
     let runtime = options.security.secure_network(runtime)?;
+    let server = Server::new(runtime.clone(), server_options);
     let bind = async |address: &str| {
         TcpListener::bind(address)
             .await

@@ -16,6 +16,12 @@ pub type JsonObject = serde_json::Map<String, serde_json::Value>;
 /// payload that contains the key might not parse again.
 pub const RESERVED_KEY: &str = "$serde_json::private::RawValue";
 
+/// Estimates the peak memory of parsing the JSON `text` into a tree of values.
+pub fn estimate_json_tree_bytes(text: &[u8]) -> usize {
+    let count_bytes = |byte| memchr::memchr_iter(byte, text).count();
+    2 * text.len() + 150 * count_bytes(b',') + 500 * (count_bytes(b'{') + count_bytes(b'['))
+}
+
 /// A JSON object, held as compact text so that it is stored and forwarded without parsing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payload(Bytes);

@@ -3,26 +3,31 @@
 //! The generated servers are not used, because they decode a message before any limit can be
 //! checked, and report an invalid one as `INTERNAL`.
 
-use std::marker::PhantomData;
+use std::{marker::PhantomData, sync::Arc, time::Duration};
 
 use axum::{body::Body, extract::Request, response::Response};
-use liveshard_model::{Error, Result};
+use liveshard_model::{Error, Result, limits::Limit};
+use liveshard_runtime::{
+    RequestScope,
+    request_scope::{charge_memory, reserve_memory},
+};
 use prost::{
     Message,
-    bytes::{Buf, Bytes},
+    bytes::{Buf, BufMut, Bytes},
 };
 use prost_reflect::MessageDescriptor;
 use tonic::{
     Code, Status,
-    codec::{Codec, CompressionEncoding, DecodeBuf, Decoder},
+    codec::{Codec, CompressionEncoding, DecodeBuf, Decoder, EncodeBuf, Encoder},
     server::Grpc,
 };
 use tonic_prost::ProstEncoder;
 
-use super::element_limits::{MAX_MESSAGE_DEPTH, check_element_counts};
+use super::element_limits::{MAX_MESSAGE_DEPTH, check_element_counts, find_integer_field};
 use crate::{
     errors::{RETRY_AFTER_SECONDS, abbreviate_message, build_parse_error},
     requests::run_conversion,
+    server::MessageTimeout,
 };
 
 /// A smaller message needs little memory, whatever its elements are.
@@ -30,6 +35,12 @@ const MIN_COUNTED_MESSAGE_BYTES: usize = 16 << 10;
 
 /// A larger message is decoded on a blocking thread.
 const MAX_INLINE_MESSAGE_BYTES: usize = 1 << 20;
+
+const TIMEOUT_SECONDS: Limit = Limit {
+    name: "timeout",
+    min: 1,
+    max: usize::MAX,
+};
 
 /// `max_message_bytes` applies after decompression.
 pub async fn serve_call<I, O, F>(
@@ -43,10 +54,20 @@ where
     O: Message + 'static,
     F: Future<Output = Result<O>>,
 {
-    let handler = &handler;
+    let (handler, timeout) = (&handler, &request.extensions().get().cloned());
     let service = tower::service_fn(|request: tonic::Request<Bytes>| async move {
         let result = async {
-            handler(decode_message(descriptor.clone(), request.into_inner()).await?).await
+            let message = request.into_inner();
+            // The body may have been compressed.
+            charge_memory(message.len()).await?;
+            if let Some(MessageTimeout(timeout)) = timeout
+                && let Some(field) = descriptor.get_field_by_name("timeout")
+                && let Some(seconds) = find_integer_field(&message, field.number())
+            {
+                TIMEOUT_SECONDS.check_value(seconds as usize)?;
+                let _ = timeout.set(Duration::from_secs(seconds));
+            }
+            handler(decode_message(descriptor, message).await?).await
         };
         result.await.map(tonic::Response::new).map_err(encode_error)
     });
@@ -60,13 +81,16 @@ where
 }
 
 async fn decode_message<I: Message + Default + 'static>(
-    descriptor: MessageDescriptor,
+    descriptor: &MessageDescriptor,
     message: Bytes,
 ) -> Result<I> {
-    run_conversion(message.len() > MAX_INLINE_MESSAGE_BYTES, move || {
-        if message.len() >= MIN_COUNTED_MESSAGE_BYTES {
-            check_element_counts(&descriptor, &message)?;
-        }
+    let is_large = message.len() > MAX_INLINE_MESSAGE_BYTES;
+    if message.len() >= MIN_COUNTED_MESSAGE_BYTES {
+        let (descriptor, content) = (descriptor.clone(), message.clone());
+        let count_elements = move || check_element_counts(&descriptor, &content);
+        reserve_memory(2 * message.len() + run_conversion(is_large, count_elements).await?).await?;
+    }
+    run_conversion(is_large, move || {
         I::decode(&message[..])
             .map_err(|error| build_parse_error(error.to_string(), MAX_MESSAGE_DEPTH))
     })
@@ -79,15 +103,36 @@ struct EncodingCodec<O>(PhantomData<O>);
 impl<O: Message + 'static> Codec for EncodingCodec<O> {
     type Encode = O;
     type Decode = Bytes;
-    type Encoder = ProstEncoder<O>;
+    type Encoder = ResponseEncoder<O>;
     type Decoder = BytesDecoder;
 
     fn encoder(&mut self) -> Self::Encoder {
-        ProstEncoder::default()
+        ResponseEncoder(ProstEncoder::default(), RequestScope::find_current())
     }
 
     fn decoder(&mut self) -> Self::Decoder {
         BytesDecoder
+    }
+}
+
+struct ResponseEncoder<O>(ProstEncoder<O>, Option<Arc<RequestScope>>);
+
+impl<O: Message> Encoder for ResponseEncoder<O> {
+    type Item = O;
+    type Error = Status;
+
+    fn encode(&mut self, message: O, buffer: &mut EncodeBuf<'_>) -> Result<(), Status> {
+        let Self(encoder, scope) = self;
+        // Growing a large buffer would copy it.
+        if scope.as_ref().is_some_and(|scope| scope.is_expensive()) {
+            buffer.reserve(message.encoded_len());
+        }
+        let initial_room = buffer.remaining_mut();
+        encoder.encode(message, buffer)?;
+        if let Some(scope) = scope {
+            scope.finish_reservation(initial_room - buffer.remaining_mut());
+        }
+        Ok(())
     }
 }
 

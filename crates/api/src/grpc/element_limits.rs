@@ -21,15 +21,38 @@ const OTHER_ELEMENT_COUNT: Limit = Limit {
 /// The running total of each limit, by its name.
 type Totals = BTreeMap<&'static str, usize>;
 
-/// Leaves malformed input to the decoder, which stops at the same position.
-pub fn check_element_counts(descriptor: &MessageDescriptor, message: &[u8]) -> Result<()> {
+/// The memory of a decoded field, with its converted form: of a point or a query, of another
+/// message, and of a string or an integer.
+const LIMITED_ELEMENT_BYTES: usize = 1024;
+const MESSAGE_BYTES: usize = 192;
+const SCALAR_BYTES: usize = 64;
+
+/// Returns an estimate of the memory that the decoded fields need besides their content. Leaves
+/// malformed input to the decoder, which stops at the same position.
+pub fn check_element_counts(descriptor: &MessageDescriptor, message: &[u8]) -> Result<usize> {
     count_elements(descriptor, message, 0, &mut Totals::new())
+}
+
+/// Returns the last value of the top-level integer field with `field_number`.
+pub fn find_integer_field(mut message: &[u8], field_number: u32) -> Option<u64> {
+    let mut value = None;
+    while !message.is_empty() {
+        match decode_key(&mut message).ok()? {
+            (number, WireType::Varint) if number == field_number => {
+                value = Some(decode_varint(&mut message).ok()?);
+            }
+            (number, wire_type) => {
+                skip_field(wire_type, number, &mut message, DecodeContext::default()).ok()?;
+            }
+        }
+    }
+    value
 }
 
 /// Returns `None` for the types that are small when decoded.
 fn find_limit(element: &MessageDescriptor) -> Option<Limit> {
     match element.name() {
-        "DenseVector" | "GeoPoint" | "PointId" => None,
+        "DenseVector" | "GeoPoint" | "PointId" | "Value" => None,
         "DiscoverPoints" | "QueryPoints" | "RecommendPoints" | "SearchPoints" => {
             Some(limits::BATCH_QUERY_COUNT)
         }
@@ -45,25 +68,30 @@ fn count_elements(
     mut message: &[u8],
     depth: usize,
     totals: &mut Totals,
-) -> Result<()> {
+) -> Result<usize> {
+    let mut byte_count = 0;
     while depth < MAX_MESSAGE_DEPTH
         && let Some((number, content)) = take_delimited_field(&mut message)
     {
-        if let Some(field) = descriptor.get_field(number)
-            && !field.is_map()
-            && let Kind::Message(element) = field.kind()
-        {
-            if field.is_list()
-                && let Some(limit) = find_limit(&element)
-            {
-                let total = totals.entry(limit.name).or_default();
-                *total += 1;
-                limit.check_value(*total)?;
+        let Some(field) = descriptor.get_field(number) else {
+            continue;
+        };
+        byte_count += match field.kind() {
+            Kind::Message(element) => {
+                let limit = field.is_list().then(|| find_limit(&element)).flatten();
+                if let Some(limit) = limit {
+                    let total = totals.entry(limit.name).or_default();
+                    *total += 1;
+                    limit.check_value(*total)?;
+                }
+                limit.map_or(MESSAGE_BYTES, |_| LIMITED_ELEMENT_BYTES)
+                    + count_elements(&element, content, depth + 1, totals)?
             }
-            count_elements(&element, content, depth + 1, totals)?;
-        }
+            Kind::Int64 => SCALAR_BYTES * content.iter().filter(|&&byte| byte < 0x80).count(),
+            _ => SCALAR_BYTES,
+        };
     }
-    Ok(())
+    Ok(byte_count)
 }
 
 /// Returns the number and the content of the next length-delimited field.

@@ -11,7 +11,7 @@ use super::{
     filters::decode_optional_filter,
     query_targets::decode_target,
     reads::decode_projection,
-    values::{encode_record, encode_scored_records},
+    values::{encode_records, encode_scored_records},
 };
 use crate::{
     errors::{PARTIAL_BATCHES, PREFETCH_SCORES, SHARD_KEYS, reject_feature},
@@ -26,7 +26,7 @@ pub async fn query_points(
     let name = std::mem::take(&mut request.collection_name);
     let records = run_single_query(service, &name, decode_query(request)?).await?;
     Ok(proto::QueryResponse {
-        result: encode_scored_records(records),
+        result: encode_scored_records(records).await?,
         ..Default::default()
     })
 }
@@ -55,15 +55,16 @@ pub async fn query_groups(
         .map_or(DEFAULT_GROUP_SIZE, |size| size as usize);
     let lookup = request.with_lookup.map(decode_group_lookup).transpose()?;
     let groups = run_grouped_query(service, name, query, key, group_size, lookup).await?;
-    let groups = groups.into_iter().map(|(group, record)| proto::PointGroup {
-        id: Some(encode_group_id(group.value)),
-        hits: encode_scored_records(group.hits),
-        lookup: record.map(encode_record),
-    });
+    let mut messages = Vec::with_capacity(groups.len());
+    for (group, record) in groups {
+        messages.push(proto::PointGroup {
+            id: Some(encode_group_id(group.value)),
+            hits: encode_scored_records(group.hits).await?,
+            lookup: encode_records(Vec::from_iter(record)).await?.pop(),
+        });
+    }
     Ok(proto::QueryGroupsResponse {
-        result: Some(proto::GroupsResult {
-            groups: groups.collect(),
-        }),
+        result: Some(proto::GroupsResult { groups: messages }),
         ..Default::default()
     })
 }
@@ -93,12 +94,15 @@ pub async fn query_batch(
         queries.collect::<Result<_>>()?,
     )
     .await?;
-    let encode_result = |records| proto::BatchResult {
-        result: encode_scored_records(records),
-        error: None,
-    };
+    let mut messages = Vec::with_capacity(results.len());
+    for records in results {
+        messages.push(proto::BatchResult {
+            result: encode_scored_records(records).await?,
+            error: None,
+        });
+    }
     Ok(proto::QueryBatchResponse {
-        result: results.into_iter().map(encode_result).collect(),
+        result: messages,
         ..Default::default()
     })
 }

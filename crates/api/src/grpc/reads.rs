@@ -11,7 +11,7 @@ use qdrant_client::qdrant::{
 use super::{
     filters::decode_optional_filter,
     query_targets::decode_order_by,
-    values::{decode_id, decode_ids, encode_id, encode_record},
+    values::{decode_id, decode_ids, encode_id, encode_records},
 };
 use crate::{
     errors::{SHARD_KEYS, reject_feature},
@@ -37,7 +37,7 @@ pub async fn retrieve_points(
         )
         .await?;
     Ok(proto::GetResponse {
-        result: records.into_iter().map(encode_record).collect(),
+        result: encode_records(records).await?,
         ..Default::default()
     })
 }
@@ -60,7 +60,7 @@ pub async fn scroll_points(
     let order_by = request.order_by.map(decode_order_by).transpose()?;
     let page = run_scroll(service, &request.collection_name, scroll, order_by).await?;
     Ok(proto::ScrollResponse {
-        result: page.records.into_iter().map(encode_record).collect(),
+        result: encode_records(page.records).await?,
         next_page_offset: page.next_start_id.map(encode_id),
         ..Default::default()
     })

@@ -4,8 +4,9 @@ use std::collections::HashMap;
 
 use liveshard_model::{
     Error, JsonObject, NamedVectors, OrderValue, Payload, Point, PointId, Record, Result,
-    ScoredRecord, Vector,
+    ScoredRecord, Vector, estimate_json_tree_bytes,
 };
+use liveshard_runtime::request_scope::reserve_memory;
 use qdrant_client::qdrant::{
     self as proto, order_value, point_id::PointIdOptions, value::Kind, vector, vector_output,
     vectors, vectors_output,
@@ -138,7 +139,24 @@ fn encode_vectors(vectors: NamedVectors) -> proto::VectorsOutput {
     }
 }
 
-pub fn encode_record(record: Record) -> proto::RetrievedPoint {
+/// Of the message of `record` and its encoding.
+fn estimate_message_bytes(record: &Record) -> usize {
+    let payload_sizes =
+        (record.payload.iter()).map(|payload| estimate_json_tree_bytes(payload.as_bytes()));
+    let vectors = record.vectors.iter().flatten();
+    let vector_sizes = vectors.map(|(name, vector)| {
+        2 * (name.len() + size_of_val(&**vector) + size_of::<proto::VectorOutput>())
+    });
+    size_of::<proto::ScoredPoint>() + payload_sizes.chain(vector_sizes).sum::<usize>()
+}
+
+/// Also reserves the memory of their part of the response.
+pub async fn encode_records(records: Vec<Record>) -> Result<Vec<proto::RetrievedPoint>> {
+    reserve_memory(records.iter().map(estimate_message_bytes).sum()).await?;
+    Ok(records.into_iter().map(encode_record).collect())
+}
+
+fn encode_record(record: Record) -> proto::RetrievedPoint {
     let payload = record.payload.map(|payload| payload.parse_object());
     proto::RetrievedPoint {
         id: Some(encode_id(record.id)),
@@ -154,7 +172,14 @@ pub fn encode_record(record: Record) -> proto::RetrievedPoint {
     }
 }
 
-pub fn encode_scored_records(records: Vec<ScoredRecord>) -> Vec<proto::ScoredPoint> {
+pub async fn encode_scored_records(records: Vec<ScoredRecord>) -> Result<Vec<proto::ScoredPoint>> {
+    reserve_memory(
+        records
+            .iter()
+            .map(|hit| estimate_message_bytes(&hit.record))
+            .sum(),
+    )
+    .await?;
     let encode_scored_record = |ScoredRecord { score, record }| {
         let version = record.version;
         let point = encode_record(record);
@@ -168,5 +193,5 @@ pub fn encode_scored_records(records: Vec<ScoredRecord>) -> Vec<proto::ScoredPoi
             ..Default::default()
         }
     };
-    records.into_iter().map(encode_scored_record).collect()
+    Ok(records.into_iter().map(encode_scored_record).collect())
 }

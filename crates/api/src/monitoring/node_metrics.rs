@@ -18,6 +18,7 @@ pub struct NodeMetrics {
     pub(crate) is_ready: IntGauge,
     pub(crate) connection_count: IntGauge,
     pub(crate) inflight_body_bytes: IntGauge,
+    pub(crate) reserved_memory_bytes: IntGauge,
     map_version: IntGauge,
     replica_count: IntGauge,
     unreachable_peer_count: IntGauge,
@@ -46,6 +47,10 @@ impl NodeMetrics {
             inflight_body_bytes: register_gauge(
                 "liveshard_inflight_body_bytes",
                 "Body size of all unanswered requests",
+            ),
+            reserved_memory_bytes: register_gauge(
+                "liveshard_reserved_memory_bytes",
+                "Memory that requests and unsent responses hold in the memory budget",
             ),
             map_version: register_gauge(
                 "liveshard_map_version",

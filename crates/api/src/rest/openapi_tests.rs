@@ -23,7 +23,14 @@ fn is_qdrant_path(path: &str) -> bool {
 /// axum exposes its routes only through `Debug`, which prints each `RouteId` once with its methods
 /// and once with its path. An unsupported path has only a fallback, so it has no method.
 fn list_routes() -> BTreeSet<(String, String)> {
-    let text = format!("{:?}", build_router(Server::new(ServerOptions::default())));
+    let (directory, executor) = (
+        tempfile::tempdir().unwrap(),
+        tokio::runtime::Runtime::new().unwrap(),
+    );
+    let runtime =
+        executor.block_on(async { liveshard_runtime::Runtime::from_host(directory.path()) });
+    let server = Server::new(runtime.unwrap(), ServerOptions::default());
+    let text = format!("{:?}", build_router(server));
     let text = text.split("fallback_router").next().unwrap();
     let entries = text
         .split("RouteId(")

@@ -1,5 +1,6 @@
 //! Handlers of queries, and of the legacy search, recommend and discover endpoints.
 
+use futures::{StreamExt, TryStreamExt, stream};
 use liveshard_model::{
     Filter, JsonPath, MatchValue, PayloadSelector, Projection, QueryRequest, QueryTarget, Result,
     VectorInput, VectorSelector, limits,
@@ -216,9 +217,8 @@ pub fn decode_search(mut body: QueryBody) -> Result<Query> {
 
 pub async fn run_query(mut call: Call, decode: QueryDecoder) -> Result<Vec<RecordBody>> {
     let request = decode(call.parse_body().await?)?;
-    run_single_query(&*call.service, call.get_collection_name(), request)
+    encode_records(run_single_query(&*call.service, call.get_collection_name(), request).await?)
         .await
-        .map(encode_records)
 }
 
 pub async fn run_batch(mut call: Call, decode: QueryDecoder) -> Result<Vec<Vec<RecordBody>>> {
@@ -238,7 +238,10 @@ pub async fn run_batch(mut call: Call, decode: QueryDecoder) -> Result<Vec<Vec<R
         .map(decode)
         .collect::<Result<_>>()?;
     let results = run_queries(&*call.service, call.get_collection_name(), requests).await?;
-    Ok(results.into_iter().map(encode_records).collect())
+    stream::iter(results)
+        .then(encode_records)
+        .try_collect()
+        .await
 }
 
 pub async fn query_points(call: Call) -> Result<QueryResult> {
@@ -278,12 +281,13 @@ pub async fn run_groups(mut call: Call, decode: QueryDecoder) -> Result<impl Ser
     let lookup = body.with_lookup.take().map(|lookup| lookup.0);
     let (name, query) = (call.get_collection_name(), decode(body)?);
     let groups = run_grouped_query(&*call.service, name, query, key, group_size, lookup).await?;
-    let groups = groups.into_iter().map(|(group, record)| GroupBody {
-        id: Wire(group.value),
-        hits: encode_records(group.hits),
-        lookup: record.map(RecordBody::from),
-    });
-    Ok(GroupsResult {
-        groups: groups.collect(),
-    })
+    let mut bodies = Vec::with_capacity(groups.len());
+    for (group, record) in groups {
+        bodies.push(GroupBody {
+            id: Wire(group.value),
+            hits: encode_records(group.hits).await?,
+            lookup: encode_records(record).await?.pop(),
+        });
+    }
+    Ok(GroupsResult { groups: bodies })
 }

@@ -1,8 +1,10 @@
 //! Handlers that read points without ranking them.
 
+use std::collections::BTreeMap;
+
 use liveshard_model::{
-    Error, FacetRequest, Filter, JsonPath, OrderBy, PayloadSelector, PointId, Projection, Result,
-    ScrollRequest, VectorSelector,
+    Error, FacetRequest, Filter, JsonPath, MatchValue, OrderBy, PayloadSelector, PointId,
+    Projection, Result, ScrollRequest, VectorSelector,
 };
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::{Value, json};
@@ -29,13 +31,11 @@ pub async fn get_point(call: Call) -> Result<RecordBody> {
         payload: PayloadSelector::All,
         vectors: VectorSelector::All,
     };
-    let mut records = call
+    let records = call
         .service
         .retrieve_points(name, vec![id], projection)
         .await?;
-    records
-        .pop()
-        .map(RecordBody::from)
+    (encode_records(records).await?.pop())
         .ok_or_else(|| Error::NotFound(format!("point {id} does not exist in collection `{name}`")))
 }
 
@@ -55,14 +55,15 @@ pub async fn retrieve_points(mut call: Call) -> Result<Vec<RecordBody>> {
         payload: unwrap_optional(body.with_payload),
         vectors: unwrap_optional(body.with_vector),
     };
-    call.service
+    let records = call
+        .service
         .retrieve_points(
             call.get_collection_name(),
             unwrap_list(body.ids),
             projection,
         )
-        .await
-        .map(encode_records)
+        .await?;
+    encode_records(records).await
 }
 
 pub async fn scroll_points(mut call: Call) -> Result<impl Serialize> {
@@ -106,7 +107,7 @@ pub async fn scroll_points(mut call: Call) -> Result<impl Serialize> {
     )
     .await?;
     Ok(ScrollResult {
-        points: encode_records(page.records),
+        points: encode_records(page.records).await?,
         next_page_offset: page.next_start_id.map(Wire),
     })
 }
@@ -127,13 +128,19 @@ pub async fn count_points(mut call: Call) -> Result<Value> {
     Ok(json!({"count": count}))
 }
 
-pub async fn count_facets(mut call: Call) -> Result<Value> {
+pub async fn count_facets(mut call: Call) -> Result<impl Serialize> {
     #[derive(Deserialize)]
     struct FacetBody {
         key: Wire<JsonPath>,
         filter: Option<Wire<Filter>>,
         limit: Option<usize>,
         shard_key: Option<IgnoredAny>,
+    }
+
+    #[derive(Serialize)]
+    struct HitBody {
+        value: Wire<MatchValue>,
+        count: u64,
     }
 
     let body: FacetBody = call.parse_body().await?;
@@ -147,8 +154,9 @@ pub async fn count_facets(mut call: Call) -> Result<Value> {
         .service
         .count_facets(call.get_collection_name(), request)
         .await?;
-    let hits = hits
-        .into_iter()
-        .map(|hit| json!({"value": Wire(hit.value), "count": hit.point_count}));
-    Ok(json!({"hits": Value::from_iter(hits)}))
+    let hits = hits.into_iter().map(|hit| HitBody {
+        value: Wire(hit.value),
+        count: hit.point_count,
+    });
+    Ok(BTreeMap::from([("hits", Vec::from_iter(hits))]))
 }

@@ -3,6 +3,7 @@
 use liveshard_model::{
     MatchValue, NamedVectors, OrderValue, Payload, PointId, Record, ScoredRecord,
 };
+use liveshard_runtime::request_scope::reserve_memory;
 use serde::{Serialize, Serializer, ser::Error};
 use serde_json::value::RawValue;
 
@@ -47,8 +48,26 @@ impl From<ScoredRecord> for RecordBody {
     }
 }
 
-pub fn encode_records(records: Vec<impl Into<RecordBody>>) -> Vec<RecordBody> {
-    records.into_iter().map(Into::into).collect()
+impl RecordBody {
+    /// Includes the JSON text, in which a vector component has at most 16 bytes.
+    fn estimate_memory_bytes(&self) -> usize {
+        let payload_sizes = self
+            .payload
+            .iter()
+            .map(|payload| payload.0.as_bytes().len());
+        let vectors = self.vector.iter().flat_map(|vectors| &vectors.0);
+        let vector_sizes = vectors.map(|(name, vector)| name.len() + 16 * vector.len());
+        2 * size_of::<Self>() + payload_sizes.chain(vector_sizes).sum::<usize>()
+    }
+}
+
+/// Also reserves the memory of their part of the response.
+pub async fn encode_records(
+    records: impl IntoIterator<Item: Into<RecordBody>>,
+) -> liveshard_model::Result<Vec<RecordBody>> {
+    let bodies: Vec<_> = records.into_iter().map(Into::into).collect();
+    reserve_memory(bodies.iter().map(RecordBody::estimate_memory_bytes).sum()).await?;
+    Ok(bodies)
 }
 
 impl Serialize for Wire<PointId> {

@@ -10,6 +10,7 @@ use axum::{
     routing::{MethodFilter, MethodRouter, on},
 };
 use liveshard_model::{Error, Result, Service};
+use liveshard_runtime::RequestScope;
 use serde::Serialize;
 use serde_json::json;
 
@@ -52,7 +53,12 @@ pub fn encode_result<T: Serialize>(result: T, time: f64) -> Result<Response> {
         time: f64,
     }
 
-    let mut body = Vec::with_capacity(INITIAL_RESPONSE_BYTES);
+    let scope = RequestScope::find_current();
+    // Growing a large buffer would copy it, and unused capacity takes no physical memory.
+    let mut body = Vec::with_capacity(match &scope {
+        Some(scope) if scope.is_large() => scope.get_reserved_bytes(),
+        _ => INITIAL_RESPONSE_BYTES,
+    });
     serde_json::to_writer(
         &mut body,
         &Envelope {
@@ -62,6 +68,12 @@ pub fn encode_result<T: Serialize>(result: T, time: f64) -> Result<Response> {
         },
     )
     .map_err(|error| Error::Internal(format!("cannot serialize the response: {error}")))?;
+    if let Some(scope) = scope {
+        if scope.is_large() {
+            body.shrink_to_fit();
+        }
+        scope.finish_reservation(body.capacity());
+    }
     let content_type = HeaderValue::from_static("application/json");
     Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
 }

@@ -4,6 +4,7 @@ use std::{mem, sync::Arc};
 
 use axum::body::{Body, BodyDataStream, Bytes};
 use futures::{StreamExt, stream};
+use liveshard_runtime::RequestScope;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -76,7 +77,7 @@ impl BodyMeter {
             },
             Ok(end_or_error) => return end_or_error,
         };
-        self.state.lock().refusal = Some((refusal, rest));
+        self.state.lock().refusal = Some((refusal.clone(), rest));
         Some(Err(axum::Error::new(refusal)))
     }
 
@@ -96,7 +97,7 @@ impl BodyMeter {
             _ => {}
         }
         state.byte_count += byte_count;
-        Ok(())
+        RequestScope::find_current().map_or(Ok(()), |scope| Ok(scope.charge_memory(byte_count)?))
     }
 }
 

@@ -34,9 +34,11 @@ const REFUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
 
-/// The HTTP/2 default of 20 closes the connection, with all its requests, when a few client
-/// deadlines expire together.
-const MAX_PENDING_RESET_STREAMS: usize = 1024;
+/// The calls that may be opened and cancelled before the server polls any. More close the
+/// connection, with all its other calls.
+const MAX_BURST_STREAM_COUNT: u32 = 4 * MAX_STREAMS_PER_CONNECTION;
+/// `h2` counts each small unread message as 256 bytes, and closes the connection at half its window.
+const CONNECTION_WINDOW_BYTES: u32 = 2 * 256 * MAX_BURST_STREAM_COUNT;
 
 /// Returns when `shutdown` is cancelled and the requests in flight have finished.
 pub(crate) async fn serve_connections(
@@ -101,6 +103,13 @@ async fn serve_connection(
     let header_timeout = server.options.header_timeout;
     // This fails only for a connection that is already closed, which its first read reports.
     let _ = socket.set_nodelay(true);
+    // Frees the buffered responses of a client that has stopped reading.
+    let write_timeout_ms = server
+        .options
+        .body_timeout
+        .as_millis()
+        .min(i32::MAX as u128);
+    let _ = rustix::net::sockopt::set_tcp_user_timeout(&socket, write_timeout_ms as u32);
     let stream = match &server.options.tls {
         None => Either::Left(socket),
         Some(tls) => {
@@ -123,7 +132,10 @@ async fn serve_connection(
         .keep_alive_interval(header_timeout)
         .keep_alive_timeout(header_timeout)
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
-        .max_pending_accept_reset_streams(MAX_PENDING_RESET_STREAMS);
+        .max_pending_accept_reset_streams(MAX_BURST_STREAM_COUNT as usize)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        // This would count the late frames of expired calls over the connection's lifetime.
+        .max_local_error_reset_streams(None);
     let (router, has_request) = (TowerToHyperService::new(router), AtomicBool::new(false));
     let service = service_fn(|request| {
         has_request.store(true, Relaxed);

@@ -14,6 +14,7 @@ use axum::{
     response::Response,
 };
 use futures::StreamExt;
+use liveshard_runtime::RequestScope;
 use tonic::Code;
 
 use super::{
@@ -21,6 +22,8 @@ use super::{
     access::{Access, get_grpc_access, get_rest_access},
     body::{BodyKind, BodyMeter},
     browser::check_origin,
+    deadline::Deadline,
+    response_body::attach_scope,
 };
 use crate::{grpc, monitoring::RequestTimer, rest};
 
@@ -28,7 +31,7 @@ use crate::{grpc, monitoring::RequestTimer, rest};
 /// whole request before it reads would otherwise see a closed connection instead of the refusal.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub(super) enum Refusal {
     #[error("Must provide an API key or an Authorization bearer token")]
     MissingKey,
@@ -56,6 +59,16 @@ pub(super) enum Refusal {
     BodyTimeout(Duration),
     #[error("unsupported Content-Encoding of the request body; expected gzip or identity")]
     ContentEncoding,
+    #[error(transparent)]
+    MemoryBudget(#[from] liveshard_model::Error),
+    #[error("invalid `timeout`: expected a whole number of seconds that is 1 or larger")]
+    InvalidTimeout,
+    #[error("invalid grpc-timeout header: expected up to 8 digits and a unit")]
+    InvalidGrpcTimeout,
+    #[error("Timeout: the read was stopped at its timeout of {0:?}")]
+    ReadTimeout(Duration),
+    #[error("Timeout: the request exceeded its timeout of {0:?}, and may still take effect")]
+    WriteTimeout(Duration),
 }
 
 #[derive(Clone, Copy, strum::EnumCount, strum::VariantNames)]
@@ -83,19 +96,48 @@ impl Protocol {
         let version = request.version();
         let (refusal, body) = match self.admit_request(&server, &request) {
             Err(refusal) => (refusal, request.into_body()),
-            Ok(body_kind) => {
+            Ok((access, body_kind)) => {
                 let meter = BodyMeter::attach_meter(server.clone(), body_kind, request.body_mut());
-                let response = next.run(request).await;
-                match meter.take_refusal() {
-                    Some(refusal) => refusal,
-                    None => return timer.record_response(response),
+                let result = match body_kind {
+                    BodyKind::Buffered => self.run_in_scope(&server, access, request, next).await,
+                    _ => Ok(next.run(request).await),
+                };
+                match (meter.take_refusal(), result) {
+                    (Some(refusal), _) => refusal,
+                    (None, Err(refusal)) => (refusal, Body::empty()),
+                    (None, Ok(response)) => return timer.record_response(response),
                 }
             }
         };
         timer.record_response(self.refuse_request(refusal, version, body).await)
     }
 
-    fn admit_request(self, server: &Server, request: &Request) -> Result<BodyKind, Refusal> {
+    /// An expired request is dropped, which also cancels its calls to other nodes.
+    async fn run_in_scope(
+        self,
+        server: &Arc<Server>,
+        access: Access,
+        mut request: Request,
+        next: Next,
+    ) -> Result<Response, Refusal> {
+        let deadline = Deadline::from_request(self, &mut request)?;
+        let scope = RequestScope::new(&server.runtime);
+        let response = tokio::select! {
+            biased;
+            response = scope.run_request(next.run(request)) => response,
+            timeout = deadline.wait_for_expiry() => return Err(match access {
+                Access::ReadWrite => Refusal::WriteTimeout(timeout),
+                _ => Refusal::ReadTimeout(timeout),
+            }),
+        };
+        Ok(attach_scope(response, scope, server))
+    }
+
+    fn admit_request(
+        self,
+        server: &Server,
+        request: &Request,
+    ) -> Result<(Access, BodyKind), Refusal> {
         let (access, is_streamed) = match self {
             Self::Rest => {
                 // Decompression has removed the header of a gzip body.
@@ -113,16 +155,15 @@ impl Protocol {
         };
         let options = &server.options;
         if access == Access::Public {
-            return Ok(BodyKind::Public);
+            return Ok((access, BodyKind::Public));
         } else if options.api_keys.is_empty() {
             check_origin(request, options.allowed_host_names.as_deref())?;
         } else {
             options.api_keys.check_access(request.headers(), access)?;
         }
-        Ok(if is_streamed {
-            BodyKind::Streamed
-        } else {
-            BodyKind::Buffered
+        Ok(match is_streamed {
+            true => (access, BodyKind::Streamed),
+            false => (access, BodyKind::Buffered),
         })
     }
 
@@ -144,13 +185,17 @@ impl Protocol {
             Refusal::ReadOnlyKey | Refusal::CrossOrigin | Refusal::UnknownHost => {
                 (StatusCode::FORBIDDEN, Code::PermissionDenied)
             }
-            Refusal::Connections(_) | Refusal::InflightBytes(_) => {
+            Refusal::Connections(_) | Refusal::InflightBytes(_) | Refusal::MemoryBudget(_) => {
                 (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted)
             }
-            Refusal::PublicBodyBytes(_) => (StatusCode::BAD_REQUEST, Code::InvalidArgument),
+            Refusal::PublicBodyBytes(_) | Refusal::InvalidTimeout | Refusal::InvalidGrpcTimeout => {
+                (StatusCode::BAD_REQUEST, Code::InvalidArgument)
+            }
             Refusal::ContentEncoding => (StatusCode::UNSUPPORTED_MEDIA_TYPE, Code::Unimplemented),
             // `DeadlineExceeded` would mean that the outcome of a write is unknown.
             Refusal::BodyTimeout(_) => (StatusCode::REQUEST_TIMEOUT, Code::Aborted),
+            Refusal::ReadTimeout(_) => (StatusCode::REQUEST_TIMEOUT, Code::DeadlineExceeded),
+            Refusal::WriteTimeout(_) => (StatusCode::GATEWAY_TIMEOUT, Code::DeadlineExceeded),
         };
         match self {
             Self::Rest => {

@@ -5,11 +5,14 @@ mod body;
 mod browser;
 mod connections;
 mod corking;
+mod deadline;
 mod guard;
+mod response_body;
 mod tls;
 
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
+use liveshard_runtime::Runtime;
 use tokio::sync::Semaphore;
 
 pub use self::{
@@ -17,7 +20,8 @@ pub use self::{
     tls::{TlsIdentity, read_pem_file},
 };
 pub(crate) use self::{
-    body::MAX_PUBLIC_BODY_BYTES, connections::serve_connections, guard::Protocol,
+    body::MAX_PUBLIC_BODY_BYTES, connections::serve_connections, deadline::MessageTimeout,
+    guard::Protocol,
 };
 use crate::{EventLog, NodeMetrics};
 
@@ -34,7 +38,7 @@ pub struct ServerOptions {
     /// Applies to the TLS handshake and to request headers, so it also closes idle HTTP/1
     /// connections.
     pub header_timeout: Duration,
-    /// Applies to a whole request body, or to each part of a streamed one.
+    /// Applies to a whole request body, and to each part of a streamed one or of a response.
     pub body_timeout: Duration,
 }
 
@@ -58,19 +62,21 @@ impl Default for ServerOptions {
 pub struct Server {
     pub metrics: NodeMetrics,
     pub events: EventLog,
+    runtime: Runtime,
     options: ServerOptions,
     connection_permits: Arc<Semaphore>,
     body_byte_permits: Semaphore,
 }
 
 impl Server {
-    pub fn new(options: ServerOptions) -> Arc<Self> {
+    pub fn new(runtime: Runtime, options: ServerOptions) -> Arc<Self> {
         let create_semaphore = |limit| Semaphore::new(compute_permit_count(limit));
         Arc::new(Self {
             connection_permits: Arc::new(create_semaphore(options.max_connections)),
             body_byte_permits: create_semaphore(options.max_inflight_body_bytes),
             metrics: NodeMetrics::new(),
             events: EventLog::default(),
+            runtime,
             options,
         })
     }
@@ -87,6 +93,7 @@ impl Server {
         metrics.is_ready.set(is_ready.into());
         metrics.connection_count.set(connection_count);
         metrics.inflight_body_bytes.set(body_bytes);
+        (metrics.reserved_memory_bytes).set(self.runtime.get_reserved_memory_bytes() as i64);
         metrics.encode_text()
     }
 }

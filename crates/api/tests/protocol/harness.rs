@@ -3,6 +3,7 @@
 use std::{io, sync::Arc};
 
 use liveshard_api::{Server, ServerOptions, serve_grpc, serve_rest};
+use liveshard_runtime::Runtime;
 use qdrant_client::qdrant::{collections_client::CollectionsClient, points_client::PointsClient};
 use serde_json::Value;
 use tokio::{net::TcpListener, task::JoinSet};
@@ -14,13 +15,15 @@ use crate::recording_service::{Call, RecordingService};
 pub struct Harness {
     pub service: Arc<RecordingService>,
     pub server: Arc<Server>,
+    pub runtime: Runtime,
     pub channel: Channel,
     pub points: PointsClient<Channel>,
     pub collections: CollectionsClient<Channel>,
     pub shutdown: CancellationToken,
     pub servers: JoinSet<io::Result<()>>,
     pub rest_url: String,
-    http_client: reqwest::Client,
+    pub grpc_url: String,
+    pub http_client: reqwest::Client,
 }
 
 impl Harness {
@@ -29,7 +32,9 @@ impl Harness {
     }
 
     pub async fn from_options(options: ServerOptions) -> Self {
-        let server = Server::new(options);
+        let directory = tempfile::tempdir().unwrap();
+        let runtime = Runtime::from_host(directory.path()).unwrap();
+        let server = Server::new(runtime.clone(), options);
         let rest_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let grpc_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let rest_url = format!("http://{}", rest_listener.local_addr().unwrap());
@@ -49,16 +54,20 @@ impl Harness {
             server.clone(),
             shutdown.clone(),
         ));
-        let channel = Channel::from_shared(grpc_url).unwrap().connect_lazy();
+        let channel = Channel::from_shared(grpc_url.clone())
+            .unwrap()
+            .connect_lazy();
         Self {
             service,
             server,
+            runtime,
             points: PointsClient::new(channel.clone()),
             collections: CollectionsClient::new(channel.clone()),
             channel,
             shutdown,
             servers,
             rest_url,
+            grpc_url,
             http_client: reqwest::Client::builder()
                 .no_proxy()
                 .no_gzip()

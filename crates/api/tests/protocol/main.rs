@@ -12,4 +12,5 @@ mod points;
 mod recording_service;
 mod security;
 mod snapshot_service;
+mod timeouts;
 mod transport;
