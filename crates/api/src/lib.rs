@@ -21,7 +21,7 @@ mod server;
 
 pub use grpc::serve_grpc;
 pub use monitoring::{Event, EventLevel, EventLog, NodeMetrics, NodeStatus};
-pub use rest::serve_rest;
+pub use rest::{dry_run, serve_rest};
 pub use server::{ApiKeys, Server, ServerOptions, TlsIdentity, read_pem_file};
 
 const SERVER_TITLE: &str = "liveshard";

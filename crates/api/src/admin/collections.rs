@@ -16,10 +16,7 @@ use super::tuning::{
 };
 use crate::errors::{MULTI_VECTORS, SHARD_KEYS, SPARSE_VECTORS, reject_feature};
 
-pub async fn create_collection(
-    service: &dyn Service,
-    request: proto::CreateCollection,
-) -> Result<()> {
+pub fn convert_creation(request: proto::CreateCollection) -> Result<CreateCollection> {
     reject_unsupported_config(request.sparse_vectors_config, request.strict_mode_config)?;
     let is_custom_sharding = request
         .sharding_method
@@ -59,14 +56,20 @@ pub async fn create_collection(
         rescoring_strategy: request.rescoring_strategy,
         metadata: encode_metadata(request.metadata, false),
     })?;
-
-    let name = request.collection_name;
-    let creation = CreateCollection {
+    Ok(CreateCollection {
         vectors,
         shard_count: request.shard_number,
         replication_factor: request.replication_factor,
         tuning,
-    };
+    })
+}
+
+pub async fn create_collection(
+    service: &dyn Service,
+    request: proto::CreateCollection,
+) -> Result<()> {
+    let name = request.collection_name.clone();
+    let creation = convert_creation(request)?;
     match service.create_collection(&name, creation).await {
         // VectorDBBench and LlamaIndex search the error text for "already exists!".
         Err(Error::AlreadyExists(_)) => {

@@ -2,7 +2,7 @@
 //! empty object if the client gave only a type.
 
 use liveshard_model::{
-    Error, FieldSchema, FieldType, Result, Service, TextParams, Tokenizer, TuningParams,
+    Error, FieldSchema, FieldType, JsonPath, Result, Service, TextParams, Tokenizer, TuningParams,
 };
 use qdrant_client::qdrant::{
     self as proto, payload_index_params::IndexParams, stemming_algorithm::StemmingParams,
@@ -119,6 +119,14 @@ pub async fn create_index(
     service: &dyn Service,
     request: proto::CreateFieldIndexCollection,
 ) -> Result<()> {
+    let name = request.collection_name.clone();
+    let (key, schema) = convert_index(request)?;
+    service.set_payload_index(&name, key, Some(schema)).await
+}
+
+pub fn convert_index(
+    request: proto::CreateFieldIndexCollection,
+) -> Result<(JsonPath, FieldSchema)> {
     let params = request
         .field_index_params
         .and_then(|params| params.index_params);
@@ -158,14 +166,10 @@ pub async fn create_index(
             _ => proto::TextIndexParams::default(),
         })?),
     };
-    let schema = FieldSchema { field_type, tuning };
-    service
-        .set_payload_index(
-            &request.collection_name,
-            request.field_name.parse()?,
-            Some(schema),
-        )
-        .await
+    Ok((
+        request.field_name.parse()?,
+        FieldSchema { field_type, tuning },
+    ))
 }
 
 fn convert_text_params(params: proto::TextIndexParams) -> Result<TextParams> {

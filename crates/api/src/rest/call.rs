@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Applies after decompression.
-const MAX_BODY_BYTES: usize = 32 << 20;
+pub const MAX_BODY_BYTES: usize = 32 << 20;
 
 /// An oversized body is read and discarded up to this size. A client that sends its whole request
 /// before it reads would otherwise see a closed connection instead of the error.
@@ -125,7 +125,7 @@ fn parse_param<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T> {
         .map_err(|error| Error::InvalidInput(format!("invalid `{name}` {text:?}: {error}")))
 }
 
-fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     let text = str::from_utf8(body)
         .map_err(|error| Error::InvalidInput(format!("invalid JSON body: {error}")))?;
     let text = text.trim_start_matches(BYTE_ORDER_MARK);

@@ -84,25 +84,35 @@ pub async fn create_index(mut call: Call) -> Result<UpdateResult> {
         field_name,
         field_schema,
     } = call.parse_body().await?;
-    let mut request = proto::CreateFieldIndexCollection {
+    let request = proto::CreateFieldIndexCollection {
         collection_name: call.get_collection_name().into(),
-        field_name,
-        ..Default::default()
+        ..build_index_request(field_name, &field_schema)?
     };
-    if field_schema.is_object() {
-        request.field_index_params = JsonForm::from_json(&field_schema, "field_schema")?;
-    } else {
-        request.field_type = Some(i32::from_json_name(
-            &field_schema,
-            "field_schema",
-            FIELD_TYPE,
-        )?);
-    }
     payload_indexes::create_index(&*call.service, request).await?;
     Ok(UpdateResult {
         operation_id: None,
         status,
     })
+}
+
+pub fn build_index_request(
+    field_name: String,
+    field_schema: &Value,
+) -> Result<proto::CreateFieldIndexCollection> {
+    let mut request = proto::CreateFieldIndexCollection {
+        field_name,
+        ..Default::default()
+    };
+    if field_schema.is_object() {
+        request.field_index_params = JsonForm::from_json(field_schema, "field_schema")?;
+    } else {
+        request.field_type = Some(i32::from_json_name(
+            field_schema,
+            "field_schema",
+            FIELD_TYPE,
+        )?);
+    }
+    Ok(request)
 }
 
 pub async fn delete_index(call: Call) -> Result<UpdateResult> {

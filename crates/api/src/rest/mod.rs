@@ -5,6 +5,7 @@ mod backups;
 mod call;
 mod cluster;
 mod collections;
+pub mod dry_run;
 mod filters;
 mod formulas;
 mod geo_areas;

@@ -197,7 +197,7 @@ impl BatchBody {
 }
 
 impl UpsertBody {
-    fn into_request(self) -> Result<WriteRequest> {
+    pub fn into_request(self) -> Result<WriteRequest> {
         reject_feature(self.shard_key.is_some(), SHARD_KEYS)?;
         let points = match (self.points, self.batch) {
             (Some(points), None) => points.into_iter().map(Point::from).collect(),

@@ -1,0 +1,44 @@
+//! Runs the conversion and the validation of REST requests without a server.
+
+use liveshard_model::{CollectionConfig, Result, VectorSchema, limits::Limit};
+use serde_json::Value;
+
+use super::{
+    call::{MAX_BODY_BYTES, parse_json},
+    collections::build_index_request,
+    points::UpsertBody,
+};
+use crate::admin::{
+    collections::convert_creation, json_form::JsonForm, payload_indexes::convert_index,
+};
+
+const BODY_BYTE_COUNT: Limit = Limit {
+    name: "the size of a request body in bytes",
+    min: 0,
+    max: MAX_BODY_BYTES,
+};
+
+pub fn check_collection_creation(body: &Value) -> Result<()> {
+    convert_creation(JsonForm::from_json(body, "body")?)?.validate()
+}
+
+pub fn check_index_creation(field_name: &str, field_schema: &Value) -> Result<()> {
+    let (key, schema) = convert_index(build_index_request(field_name.into(), field_schema)?)?;
+    build_config(VectorSchema::new()).validate_payload_index(&key, &schema)
+}
+
+pub fn check_upsert(vectors: &VectorSchema, body: &[u8]) -> Result<()> {
+    BODY_BYTE_COUNT.check_value(body.len())?;
+    let mut request = parse_json::<UpsertBody>(body)?.into_request()?;
+    build_config(vectors.clone()).prepare_write(&mut request)
+}
+
+fn build_config(vectors: VectorSchema) -> CollectionConfig {
+    CollectionConfig {
+        vectors,
+        shard_count: 1,
+        replication_factor: 1,
+        payload_schema: Default::default(),
+        tuning: Default::default(),
+    }
+}
