@@ -9,7 +9,10 @@ use std::{
 
 use async_trait::async_trait;
 
-use super::file::{HostFile, IoContext};
+use super::{
+    descriptors::DescriptorCache,
+    file::{HostFile, IoContext},
+};
 use crate::{DirectoryEntry, Disk, DiskSpace, File, OpenOptions, disk::add_path_to_error};
 
 /// Locked with `flock`, which the kernel releases when the process ends.
@@ -22,12 +25,17 @@ pub(super) struct HostDisk {
 }
 
 impl HostDisk {
-    pub fn open(data_directory: &Path, core_count: usize) -> io::Result<Self> {
+    pub fn open(
+        data_directory: &Path,
+        core_count: usize,
+        max_read_descriptors: usize,
+    ) -> io::Result<Self> {
         let root = std::path::absolute(data_directory)?;
         let lock_file = lock_directory(&root).map_err(|error| add_path_to_error(&root, error))?;
+        let descriptors = DescriptorCache::open(&root, max_read_descriptors)?;
         Ok(Self {
             root,
-            context: Arc::new(IoContext::new(core_count)?),
+            context: Arc::new(IoContext::new(core_count, descriptors)?),
             _lock_file: lock_file,
         })
     }
@@ -35,11 +43,14 @@ impl HostDisk {
     async fn run_operation<T: Send + 'static>(
         &self,
         path: &Path,
-        operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+        operation: impl Fn(&Path) -> io::Result<T> + Send + Sync + 'static,
     ) -> io::Result<T> {
-        let path = self.root.join(path);
-        let job = move || operation(&path).map_err(|error| add_path_to_error(&path, error));
-        self.context.general_pool.run_job(job).await
+        let absolute_path = self.root.join(path);
+        let result = self
+            .context
+            .run_opening_job(move || operation(&absolute_path))
+            .await;
+        result.map_err(|error| add_path_to_error(&self.root.join(path), error))
     }
 }
 
@@ -95,8 +106,10 @@ impl Disk for HostDisk {
     async fn open_file_with(&self, path: &Path, options: OpenOptions) -> io::Result<Arc<dyn File>> {
         let context = self.context.clone();
         Ok(Arc::new(
-            self.run_operation(path, move |path| HostFile::open(context, path, options))
-                .await?,
+            self.run_operation(path, move |path| {
+                HostFile::open(context.clone(), path, options)
+            })
+            .await?,
         ))
     }
 
@@ -112,13 +125,13 @@ impl Disk for HostDisk {
 
     async fn rename_path(&self, source: &Path, target: &Path) -> io::Result<()> {
         let target = self.root.join(target);
-        self.run_operation(source, |source| fs::rename(source, target))
+        self.run_operation(source, move |source| fs::rename(source, &target))
             .await
     }
 
     async fn create_hard_link(&self, source: &Path, target: &Path) -> io::Result<()> {
         let target = self.root.join(target);
-        self.run_operation(source, |source| fs::hard_link(source, target))
+        self.run_operation(source, move |source| fs::hard_link(source, &target))
             .await
     }
 

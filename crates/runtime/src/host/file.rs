@@ -19,6 +19,7 @@ use rustix::{
 
 use super::{
     bulk_scheduler::BulkScheduler,
+    descriptors::{Descriptor, DescriptorCache},
     pacer::{BulkOperation, ForegroundOperation},
     thread_pool::{ThreadPool, ThreadPriority, run_and_yield},
 };
@@ -48,7 +49,7 @@ const MAX_OPEN_ATTEMPT_COUNT: usize = 16;
 /// The I/O threads of one disk.
 pub(super) struct IoContext {
     /// Metadata operations, foreground writes and syncs.
-    pub general_pool: ThreadPool,
+    general_pool: ThreadPool,
     read_pool: ThreadPool,
     commit_pool: ThreadPool,
     /// Bulk reads from the page cache.
@@ -56,10 +57,11 @@ pub(super) struct IoContext {
     /// Copies from and to the page cache for [`BulkClass::Transfer`].
     transfer_copy_pool: ThreadPool,
     bulk_scheduler: BulkScheduler,
+    descriptors: Arc<DescriptorCache>,
 }
 
 impl IoContext {
-    pub fn new(core_count: usize) -> io::Result<Self> {
+    pub fn new(core_count: usize, descriptors: DescriptorCache) -> io::Result<Self> {
         let read_thread_count = (2 * core_count).clamp(16, 128);
         Ok(Self {
             general_pool: ThreadPool::new(
@@ -76,14 +78,23 @@ impl IoContext {
                 ThreadPriority::Lowest,
             )?,
             bulk_scheduler: BulkScheduler::new(core_count, read_thread_count)?,
+            descriptors: Arc::new(descriptors),
         })
+    }
+
+    /// Runs an idempotent metadata operation that may need a free descriptor.
+    pub async fn run_opening_job<T: Send + 'static>(
+        &self,
+        job: impl Fn() -> io::Result<T> + Send + Sync + 'static,
+    ) -> io::Result<T> {
+        self.descriptors.run_job(&self.general_pool, job).await
     }
 }
 
 pub(super) struct HostFile {
     context: Arc<IoContext>,
     /// `None` only during the drop.
-    file: Option<Arc<fs::File>>,
+    descriptor: Option<Arc<Descriptor>>,
     options: OpenOptions,
     /// The flags of a read that must not wait for a device.
     cached_read_flags: ReadWriteFlags,
@@ -92,11 +103,7 @@ pub(super) struct HostFile {
 impl HostFile {
     /// Blocks the calling thread.
     pub fn open(context: Arc<IoContext>, path: &Path, options: OpenOptions) -> io::Result<Self> {
-        let file = (0..MAX_OPEN_ATTEMPT_COUNT)
-            .find_map(|_| open_and_lock_file(path, options).transpose())
-            .ok_or(ErrorKind::ResourceBusy)??;
-        // Readahead would waste bandwidth on random reads, and bypass the pacing of bulk reads.
-        rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+        let (descriptor, file) = Descriptor::open(context.descriptors.clone(), path, options)?;
         // tmpfs has no device, and rejects `NOWAIT`.
         let cached_read_flags = match rustix::fs::fstatfs(&file)?.f_type {
             TMPFS_MAGIC => ReadWriteFlags::empty(),
@@ -104,14 +111,27 @@ impl HostFile {
         };
         Ok(Self {
             context,
-            file: Some(Arc::new(file)),
+            descriptor: Some(descriptor),
             options,
             cached_read_flags,
         })
     }
 
-    fn get_file(&self) -> &Arc<fs::File> {
-        self.file.as_ref().expect("the file is open until the drop")
+    fn get_descriptor(&self) -> &Arc<Descriptor> {
+        self.descriptor.as_ref().expect("it exists until the drop")
+    }
+
+    async fn get_file(&self) -> io::Result<Arc<fs::File>> {
+        if let Some(file) = &*self.get_descriptor().load_file() {
+            return Ok(file.clone());
+        }
+        let descriptor = self.get_descriptor().clone();
+        // Boxed, so that this rare path does not enlarge the future of every read.
+        Box::pin(
+            self.context
+                .run_opening_job(move || descriptor.reopen_file()),
+        )
+        .await
     }
 
     fn is_inline_read_allowed(&self, length: usize) -> bool {
@@ -128,7 +148,7 @@ impl HostFile {
         }
         let mut buffer = BytesMut::zeroed(length);
         let result = preadv2(
-            self.get_file(),
+            self.get_descriptor().load_file().as_ref()?,
             &mut [IoSliceMut::new(&mut buffer)],
             offset,
             self.cached_read_flags,
@@ -137,7 +157,7 @@ impl HostFile {
     }
 
     async fn read_uncached(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        let read = BlockRead::new(self.get_file().clone(), offset, length);
+        let read = BlockRead::new(self.get_file().await?, offset, length);
         let range = offset..offset + length as u64;
         let read = match self.options.priority {
             // The pacer would charge the read to the disk, and mistake its speed for the disk's.
@@ -176,7 +196,7 @@ impl HostFile {
     }
 
     async fn copy_to_page_cache(&self, offset: u64, data: Bytes) -> io::Result<()> {
-        let file = self.get_file().clone();
+        let file = self.get_file().await?;
         let copy_data = move || {
             let offsets = (offset..).step_by(EARLY_COPY_STEP_BYTES);
             (data.chunks(EARLY_COPY_STEP_BYTES).zip(offsets)).try_for_each(|(data, offset)| {
@@ -188,9 +208,9 @@ impl HostFile {
 
     async fn run_operation<T: Send + 'static>(
         &self,
-        operation: impl FnOnce(&fs::File) -> T + Send + 'static,
-    ) -> T {
-        let file = self.get_file().clone();
+        operation: impl FnOnce(&fs::File) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let file = self.get_file().await?;
         self.context
             .general_pool
             .run_job(move || operation(&file))
@@ -203,9 +223,9 @@ impl HostFile {
         &self,
         pool: &ThreadPool,
         operation: ForegroundOperation,
-        action: impl FnOnce(&fs::File) -> T + Send + 'static,
-    ) -> T {
-        let (context, file) = (self.context.clone(), self.get_file().clone());
+        action: impl FnOnce(&fs::File) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (context, file) = (self.context.clone(), self.get_file().await?);
         pool.run_job(move || {
             context
                 .bulk_scheduler
@@ -257,7 +277,7 @@ impl File for HostFile {
                 write_back_range(file, offset, data.len())
             }
         };
-        let file = self.get_file().clone();
+        let file = self.get_file().await?;
         self.context
             .bulk_scheduler
             .run_job(class, BulkOperation::Write, total_bytes, file, write_range)
@@ -309,7 +329,7 @@ impl File for HostFile {
             // The file system discards freed blocks at its next commit; this keeps that one small.
             file.sync_data()
         };
-        let (scheduler, file) = (&self.context.bulk_scheduler, self.get_file().clone());
+        let (scheduler, file) = (&self.context.bulk_scheduler, self.get_file().await?);
         scheduler
             .run_job(
                 BulkClass::Deletion,
@@ -324,11 +344,11 @@ impl File for HostFile {
 
     async fn get_len(&self) -> io::Result<u64> {
         // The inode of an open file is in memory, so this does not block.
-        Ok(self.get_file().metadata()?.len())
+        Ok(self.get_file().await?.metadata()?.len())
     }
 
     async fn is_last_reference(&self) -> io::Result<bool> {
-        let file = self.get_file();
+        let file = self.get_file().await?;
         if file.metadata()?.nlink() > 0 {
             return Ok(false);
         }
@@ -342,14 +362,23 @@ impl File for HostFile {
 impl Drop for HostFile {
     fn drop(&mut self) {
         // Closing the last handle of an unlinked file frees its blocks, which can take seconds.
-        let file = self.file.take();
+        let descriptor = self.descriptor.take();
         self.context
             .general_pool
-            .submit_job(Box::new(|| drop(file)));
+            .submit_job(Box::new(|| drop(descriptor)));
     }
 }
 
-/// Every handle holds a shared lock, which `is_last_reference` tests for. Returns `None` if the file
+pub(super) fn open_file(path: &Path, options: OpenOptions) -> io::Result<fs::File> {
+    let file = (0..MAX_OPEN_ATTEMPT_COUNT)
+        .find_map(|_| open_and_lock_file(path, options).transpose())
+        .ok_or(ErrorKind::ResourceBusy)??;
+    // Readahead would waste bandwidth on random reads, and bypass the pacing of bulk reads.
+    rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+    Ok(file)
+}
+
+/// A descriptor holds a shared lock, which `is_last_reference` tests for. Returns `None` if the file
 /// was unlinked before the lock was taken, because the reclaimer may then be truncating it.
 fn open_and_lock_file(path: &Path, options: OpenOptions) -> io::Result<Option<fs::File>> {
     if options.mode == OpenMode::Create {

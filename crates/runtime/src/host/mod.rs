@@ -4,6 +4,7 @@
 mod bulk_scheduler;
 mod cpu_limit;
 mod cpu_load;
+mod descriptors;
 mod disk;
 mod file;
 mod memory;
@@ -16,6 +17,8 @@ mod thread_pool;
 
 use std::{io, path::Path, sync::Arc};
 
+use rustix::process::{Resource, getrlimit};
+
 use self::{disk::HostDisk, network::HostNetwork, platform::HostPlatform};
 use crate::{Failpoints, Runtime};
 
@@ -25,7 +28,13 @@ impl Runtime {
     /// [`crate::Executor::Foreground`].
     pub fn from_host(data_directory: &Path) -> io::Result<Self> {
         let core_count = std::thread::available_parallelism()?.get();
-        let disk = Arc::new(HostDisk::open(data_directory, core_count)?);
+        // The other descriptors are for connections and for files that are being written.
+        let max_read_descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4;
+        let disk = Arc::new(HostDisk::open(
+            data_directory,
+            core_count,
+            max_read_descriptors as usize,
+        )?);
         let platform = Arc::new(HostPlatform::new(core_count)?);
         Ok(Self::new(
             platform,

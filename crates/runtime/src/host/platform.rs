@@ -159,7 +159,8 @@ impl Platform for HostPlatform {
     }
 
     fn stop_node(&self, reason: &str) -> ! {
-        eprintln!("fatal error, stopping the node: {reason}");
+        let message = format!("fatal error, stopping the node: {reason}\n");
+        drop(io::Write::write_all(&mut io::stderr(), message.as_bytes()));
         std::process::exit(1)
     }
 }
