@@ -305,6 +305,7 @@ components:
       required: [map_version, metadata_leader_id, throttle_bytes_per_second, nodes, shards,
         transfers, placement_problems]
       properties:
+        cluster_version: { type: integer }
         map_version: { type: integer }
         metadata_leader_id: { type: [integer, "null"] }
         throttle_bytes_per_second: { type: [integer, "null"] }
@@ -328,6 +329,7 @@ components:
         max_downtime_seconds: { type: [integer, "null"] }
         replica_count: { type: integer }
         free_bytes: { type: [integer, "null"] }
+        supported_cluster_version: { type: [integer, "null"] }
     Shard:
       type: object
       required: [collection_name, shard_id, health, peer_ids, pinned_peer_ids, size_bytes,

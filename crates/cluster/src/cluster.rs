@@ -16,6 +16,7 @@ use tokio::{
 
 use crate::{
     Membership, ReplicaReport,
+    identity::Predecessor,
     join::JoinRequest,
     lost_nodes::LostNodes,
     map_store::wait_for_map,
@@ -195,26 +196,34 @@ impl Cluster {
 
     /// Resolves when the node must stop or restart. Exactly one task awaits it.
     pub async fn wait_for_exit(&self) -> Exit {
+        let cause = self.wait_for_exit_cause();
+        match self.membership.accept_versions_until(cause).await {
+            Ok(predecessor) => {
+                self.membership.replace_identity(predecessor).await;
+                Exit::Rejoin
+            }
+            Err(message) => Exit::Removed(message),
+        }
+    }
+
+    /// Returns the predecessor of the node's next incarnation, or why it can have none.
+    async fn wait_for_exit_cause(&self) -> Result<Predecessor, String> {
         let node_id = self.get_node_id();
         tokio::select! {
-            biased;
-            _ = self.wait_for_map(|map| map.is_node_removed(node_id)) => {
-                if !self.membership.has_displaced_successor().await {
-                    return Exit::Removed(format!(
-                        "Peer {node_id} has been removed from its cluster, or replaced by a node \
-                         with the same address. To join as a new peer, start with an empty data \
-                         directory"
-                    ));
-                }
-            }
-            () = self.client.replication.wait_until_found_behind() => {}
-            predecessor = self.resolve_conflicts() => {
-                self.membership.replace_identity(predecessor).await;
-                return Exit::Rejoin;
-            }
+                    biased;
+                    _ = self.wait_for_map(|map| map.is_node_removed(node_id)) => {
+                        if !self.membership.has_displaced_successor().await {
+                            return Err(format!(
+                                "Peer {node_id} has been removed from its cluster, or replaced by a node \
+                                 with the same address. To join as a new peer, start with an empty data \
+                                 directory"
+                            ));
+                        }
+                    }
+                    () = self.client.replication.wait_until_found_behind() => {}
+                    predecessor = self.resolve_conflicts() => return Ok(predecessor),
         }
-        self.membership.prepare_rejoin().await;
-        Exit::Rejoin
+        Ok(self.membership.create_predecessor())
     }
 
     async fn admit_node(self, request: JoinRequest) -> Result<Arc<ShardMap>> {

@@ -2,18 +2,18 @@
 
 use std::{io, path::Path, sync::Arc};
 
-use liveshard_model::{ClusterId, NodeId};
+use liveshard_model::{ClusterId, ClusterVersion, NodeId};
 use liveshard_runtime::{FileFormat, Runtime};
 use liveshard_shard_map::{JoinToken, ShardMap};
 use serde::{Deserialize, Serialize};
 
 const PATH: &str = "node";
-/// Startup reads this file first, so its version is that of the whole data directory. A release that
-/// changes any other format must first rewrite this file with a higher version. An older release
-/// then refuses to start, instead of repairing files that it cannot decode.
+/// Startup reads this file first, so its version is that of the whole data directory. It is raised
+/// before the cluster version, and to the same number. An older release then refuses to start,
+/// instead of repairing files that it cannot decode.
 const FORMAT: FileFormat = FileFormat {
     magic: *b"LSHDNODE",
-    version: 1,
+    version: ClusterVersion::LATEST.0,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -47,7 +47,26 @@ impl Identity {
     }
 
     pub async fn write_file(&self, runtime: &Runtime) -> io::Result<()> {
-        FORMAT.write_file(runtime, Path::new(PATH), self).await
+        let version = match self {
+            Self::Joining(_) => runtime.get_cluster_version(),
+            Self::Member { initial_map, .. } => initial_map.cluster_version,
+        };
+        self.write_with_version(runtime, version).await
+    }
+
+    pub async fn raise_file_version(runtime: &Runtime, version: ClusterVersion) -> io::Result<()> {
+        let identity = Self::read_file(runtime).await?;
+        let identity = identity.ok_or(io::ErrorKind::NotFound)?;
+        identity.write_with_version(runtime, version).await
+    }
+
+    async fn write_with_version(
+        &self,
+        runtime: &Runtime,
+        version: ClusterVersion,
+    ) -> io::Result<()> {
+        let format = FORMAT.with_version(version.0);
+        format.write_file(runtime, Path::new(PATH), self).await
     }
 
     /// Durably replaces the identity by that of a new incarnation.

@@ -176,7 +176,9 @@ impl Joiner {
         let cluster_id = ClusterId(runtime.generate_random_u64());
         tracing::info!(%cluster_id, "founding a cluster");
         let location = self.options.location.clone();
-        let map = Arc::new(ShardMap::new(cluster_id, self.intent.join_token, location));
+        let mut map = ShardMap::new(cluster_id, self.intent.join_token, location);
+        map.cluster_version = self.options.max_cluster_version;
+        let map = Arc::new(map);
         let checkpoint = Checkpoint::from_founding_map(map.clone());
         checkpoint.write_file(runtime).await?;
         Ok(map)

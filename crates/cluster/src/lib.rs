@@ -27,6 +27,7 @@ mod options;
 mod outdated_data;
 mod rejoin;
 mod reports;
+mod upgrade;
 
 pub use cluster::{Cluster, Exit};
 pub use conflicts::{Conflict, ConflictEffect};

@@ -1,5 +1,6 @@
 //! The settings of a cluster member.
 
+use liveshard_model::ClusterVersion;
 use liveshard_shard_map::{ControllerPolicy, NodeLocation};
 
 #[derive(Clone, Debug)]
@@ -13,6 +14,8 @@ pub struct ClusterOptions {
     pub is_loopback_only: bool,
     /// Peer addresses of other nodes. The list may include this node.
     pub join_addresses: Vec<String>,
+    /// The node neither founds a cluster with a higher version nor agrees to raise one to it.
+    pub max_cluster_version: ClusterVersion,
     /// Applies while this node is the metadata leader.
     pub policy: ControllerPolicy,
 }

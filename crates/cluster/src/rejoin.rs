@@ -60,7 +60,7 @@ impl Membership {
             }
             None => {
                 tracing::error!(cause, "the WAL is corrupt");
-                self.prepare_rejoin().await;
+                self.replace_identity(self.create_predecessor()).await;
                 return Ok(());
             }
         };
@@ -102,19 +102,18 @@ impl Membership {
         false
     }
 
-    /// Makes the next start join as a new incarnation.
-    pub(crate) async fn prepare_rejoin(&self) {
+    /// Describes this incarnation for a successor in the same cluster.
+    pub(crate) fn create_predecessor(&self) -> Predecessor {
         let (map, node_id) = (self.load_map(), self.node_id);
         tracing::warn!(%node_id, "the data directory is outdated or corrupt; rejoining as a new node");
         let peers = map.nodes.values().filter(|node| node.id != node_id);
-        let predecessor = Predecessor {
+        Predecessor {
             cluster_id: map.cluster_id,
             node_id,
             peer_addresses: peers
                 .map(|node| node.location.peer_address.clone())
                 .collect(),
-        };
-        self.replace_identity(predecessor).await;
+        }
     }
 
     /// Makes the next start join the cluster of `predecessor`.

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use liveshard_history::Interval;
-use liveshard_model::{NodeId, Payload, Result, Service, UpdateCollection};
+use liveshard_model::{ClusterVersion, NodeId, Payload, Result, Service, UpdateCollection};
 use liveshard_node::{ClusterOptions, Node, NodeOptions};
 use liveshard_runtime::{Runtime, Task};
 use liveshard_shard_map::{Collection, ControllerPolicy, NodeLocation, ShardMap};
@@ -237,6 +237,7 @@ fn create_host(simulation: &Simulation, index: usize, join_host_count: usize) ->
         bootstrap: index == 0,
         is_loopback_only: join_host_count == 1,
         join_addresses: (0..join_host_count).map(format_address).collect(),
+        max_cluster_version: ClusterVersion::LATEST,
         policy: ControllerPolicy {
             rebuild_delay: REBUILD_DELAY,
             ..ControllerPolicy::default()

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use liveshard_api::{Server, ServerOptions};
-use liveshard_model::Service;
+use liveshard_model::{ClusterVersion, Service};
 use liveshard_node::{BackupOptions, BackupStore, ClusterOptions, Exit, Node, NodeOptions};
 use liveshard_runtime::{Pool, Runtime};
 use liveshard_shard_map::{ControllerPolicy, NodeLocation};
@@ -88,6 +88,10 @@ pub struct ServeOptions {
     /// restored copy of it can then lose acknowledged writes
     #[arg(long)]
     assume_current_disk: bool,
+    /// Keep the cluster at this version or below, so that nodes can return to an earlier release
+    #[arg(long, value_name = "VERSION", default_value_t = ClusterVersion::LATEST.0,
+        value_parser = clap::value_parser!(u32).range(1..=i64::from(ClusterVersion::LATEST.0)))]
+    max_cluster_version: u32,
     /// Format of the log on standard error
     #[arg(long, value_name = "FORMAT", default_value = "text")]
     log_format: LogFormat,
@@ -134,6 +138,7 @@ impl ServeOptions {
                 .map(|address| address.trim().to_owned())
                 .filter(|address| !address.is_empty())
                 .collect(),
+            max_cluster_version: ClusterVersion(self.max_cluster_version),
             policy: ControllerPolicy {
                 rebuild_delay: self.rebuild_delay.into(),
                 max_transfers_per_node: self.max_transfers_per_node.get(),

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, num::NonZeroU64};
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
-use crate::{MapVersion, NodeId, Result, ShardId, TransferId};
+use crate::{ClusterVersion, MapVersion, NodeId, Result, ShardId, TransferId};
 
 #[async_trait]
 pub trait OperatorService {
@@ -85,6 +85,8 @@ pub struct PlacementProblem {
 /// The cluster as the answering node sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterOverview {
+    #[serde(default)]
+    pub cluster_version: ClusterVersion,
     pub map_version: MapVersion,
     pub metadata_leader_id: Option<NodeId>,
     pub throttle_bytes_per_second: Option<NonZeroU64>,
@@ -112,6 +114,8 @@ pub struct NodeOverview {
     /// Includes the replicas that transfers are adding or removing.
     pub replica_count: usize,
     pub free_bytes: Option<u64>,
+    /// The highest cluster version that this node and the answering one both support.
+    pub supported_cluster_version: Option<ClusterVersion>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

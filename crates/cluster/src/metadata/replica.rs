@@ -13,7 +13,9 @@ use super::{
     to_member,
     voter_change::drive_voter_changes,
 };
-use crate::{Membership, controller::run_controller, map_store::wait_for_map};
+use crate::{
+    Membership, controller::run_controller, map_store::wait_for_map, upgrade::drive_upgrade,
+};
 
 const INSTALL_RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -242,6 +244,7 @@ async fn run_leader_tasks(voter: &Voter) {
             () = voter.broadcast_versions() => {}
             () = drive_voter_changes(voter) => {}
             () = run_controller(voter) => {}
+            () = drive_upgrade(voter) => {}
         }
     }
 }

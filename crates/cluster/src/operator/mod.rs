@@ -15,8 +15,9 @@ impl Cluster {
     /// The caller adds the progress of the transfers.
     pub async fn get_overview(&self) -> ClusterOverview {
         let leader_id = self.get_cluster_info().await.metadata_leader;
+        let transport = self.membership.transport.clone();
         self.observe_and_plan(self.load_map(), move |planner| {
-            overview::build_overview(planner, leader_id)
+            overview::build_overview(planner, &transport, leader_id)
         })
         .await
     }

@@ -5,9 +5,11 @@ use liveshard_model::{
     ShardOverview, TransferOverview,
 };
 use liveshard_shard_map::{NodeState, Planner, Shard, TransferCause, TransferRequest};
+use liveshard_transport::Transport;
 
 pub(super) fn build_overview(
     planner: Planner,
+    transport: &Transport,
     metadata_leader_id: Option<NodeId>,
 ) -> ClusterOverview {
     let (mut shards, mut placement_problems) = (Vec::new(), Vec::new());
@@ -29,10 +31,11 @@ pub(super) fn build_overview(
         placement_problems.extend(problem);
     }
     ClusterOverview {
+        cluster_version: planner.map.cluster_version,
         map_version: planner.map.version,
         metadata_leader_id,
         throttle_bytes_per_second: planner.map.throttle_bytes_per_second,
-        nodes: describe_nodes(planner),
+        nodes: describe_nodes(planner, transport),
         shards,
         transfers: describe_transfers(planner),
         placement_problems,
@@ -40,7 +43,7 @@ pub(super) fn build_overview(
     }
 }
 
-fn describe_nodes(planner: Planner) -> Vec<NodeOverview> {
+fn describe_nodes(planner: Planner, transport: &Transport) -> Vec<NodeOverview> {
     let map = planner.map;
     let replica_counts = map.count_node_members();
     let nodes = map.nodes.values().map(|node| NodeOverview {
@@ -56,6 +59,7 @@ fn describe_nodes(planner: Planner) -> Vec<NodeOverview> {
             .map(|downtime| downtime.as_secs()),
         replica_count: replica_counts[&node.id],
         free_bytes: planner.observations.free_byte_counts.get(&node.id).copied(),
+        supported_cluster_version: transport.get_peer_status(node.id).protocol_version,
     });
     nodes.collect()
 }

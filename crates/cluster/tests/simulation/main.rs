@@ -3,3 +3,4 @@ mod harness;
 mod identity;
 mod metadata;
 mod random_faults;
+mod upgrade;

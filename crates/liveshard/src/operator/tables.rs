@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, fmt, num::NonZeroU64, time::Duration};
 
 use itertools::Itertools;
 use liveshard_model::{
-    ClusterOverview, MapVersion, NodeId, NodeOverview, PlacementProblem, PlannedTransfer,
-    ShardHealth, TransferOverview, TransferPlan,
+    ClusterOverview, ClusterVersion, MapVersion, NodeId, NodeOverview, PlacementProblem,
+    PlannedTransfer, ShardHealth, TransferOverview, TransferPlan,
 };
 use serde::Serialize;
 
@@ -15,6 +15,9 @@ use crate::terminal::{escape_text, format_bytes, format_table};
 pub struct ClusterStatus {
     /// That of the worst shard, and at best `Degraded` without a metadata leader or with a conflict.
     health: ShardHealth,
+    cluster_version: ClusterVersion,
+    /// The peers that support a lower cluster version than another peer.
+    outdated_peer_ids: Vec<NodeId>,
     map_version: MapVersion,
     metadata_leader_id: Option<NodeId>,
     node_count: usize,
@@ -40,8 +43,18 @@ impl ClusterStatus {
             Some(_) if overview.cluster_conflicts.is_empty() => ShardHealth::Healthy,
             _ => ShardHealth::Degraded,
         };
+        let nodes = overview.nodes.iter();
+        let versions =
+            nodes.filter_map(|node| Some((node.peer_id, node.supported_cluster_version?)));
+        let max_version = versions.clone().map(|(_, version)| version).max();
+        let outdated_peer_ids = versions
+            .filter(|&(_, version)| Some(version) < max_version)
+            .map(|(peer_id, _)| peer_id)
+            .collect();
         Self {
             health: healths.clone().fold(metadata_health, Ord::max),
+            cluster_version: overview.cluster_version,
+            outdated_peer_ids,
             map_version: overview.map_version,
             metadata_leader_id: overview.metadata_leader_id,
             node_count: overview.nodes.len(),
@@ -68,9 +81,14 @@ impl fmt::Display for ClusterStatus {
             format_optional(self.metadata_leader_id),
             self.map_version
         )?;
+        write!(formatter, "Version:    {}", self.cluster_version)?;
+        if !self.outdated_peer_ids.is_empty() {
+            let peer_ids = self.outdated_peer_ids.iter().join(", ");
+            write!(formatter, " (peers to upgrade: {peer_ids})")?;
+        }
         writeln!(
             formatter,
-            "Nodes:      {} ({} unreachable, {} draining, {} in maintenance)",
+            "\nNodes:      {} ({} unreachable, {} draining, {} in maintenance)",
             self.node_count,
             self.unreachable_node_count,
             self.draining_node_count,

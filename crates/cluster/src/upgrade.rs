@@ -1,0 +1,104 @@
+//! Raises the cluster version once all members support a higher one. See
+//! `journal/format-versions.md`.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use liveshard_model::ClusterVersion;
+use liveshard_shard_map::Command;
+use liveshard_transport::{Rpc, TrafficClass};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{sleep, timeout},
+};
+
+use crate::{Membership, identity::Identity, map_store::wait_for_map, metadata::Voter};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The response is whether the node accepts `version`.
+#[derive(Serialize, Deserialize)]
+struct ProposeVersion {
+    version: ClusterVersion,
+    /// Whether the node must first make its data directory unusable for releases without `version`.
+    is_binding: bool,
+}
+
+impl Rpc for ProposeVersion {
+    const NAME: &'static str = "cluster.propose_version";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+    type Response = bool;
+}
+
+/// Runs on the metadata leader, and never returns.
+pub(crate) async fn drive_upgrade(voter: &Voter) {
+    let Membership {
+        store, transport, ..
+    } = &*voter.membership;
+    let version = ClusterVersion::LATEST;
+    let mut maps = store.subscribe_received_map();
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let map = wait_for_map(&mut maps, |map| map.cluster_version < version).await;
+        let mut is_accepted = (map.nodes.keys()).all(|&node_id| {
+            let status = transport.get_peer_status(node_id);
+            status.is_reachable && status.protocol_version == Some(version)
+        });
+        // No node loses its ability to downgrade unless all of them accept.
+        for is_binding in [false, true] {
+            let request = ProposeVersion {
+                version,
+                is_binding,
+            };
+            let calls = (map.nodes.keys())
+                .map(|&node_id| timeout(REQUEST_TIMEOUT, transport.call(node_id, &request)));
+            is_accepted = is_accepted
+                && (join_all(calls).await.iter()).all(|response| *response == Ok(Ok(true)));
+        }
+        // A node that has joined meanwhile may be unable to decode even a rejected command.
+        let last_node_id = map.get_last_node_id();
+        if is_accepted && store.load_received_map().get_last_node_id() == last_node_id {
+            let command = Command::RaiseClusterVersion {
+                version,
+                last_node_id,
+            };
+            voter.commit_planned_command(command).await;
+        }
+    }
+}
+
+impl Membership {
+    /// Answers `ProposeVersion` until `exit` resolves. No write of the identity file is then in
+    /// progress, so the caller may replace that file. Call it once.
+    pub(crate) async fn accept_versions_until<T>(&self, exit: impl Future<Output = T>) -> T {
+        let (sender, mut requests) = mpsc::channel(1);
+        self.transport
+            .register_handler(move |_, request: ProposeVersion| {
+                let (response_sender, response) = oneshot::channel();
+                let _ = sender.try_send((request, response_sender));
+                async move { response.await.unwrap_or(false) }
+            });
+        tokio::pin!(exit);
+        loop {
+            tokio::select! {
+                biased;
+                output = &mut exit => return output,
+                Some((request, response_sender)) = requests.recv() => {
+                    let _ = response_sender.send(self.accept_version(request).await);
+                }
+            }
+        }
+    }
+
+    async fn accept_version(&self, request: ProposeVersion) -> bool {
+        let version = request.version;
+        version <= self.options.max_cluster_version
+            && (!request.is_binding
+                || Identity::raise_file_version(&self.runtime, version)
+                    .await
+                    .inspect_err(|error| tracing::warn!(%error, %version, "cannot raise the version of the data directory"))
+                    .is_ok())
+    }
+}

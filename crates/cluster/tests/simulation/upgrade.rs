@@ -1,0 +1,50 @@
+//! The rise of the cluster version.
+
+use std::path::Path;
+
+use liveshard_model::ClusterVersion;
+use liveshard_simulator::{run_simulation, wait_until};
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+/// Returns the cluster version and the version of the data directory of each running host.
+async fn read_versions(harness: &Harness) -> Vec<(u32, u32)> {
+    let mut versions = Vec::new();
+    for host in harness.list_running_hosts() {
+        let runtime = host.node.get_runtime();
+        let content = runtime.get_disk().read_file(Path::new("node")).await;
+        let file_version = u32::from_le_bytes(content.unwrap()[8..12].try_into().unwrap());
+        versions.push((runtime.get_cluster_version().0, file_version));
+    }
+    versions
+}
+
+#[test]
+fn version_rises_only_after_every_member_has_accepted_it() {
+    run_simulation(1, async |simulation| {
+        let mut harness = Harness::new(&simulation, 5);
+        harness.hosts[0].options.max_cluster_version = ClusterVersion::V1;
+        harness.restart_all().await;
+        sleep(TIMEOUT).await;
+        assert_eq!(read_versions(&harness).await, [(1, 1); 5]);
+
+        harness.hosts[4].node.kill_process();
+        harness.hosts[0].options.max_cluster_version = ClusterVersion::V2;
+        harness.hosts[0].restart_process();
+        sleep(TIMEOUT).await;
+        assert_eq!(read_versions(&harness).await, [(1, 1); 4]);
+
+        harness.hosts[4].restart_process();
+        wait_until(TIMEOUT, || {
+            (harness.hosts.iter()).all(|host| {
+                host.is_member() && host.load_map().cluster_version == ClusterVersion::V2
+            })
+        })
+        .await;
+        harness.hosts[3].restart_with_empty_disk();
+        harness.wait_for_convergence().await;
+        harness.restart_all().await;
+        assert_eq!(read_versions(&harness).await, [(2, 2); 5]);
+    });
+}
