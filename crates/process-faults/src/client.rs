@@ -1,9 +1,10 @@
 //! REST requests to one node, without retries.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use reqwest::{Method, StatusCode};
 use serde_json::Value;
+use tokio::sync::{RwLock, RwLockWriteGuard};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RequestError {
@@ -22,6 +23,8 @@ pub struct NodeClient {
     pub url: String,
     http: reqwest::Client,
     timeout: Duration,
+    /// Each request in flight holds a read guard.
+    suspension_lock: Arc<RwLock<()>>,
 }
 
 impl NodeClient {
@@ -30,6 +33,7 @@ impl NodeClient {
             url,
             http: reqwest::Client::builder().no_proxy().build()?,
             timeout: Duration::from_secs(5),
+            suspension_lock: Arc::default(),
         })
     }
 
@@ -41,12 +45,19 @@ impl NodeClient {
         }
     }
 
+    /// Waits for the requests in flight, and delays later ones until the guard is dropped. The node
+    /// then has no clients, as after its removal from a load balancer.
+    pub async fn suspend_requests(&self) -> RwLockWriteGuard<'_, ()> {
+        self.suspension_lock.write().await
+    }
+
     pub async fn get_result(&self, path: &str) -> Response {
         self.send_request(Method::GET, path, &Value::Null).await
     }
 
     /// Returns the `result` field of the response. A null `body` is omitted.
     pub async fn send_request(&self, method: Method, path: &str, body: &Value) -> Response {
+        let _guard = self.suspension_lock.read().await;
         let mut request = self.http.request(method, format!("{}{path}", self.url));
         if !body.is_null() {
             request = request.json(body);

@@ -174,16 +174,10 @@ impl Injector {
             self.cluster.check_processes()?;
             result.with_context(|| format!("during {fault:?}"))?;
         }
-        retry_until_success(|| async {
-            for operation in REQUIRED_OPERATIONS {
-                ensure!(
-                    self.workload.get_success_count(operation) > 0,
-                    "no {operation} succeeded"
-                );
-            }
-            Ok(())
-        })
-        .await
+        let expected_counts = REQUIRED_OPERATIONS.map(|operation| (operation, 1));
+        self.workload
+            .wait_for_success_counts(&expected_counts)
+            .await
     }
 
     async fn inject_fault(&mut self, fault: Fault, indexes: &[usize]) -> Result<()> {

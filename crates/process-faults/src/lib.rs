@@ -16,8 +16,10 @@ mod report;
 mod retry;
 mod socket_owner;
 mod topology;
+mod upgrade;
 mod workload;
 
 pub use faults::{Fault, FaultOptions, run_faults};
 pub use report::Report;
+pub use upgrade::{UpgradeOptions, run_upgrade};
 pub use workload::{Workload, WorkloadOptions};

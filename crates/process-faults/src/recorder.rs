@@ -237,14 +237,22 @@ impl Recorder {
         let request = node.send_request(method, &path, &body);
         let (interval, response) = self.measure_interval(request).await;
         self.count_response(operation, &response);
-        // No fault makes a request invalid, removes the collection or corrupts a file.
-        if let Err(error @ RequestError::Status(status, _)) = &response
-            && !matches!(
-                (status.as_u16(), operation),
-                (429 | 503 | 504, _) | (404, "update")
-            )
-        {
-            self.record_violation(format!("{operation} on {} failed with {error}", node.url));
+        if let Err(error) = &response {
+            let description = format!("{operation} on {} failed with {error}", node.url);
+            let status_code = match error {
+                RequestError::Status(status, _) => Some(status.as_u16()),
+                _ => None,
+            };
+            match (status_code, operation) {
+                // The point does not exist, which the history checks.
+                (Some(404), "update") => {}
+                (None | Some(429 | 503 | 504), _) => {
+                    let failure = format!("at {} us: {description}", interval.return_time);
+                    self.report.lock().failures.push(failure);
+                }
+                // No fault makes a request invalid, removes the collection or corrupts a file.
+                _ => self.record_violation(description),
+            }
         }
         (interval, response)
     }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use anyhow::{Result, ensure};
 use itertools::Itertools;
 
-const MAX_REPORTED_VIOLATIONS: usize = 10;
+const MAX_REPORTED_FINDINGS: usize = 10;
 
 #[derive(Clone, Default)]
 pub struct Report {
@@ -13,6 +13,8 @@ pub struct Report {
     pub(crate) request_counts: BTreeMap<&'static str, BTreeMap<String, u64>>,
     pub(crate) key_operation_count: usize,
     pub(crate) violations: Vec<String>,
+    /// The reads and writes of points that failed in a way that the guarantees allow.
+    pub(crate) failures: Vec<String>,
 }
 
 impl Report {
@@ -24,17 +26,22 @@ impl Report {
     }
 
     pub fn check_violations(&self) -> Result<()> {
-        ensure!(
-            self.violations.is_empty(),
-            "found {} violations, beginning with:\n{}",
-            self.violations.len(),
-            self.violations
-                .iter()
-                .take(MAX_REPORTED_VIOLATIONS)
-                .join("\n")
-        );
-        Ok(())
+        check_is_empty(&self.violations, "violations")
     }
+
+    pub fn check_no_failures(&self) -> Result<()> {
+        check_is_empty(&self.failures, "failed requests")
+    }
+}
+
+fn check_is_empty(findings: &[String], description: &str) -> Result<()> {
+    ensure!(
+        findings.is_empty(),
+        "found {} {description}, beginning with:\n{}",
+        findings.len(),
+        findings.iter().take(MAX_REPORTED_FINDINGS).join("\n")
+    );
+    Ok(())
 }
 
 impl fmt::Display for Report {

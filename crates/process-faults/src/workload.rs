@@ -128,6 +128,23 @@ impl Workload {
         self.recorder.get_success_count(operation)
     }
 
+    pub(crate) async fn wait_for_success_counts(
+        &self,
+        expected_counts: &[(&str, u64)],
+    ) -> Result<()> {
+        retry_until_success(|| async {
+            for &(operation, expected_count) in expected_counts {
+                let count = self.get_success_count(operation);
+                ensure!(
+                    count >= expected_count,
+                    "{operation} succeeded {count} times, expected {expected_count}"
+                );
+            }
+            Ok(())
+        })
+        .await
+    }
+
     pub(crate) async fn wait_until_healthy(&self) -> Result<()> {
         retry_until_success(|| check_health(&self.nodes)).await
     }
