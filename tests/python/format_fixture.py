@@ -1,7 +1,10 @@
 """The layout of an unpacked fixture of the stored formats."""
 
+import tarfile
+from collections.abc import Callable
 from pathlib import Path
 
+import httpx
 from dev_cluster import BINARY_PATH, REPOSITORY_ROOT, DevCluster
 
 FIXTURE_DIRECTORY = REPOSITORY_ROOT / "tests/formats"
@@ -28,3 +31,24 @@ class FormatFixture:
             f"--url={url}",
             f"--state-file={self.migration_state_path}",
         ]
+
+    def save_collection(self, http: httpx.Client, name: str) -> None:
+        """Creates a snapshot, its archive and a backup."""
+        path = f"/collections/{name}"
+        snapshot = http.post(f"{path}/snapshots").raise_for_status().json()["result"]
+        response = http.get(f"{path}/snapshots/{snapshot['name']}").raise_for_status()
+        self.archive_path.write_bytes(response.content)
+        http.post(f"{path}/backups").raise_for_status()
+
+    def fill_directory(self, fill_cluster: Callable[["FormatFixture"], None]) -> None:
+        self.cluster.start_nodes()
+        try:
+            fill_cluster(self)
+        finally:
+            self.cluster.kill_nodes()
+        for path in [*self.cluster.data_directory.glob("*.log"), *self.directory.glob(".tmp*")]:
+            path.unlink()
+
+    def write_archive(self, output_path: Path) -> None:
+        with tarfile.open(output_path, "w:xz", preset=9) as archive:
+            archive.add(self.directory, ".")

@@ -8,7 +8,6 @@ import json
 import random
 import re
 import subprocess
-import tarfile
 import tempfile
 import uuid
 from pathlib import Path
@@ -132,10 +131,7 @@ def fill_cluster(fixture: FormatFixture) -> None:
 
     wait_until(is_indexed)
     # These force checkpoints, so the writes above are in files and those below are in the WAL.
-    snapshot_name = client.create_snapshot("products").name
-    response = http.get(f"/collections/products/snapshots/{snapshot_name}").raise_for_status()
-    fixture.archive_path.write_bytes(response.content)
-    http.post("/collections/products/backups").raise_for_status()
+    fixture.save_collection(http, "products")
     saved_collection = describe_collection(reference, http, "products")
     interrupt_migration(fixture)
     for target in (reference, client):
@@ -167,18 +163,11 @@ def require_every_format(directory: Path) -> None:
 
 def generate_fixture(directory: Path) -> Path:
     fixture = FormatFixture(directory)
-    fixture.cluster.start_nodes()
-    try:
-        fill_cluster(fixture)
-    finally:
-        fixture.cluster.kill_nodes()
-    for path in [*fixture.cluster.data_directory.glob("*.log"), *directory.glob(".tmp*")]:
-        path.unlink()
+    fixture.fill_directory(fill_cluster)
     require_every_format(directory)
     version = subprocess.check_output([BINARY_PATH, "--version"], text=True).split()[1]
     output_path = FIXTURE_DIRECTORY / f"{version}.tar.xz"
-    with tarfile.open(output_path, "w:xz", preset=9) as archive:
-        archive.add(directory, ".")
+    fixture.write_archive(output_path)
     return output_path
 
 

@@ -1,11 +1,14 @@
 //! Filters. The result of a filter depends only on the filter and the point, never on an index.
+//!
+//! Replicas evaluate the filters in log entries, so the result of an existing variant must never
+//! change. See `journal/value-rules.md`.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 
-use crate::{GeoArea, JsonPath, PointId, TextParams, VectorName};
+use crate::{ExactNumber, GeoArea, JsonPath, PointId, TextParams, VectorName};
 
 /// Matches when all its clauses do. An empty clause matches every point.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -88,9 +91,10 @@ pub enum Predicate {
         params: Option<TextParams>,
         mode: TextMode,
     },
+    /// Rounds stored integers to floats. `Predicate::from_range` selects it where that is exact.
     Range(Range<f64>),
-    /// Bounds in microseconds since the Unix epoch.
-    DatetimeRange(Range<i64>),
+    /// `DatetimeRange` in cluster version 1: it matches only the forms of `parse_datetime_v1`.
+    DatetimeRangeV1(Range<i64>),
     ValuesCount(Range<u64>),
     IsEmpty,
     IsNull,
@@ -99,9 +103,27 @@ pub enum Predicate {
     /// Case-sensitive, and without tokenization.
     MatchSubstring(String),
     Geo(GeoArea),
+    /// Bounds in microseconds since the Unix epoch.
+    DatetimeRange(Range<i64>),
+    ExactRange(Box<Range<ExactNumber>>),
+    /// `MatchAny` on a field with a uuid index. The operands are results of
+    /// `MatchValue::normalize_uuid`, which is also applied to the stored values.
+    MatchAnyUuid(BTreeSet<MatchValue>),
+    /// `MatchExcept`, with the comparison of `MatchAnyUuid`.
+    MatchExceptUuid(BTreeSet<MatchValue>),
 }
 
 impl Predicate {
+    pub fn from_range(range: Range<ExactNumber>) -> Self {
+        match range
+            .iterate_bounds()
+            .any(ExactNumber::is_ambiguous_as_float)
+        {
+            true => Self::ExactRange(Box::new(range)),
+            false => Self::Range(range.map_bounds(ExactNumber::round_to_float)),
+        }
+    }
+
     pub fn from_text(text: String, mode: TextMode) -> Self {
         let params = None;
         Self::MatchText { text, params, mode }
@@ -129,4 +151,16 @@ pub struct Range<T> {
     pub gte: Option<T>,
     pub lt: Option<T>,
     pub lte: Option<T>,
+}
+
+impl<T> Range<T> {
+    pub fn iterate_bounds(self) -> impl Iterator<Item = T> {
+        [self.gt, self.gte, self.lt, self.lte].into_iter().flatten()
+    }
+
+    pub fn map_bounds<U>(self, convert: impl Fn(T) -> U) -> Range<U> {
+        let [gt, gte, lt, lte] =
+            [self.gt, self.gte, self.lt, self.lte].map(|bound| bound.map(&convert));
+        Range { gt, gte, lt, lte }
+    }
 }

@@ -1,16 +1,25 @@
 //! The reference evaluation of filters. Payload indexes must agree with it on every point.
 
-use std::collections::BTreeSet;
+use std::{borrow::Cow, collections::BTreeSet};
 
 use serde_json::{Number, Value};
+use uuid::Uuid;
 
 use crate::{
-    Condition, FieldSchema, Filter, GeoPoint, JsonObject, JsonPath, MatchValue, PathStep,
-    PayloadSchema, PointId, Predicate, Range, TextMode, TextParams, Tokenizer, parse_datetime,
+    Condition, ExactNumber, Filter, GeoPoint, JsonObject, JsonPath, MAX_EXACT_FLOAT_INTEGER,
+    MatchValue, PathStep, PointId, Predicate, Range, TextMode, TextParams, Tokenizer,
+    parse_datetime, parse_datetime_v1,
 };
 
-/// Every integer up to this magnitude is exactly representable as an `f64`.
-pub const MAX_EXACT_FLOAT_INTEGER: u64 = 1 << 53;
+/// Returns the lowercase, hyphenated form if `text` is a UUID, and otherwise `text`. The result is
+/// owned exactly if it differs from `text`.
+pub fn normalize_uuid(text: &str) -> Cow<'_, str> {
+    let mut buffer = Uuid::encode_buffer();
+    match Uuid::try_parse(text).map(|uuid| &*uuid.hyphenated().encode_lower(&mut buffer)) {
+        Ok(normalized) if normalized != text => Cow::Owned(normalized.into()),
+        _ => Cow::Borrowed(text),
+    }
+}
 
 /// Returns the `MatchValue::Integer` operand that matches `number`. `2.0` equals `2`, because
 /// some clients cannot distinguish them.
@@ -42,6 +51,16 @@ impl MatchValue {
             _ => None,
         }
     }
+
+    /// Applies [`normalize_uuid`] to a keyword.
+    pub fn normalize_uuid(self) -> Self {
+        if let Self::Keyword(text) = &self
+            && let Cow::Owned(normalized) = normalize_uuid(text)
+        {
+            return Self::Keyword(normalized);
+        }
+        self
+    }
 }
 
 impl Filter {
@@ -70,41 +89,15 @@ impl Filter {
             })
     }
 
-    /// Sets the `params` of every `Predicate::MatchText` to those of its field's text index.
-    pub fn bind_text_params(&mut self, schema: &PayloadSchema) {
-        self.bind_text_params_under(&[], schema);
-    }
-
-    fn bind_text_params_under(&mut self, prefix: &[PathStep], schema: &PayloadSchema) {
-        for condition in self.iterate_conditions_mut() {
-            match condition {
-                Condition::Field {
-                    key,
-                    predicate: Predicate::MatchText { params, .. },
-                } => {
-                    let path = JsonPath {
-                        steps: [prefix, &key.steps].concat(),
-                    };
-                    *params = schema.get(&path).and_then(FieldSchema::get_text_params);
-                }
-                Condition::Nested { key, filter } => {
-                    filter.bind_text_params_under(&extend_nested_prefix(prefix, key), schema);
-                }
-                Condition::Filter(filter) => filter.bind_text_params_under(prefix, schema),
-                Condition::Field { .. }
-                | Condition::HasId(_)
-                | Condition::HasVector(_)
-                | Condition::Slice(_) => {}
-            }
-        }
-    }
-
     /// The number of conditions, ids, match values, words and vertices, which determines the cost
     /// of preparing the filter for an index.
     pub fn count_terms(&self) -> usize {
         let count_operands = |condition: &Condition| match condition {
             Condition::Field { predicate, .. } => match predicate {
-                Predicate::MatchAny(operands) | Predicate::MatchExcept(operands) => operands.len(),
+                Predicate::MatchAny(operands)
+                | Predicate::MatchExcept(operands)
+                | Predicate::MatchAnyUuid(operands)
+                | Predicate::MatchExceptUuid(operands) => operands.len(),
                 Predicate::MatchText { text, .. } => text.split_whitespace().count(),
                 Predicate::Geo(area) => area.count_vertices(),
                 _ => 0,
@@ -136,7 +129,7 @@ impl Filter {
             .flatten()
     }
 
-    fn iterate_conditions_mut(&mut self) -> impl Iterator<Item = &mut Condition> {
+    pub(crate) fn iterate_conditions_mut(&mut self) -> impl Iterator<Item = &mut Condition> {
         [&mut self.must, &mut self.should, &mut self.must_not]
             .into_iter()
             .chain(
@@ -186,9 +179,23 @@ impl Condition {
 impl Predicate {
     fn matches_values(&self, values: &[&Value]) -> bool {
         let mut elements = flatten_values(values);
+        let is_uuid = matches!(self, Self::MatchAnyUuid(_) | Self::MatchExceptUuid(_));
+        let contains_value = |operands: &BTreeSet<_>, element| {
+            MatchValue::from_json(element)
+                .map(|value| {
+                    if is_uuid {
+                        value.normalize_uuid()
+                    } else {
+                        value
+                    }
+                })
+                .is_some_and(|value| operands.contains(&value))
+        };
         match self {
-            Self::MatchAny(operands) => elements.any(|element| contains_value(operands, element)),
-            Self::MatchExcept(operands) => {
+            Self::MatchAny(operands) | Self::MatchAnyUuid(operands) => {
+                elements.any(|element| contains_value(operands, element))
+            }
+            Self::MatchExcept(operands) | Self::MatchExceptUuid(operands) => {
                 elements.any(|element| !element.is_null() && !contains_value(operands, element))
             }
             Self::MatchText { text, params, mode } => {
@@ -206,6 +213,12 @@ impl Predicate {
             Self::Range(range) => elements
                 .filter_map(Value::as_f64)
                 .any(|number| range.contains_value(number)),
+            Self::ExactRange(range) => elements
+                .filter_map(ExactNumber::from_json)
+                .any(|number| range.contains_value(number)),
+            Self::DatetimeRangeV1(range) => elements
+                .filter_map(|element| parse_datetime_v1(element.as_str()?))
+                .any(|timestamp_us| range.contains_value(timestamp_us)),
             Self::DatetimeRange(range) => elements
                 .filter_map(|element| parse_datetime(element.as_str()?))
                 .any(|timestamp_us| range.contains_value(timestamp_us)),
@@ -256,10 +269,6 @@ impl TextMode {
             Self::AnyToken => 1,
         }
     }
-}
-
-fn contains_value(operands: &BTreeSet<MatchValue>, value: &Value) -> bool {
-    MatchValue::from_json(value).is_some_and(|operand| operands.contains(&operand))
 }
 
 impl<T: Copy + PartialOrd> Range<T> {

@@ -1,15 +1,20 @@
 //! Validation of filters.
 
 use crate::{
-    CollectionConfig, Condition, Error, Filter, MinShould, Predicate, Range, Result, Slice, limits,
+    ClusterVersion, CollectionConfig, Condition, Error, ExactNumber, Filter, JsonPath, MinShould,
+    Predicate, Range, Result, Slice, limits,
 };
 
 impl CollectionConfig {
-    /// Validates `filter` and binds its text parameters.
-    pub fn prepare_filter(&self, filter: &mut Filter) -> Result<()> {
+    /// Validates `filter` and binds its predicates.
+    pub fn prepare_filter(
+        &self,
+        filter: &mut Filter,
+        cluster_version: ClusterVersion,
+    ) -> Result<()> {
         validate_filter(filter, 1, &mut 0)?;
         limits::FILTER_TERM_COUNT.check_value(filter.count_terms())?;
-        filter.bind_text_params(&self.payload_schema);
+        filter.bind_predicates(&self.payload_schema, cluster_version);
         Ok(())
     }
 }
@@ -31,14 +36,9 @@ fn validate_filter(filter: &Filter, depth: usize, condition_count: &mut usize) -
                         limits::MATCH_TEXT_BYTE_COUNT.check_value(text.len())?
                     }
                     Predicate::Geo(area) => area.validate()?,
-                    Predicate::Range(Range { gt, gte, lt, lte })
-                        if [gt, gte, lt, lte]
-                            .iter()
-                            .any(|bound| bound.is_some_and(f64::is_nan)) =>
-                    {
-                        return Err(Error::InvalidInput(format!(
-                            "a range bound of `{key}` must be a number, got NaN"
-                        )));
+                    Predicate::Range(range) => validate_range(key, *range)?,
+                    Predicate::ExactRange(range) => {
+                        validate_range(key, range.map_bounds(ExactNumber::round_to_float))?
                     }
                     _ => {}
                 }
@@ -57,4 +57,13 @@ fn validate_filter(filter: &Filter, depth: usize, condition_count: &mut usize) -
         }
     }
     limits::FILTER_CONDITION_COUNT.check_value(*condition_count)
+}
+
+fn validate_range(key: &JsonPath, range: Range<f64>) -> Result<()> {
+    if range.iterate_bounds().any(f64::is_nan) {
+        return Err(Error::InvalidInput(format!(
+            "a range bound of `{key}` must be a number, got NaN"
+        )));
+    }
+    Ok(())
 }

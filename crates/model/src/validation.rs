@@ -1,5 +1,5 @@
 //! Validation of requests. A `prepare_*` method also rewrites its request into the form that
-//! shards expect: it normalizes cosine vectors and binds text parameters.
+//! shards expect: it normalizes cosine vectors and binds predicates.
 
 use crate::*;
 
@@ -94,11 +94,15 @@ impl CollectionConfig {
         validate_payload(&schema.tuning, limits::TUNING_BYTE_COUNT)
     }
 
-    pub fn prepare_write(&self, request: &mut WriteRequest) -> Result<()> {
+    pub fn prepare_write(
+        &self,
+        request: &mut WriteRequest,
+        cluster_version: ClusterVersion,
+    ) -> Result<()> {
         match request {
-            WriteRequest::Upsert(points) => self.prepare_points(points, None),
+            WriteRequest::Upsert(points) => self.prepare_points(points, None, cluster_version),
             WriteRequest::ConditionalUpsert { points, condition } => {
-                self.prepare_points(points, condition.update_filter.as_mut())
+                self.prepare_points(points, condition.update_filter.as_mut(), cluster_version)
             }
             WriteRequest::UpdateVectors { points, filter } => {
                 if let Some(point) = points.iter().find(|point| point.vectors.is_empty()) {
@@ -107,7 +111,7 @@ impl CollectionConfig {
                         point.id
                     )));
                 }
-                self.prepare_points(points, filter.as_mut())
+                self.prepare_points(points, filter.as_mut(), cluster_version)
             }
             WriteRequest::Batch(operations) => {
                 limits::BATCH_OPERATION_COUNT.check_value(operations.len())?;
@@ -124,12 +128,14 @@ impl CollectionConfig {
                     .check_value(filtered_operations.count() * self.shard_count as usize)?;
                 operations
                     .iter_mut()
-                    .try_for_each(|operation| self.prepare_write(operation))
+                    .try_for_each(|operation| self.prepare_write(operation, cluster_version))
             }
             WriteRequest::Change { selector, change } => {
                 match selector {
                     PointSelector::Ids(ids) => validate_write_size(ids.len())?,
-                    PointSelector::Filter(filter) => self.prepare_filter(filter)?,
+                    PointSelector::Filter(filter) => {
+                        self.prepare_filter(filter, cluster_version)?
+                    }
                 }
                 match change {
                     PointChange::Delete => Ok(()),
@@ -153,17 +159,25 @@ impl CollectionConfig {
         self.validate_projection(projection)
     }
 
-    pub fn prepare_scroll(&self, request: &mut ScrollRequest) -> Result<()> {
+    pub fn prepare_scroll(
+        &self,
+        request: &mut ScrollRequest,
+        cluster_version: ClusterVersion,
+    ) -> Result<()> {
         limits::RESULT_COUNT.check_value(request.limit)?;
         self.validate_projection(&request.projection)?;
-        self.prepare_filter(&mut request.filter)
+        self.prepare_filter(&mut request.filter, cluster_version)
     }
 
     /// Returns the type of the index of `request.key`.
-    pub fn prepare_facets(&self, request: &mut FacetRequest) -> Result<FieldType> {
+    pub fn prepare_facets(
+        &self,
+        request: &mut FacetRequest,
+        cluster_version: ClusterVersion,
+    ) -> Result<FieldType> {
         use FieldType::{Bool, Integer, Keyword, Uuid};
         limits::RESULT_COUNT.check_value(request.limit)?;
-        self.prepare_filter(&mut request.filter)?;
+        self.prepare_filter(&mut request.filter, cluster_version)?;
         self.require_index("a facet", &request.key, &[Keyword, Integer, Bool, Uuid])
     }
 
@@ -190,7 +204,12 @@ impl CollectionConfig {
             })
     }
 
-    fn prepare_points(&self, points: &mut [Point], filter: Option<&mut Filter>) -> Result<()> {
+    fn prepare_points(
+        &self,
+        points: &mut [Point],
+        filter: Option<&mut Filter>,
+        cluster_version: ClusterVersion,
+    ) -> Result<()> {
         validate_write_size(points.len())?;
         for point in points {
             for (name, vector) in &mut point.vectors {
@@ -198,7 +217,9 @@ impl CollectionConfig {
             }
             validate_payload(&point.payload, limits::PAYLOAD_BYTE_COUNT)?;
         }
-        filter.map_or(Ok(()), |filter| self.prepare_filter(filter))
+        filter.map_or(Ok(()), |filter| {
+            self.prepare_filter(filter, cluster_version)
+        })
     }
 
     /// `owner` names the point or the query in error messages.

@@ -85,6 +85,13 @@ fn datetime_forms_denote_the_same_instant() {
     for text in [
         "1970-01-02",
         "1970-01-02 00:00",
+        "1970-01-02 00:00:00 UTC",
+        "1970-01-02T00:00:00.0utc",
+        "1970-01-02t01:00:00+0100",
+        "1970-01-02\t01:00:00+01",
+        "1970-01-02\t00:00:00",
+        "1970-01-0200:00",
+        " 1970-01-02T00:00:00Z ",
         "1970-01-02T00:00:00",
         "1970-01-02 00:00:00Z",
         "1970-01-02T01:00:00+01:00",
@@ -164,6 +171,86 @@ fn one_element_must_meet_all_range_bounds() {
         json!(["1970-01-01"]),
         json!(["1969-12-31", "today", 1]),
     );
+}
+
+#[test]
+fn range_compares_large_integers_exactly() {
+    let bound = (1i64 << 53) + 1;
+    let create_range = |gte, lte| {
+        Predicate::from_range(Range {
+            gte: Some(gte),
+            lte: Some(lte),
+            ..Range::default()
+        })
+    };
+    let integer = ExactNumber::Integer(bound.into());
+    check_predicate(
+        "a",
+        create_range(integer, integer),
+        json!([bound]),
+        json!([bound - 1, bound + 1, bound as f64]),
+    );
+    let float = ExactNumber::Float(bound as f64);
+    check_predicate(
+        "a",
+        create_range(ExactNumber::Float(0.5), float),
+        json!([0.5, bound - 1, bound as f64]),
+        json!([0, bound]),
+    );
+    let (min, max) = (
+        ExactNumber::Integer((i64::MIN + 1).into()),
+        ExactNumber::Integer((u64::MAX - 1).into()),
+    );
+    check_predicate(
+        "a",
+        create_range(min, max),
+        json!([i64::MIN + 1, u64::MAX - 1]),
+        json!([i64::MIN, u64::MAX, u64::MAX as f64]),
+    );
+}
+
+#[test]
+fn cluster_version_1_keeps_the_encodings_and_results_of_release_0_1_0() {
+    const UUID: &str = "550E8400-E29B-41D4-A716-446655440000";
+    let operands = || [MatchValue::Keyword(UUID.into())].into();
+    let datetime_range = Predicate::DatetimeRange(Range::default());
+    let integer_range = Predicate::from_range(Range {
+        gt: Some(ExactNumber::Integer(1 << 53)),
+        ..Range::default()
+    });
+    let field = FieldSchema {
+        field_type: FieldType::Uuid,
+        tuning: Payload::default(),
+    };
+    let schema = [("a".parse().unwrap(), field)].into();
+    for (predicate, v1_variant_index, value, is_v1_match) in [
+        (
+            Predicate::MatchAny(operands()),
+            0,
+            json!(UUID.to_lowercase()),
+            false,
+        ),
+        (
+            Predicate::MatchExcept(operands()),
+            1,
+            json!(UUID.replace('-', "")),
+            true,
+        ),
+        (integer_range, 3, json!((1u64 << 53) + 1), false),
+        (datetime_range, 4, json!("2024-03-01 12:00:00 UTC"), false),
+    ] {
+        let [v1_filter, v2_filter] = [ClusterVersion::V1, ClusterVersion::V2].map(|version| {
+            let mut filter = Filter::from(create_condition("a", predicate.clone()));
+            filter.bind_predicates(&schema, version);
+            filter
+        });
+        let Condition::Field { predicate, .. } = &v1_filter.must[0] else {
+            panic!("expected a field condition, got {v1_filter:?}");
+        };
+        assert_eq!(postcard::to_stdvec(predicate).unwrap()[0], v1_variant_index);
+        assert_eq!(is_match(&v1_filter, &json!({"a": value})), is_v1_match);
+        assert_eq!(is_match(&v2_filter, &json!({"a": value})), !is_v1_match);
+    }
 }
 
 #[test]
@@ -339,9 +426,12 @@ fn text_params_are_bound_inside_nested_conditions() {
         }),
         tuning: Payload::default(),
     };
-    filter.bind_text_params(&[("a[].title".parse().unwrap(), field)].into());
+    filter.bind_predicates(
+        &[("a[].title".parse().unwrap(), field)].into(),
+        ClusterVersion::LATEST,
+    );
     assert!(is_match(&filter, &payload));
-    filter.bind_text_params(&PayloadSchema::new());
+    filter.bind_predicates(&PayloadSchema::new(), ClusterVersion::LATEST);
     assert!(!is_match(&filter, &payload));
 }
 

@@ -81,6 +81,12 @@ impl<L> Expression<L> {
         Self::require_all(vec![self, Self::UNKNOWN])
     }
 
+    /// Returns an expression that is unknown where `create_mask()` is true, and `self` elsewhere.
+    pub fn mask_as_unknown(self, create_mask: impl Fn() -> Self) -> Self {
+        let unmasked = Self::require_all(vec![self, !create_mask()]);
+        Self::require_count(1, vec![unmasked, create_mask().into_precondition()])
+    }
+
     pub fn replace_leaves<'a, M>(
         &'a self,
         replace_leaf: &impl Fn(&'a L) -> Expression<M>,

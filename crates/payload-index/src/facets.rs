@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 
 use liveshard_model::{FieldType, JsonObject, JsonPath, MatchValue, flatten_values};
 use liveshard_rows::{Row, RowSet};
+use serde_json::Value;
+use uuid::Uuid;
 
-use crate::{FieldIndex, Term, field_values::encode_value};
+use crate::{FieldIndex, Term, ValueRules, field_values::encode_value};
 
 pub struct TermCount {
     pub term: Term,
@@ -17,11 +19,11 @@ pub struct TermCount {
 
 impl FieldIndex {
     /// Returns the counts of the terms of `rows`, and the rows that are not counted because the
-    /// index lacks one of their values.
-    pub fn count_terms(&self, rows: &RowSet) -> (Vec<TermCount>, RowSet) {
+    /// index lacks one of their values under `rules`.
+    pub fn count_terms(&self, rows: &RowSet, rules: ValueRules) -> (Vec<TermCount>, RowSet) {
         let (mut counts, mut uncounted_rows) = (BTreeMap::new(), RowSet::default());
         for row in rows.iter() {
-            if self.partial_rows.contains(row) {
+            if self.partial_rows.contains(row) || self.get_incompatible_rows(rules).contains(row) {
                 uncounted_rows.insert(row);
                 continue;
             }
@@ -42,9 +44,18 @@ impl FieldIndex {
 pub fn extract_facet_values(
     path: &JsonPath,
     field_type: FieldType,
+    rules: ValueRules,
     payload: &JsonObject,
 ) -> BTreeMap<Term, MatchValue> {
+    let convert_value = |value: &Value| {
+        let keyword = match (field_type, rules) {
+            (FieldType::Uuid, ValueRules::V1) => value.as_str()?.to_owned(),
+            (FieldType::Uuid, ValueRules::V2) => Uuid::try_parse(value.as_str()?).ok()?.to_string(),
+            _ => return encode_value(field_type, value).zip(MatchValue::from_json(value)),
+        };
+        Some((Term::from_string(&keyword), MatchValue::Keyword(keyword)))
+    };
     flatten_values(&path.find_values(payload))
-        .filter_map(|value| encode_value(field_type, value).zip(MatchValue::from_json(value)))
+        .filter_map(convert_value)
         .collect()
 }

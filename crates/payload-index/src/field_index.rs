@@ -6,8 +6,10 @@ use liveshard_model::FieldType;
 use liveshard_rows::{Row, RowSet, SharedArray};
 
 use crate::{
-    field_values::{FieldValues, Key, RowFlags, Term},
+    ValueRules,
+    field_values::{FieldValues, Key, MIN_KEY, RowFlags, Term},
     pair_tree::PairTree,
+    value_rules::may_be_outdated,
 };
 
 /// Markers in `FieldIndex::column`.
@@ -20,16 +22,19 @@ const MULTIPLE_KEYS: Key = 1;
 pub struct FieldIndex {
     field_type: FieldType,
     column: SharedArray<Key, 256>,
-    /// The sorted keys of the rows marked `MULTIPLE_KEYS`.
+    /// The sorted keys of the rows marked `MULTIPLE_KEYS`, which include those whose only key
+    /// equals a marker.
     key_lists: SharedArray<Option<Arc<[Key]>>, 64>,
     pub(crate) postings: PairTree<Row>,
     /// The one fingerprint of each key in `postings`, for string types. A term whose key is held
     /// by another string is not indexed, so keys alone identify the indexed strings.
     fingerprints: PairTree<u64>,
-    /// One set per field of `RowFlags`.
+    /// The `RowFlags` of all rows.
     pub(crate) populated_rows: RowSet,
     pub(crate) null_rows: RowSet,
     pub(crate) partial_rows: RowSet,
+    v1_rows: RowSet,
+    v2_rows: RowSet,
 }
 
 impl FieldIndex {
@@ -43,6 +48,8 @@ impl FieldIndex {
             populated_rows: RowSet::default(),
             null_rows: RowSet::default(),
             partial_rows: RowSet::default(),
+            v1_rows: RowSet::default(),
+            v2_rows: RowSet::default(),
         }
     }
 
@@ -53,6 +60,25 @@ impl FieldIndex {
     /// The number of rows that have a value in the field.
     pub fn get_row_count(&self) -> usize {
         self.populated_rows.len()
+    }
+
+    /// The rows whose terms may differ from those that `rules` give.
+    pub(crate) fn get_incompatible_rows(&self, rules: ValueRules) -> &RowSet {
+        match rules {
+            ValueRules::V1 => &self.v2_rows,
+            ValueRules::V2 => &self.v1_rows,
+        }
+    }
+
+    /// The rows from `FieldValues::from_v1` whose values must be extracted again.
+    pub fn get_outdated_rows(&self) -> &RowSet {
+        &self.v1_rows
+    }
+
+    /// Whether a row may become outdated if it is stored as `FieldValuesV1` and loaded again.
+    pub fn depends_on_rules(&self) -> bool {
+        let is_partial = !self.partial_rows.is_empty() || !self.v2_rows.is_empty();
+        may_be_outdated(self.field_type, is_partial)
     }
 
     /// Returns values that reproduce the row through `set_row_values`.
@@ -170,6 +196,8 @@ impl FieldIndex {
             is_populated: self.populated_rows.contains(row),
             is_null: self.null_rows.contains(row),
             is_partial: self.partial_rows.contains(row),
+            rules: (self.v1_rows.contains(row).then_some(ValueRules::V1))
+                .or(self.v2_rows.contains(row).then_some(ValueRules::V2)),
         }
     }
 
@@ -187,21 +215,23 @@ impl FieldIndex {
     }
 
     fn set_columns(&mut self, row: Row, keys: &[Key], flags: RowFlags) {
-        let old_keys = self.get_keys(row);
-        if old_keys != keys {
-            if old_keys.len() > 1 || keys.len() > 1 {
-                *self.key_lists.get_mut(row) = (keys.len() > 1).then(|| keys.into());
-            }
-            *self.column.get_mut(row) = match keys {
+        if self.get_keys(row) != keys {
+            let cell = match keys {
                 [] => NO_KEY,
-                [key] => *key,
+                [key] if *key >= MIN_KEY => *key,
                 _ => MULTIPLE_KEYS,
             };
+            let old_cell = std::mem::replace(self.column.get_mut(row), cell);
+            if old_cell == MULTIPLE_KEYS || cell == MULTIPLE_KEYS {
+                *self.key_lists.get_mut(row) = (cell == MULTIPLE_KEYS).then(|| keys.into());
+            }
         }
         for (rows, is_member) in [
             (&mut self.populated_rows, flags.is_populated),
             (&mut self.null_rows, flags.is_null),
             (&mut self.partial_rows, flags.is_partial),
+            (&mut self.v1_rows, flags.rules == Some(ValueRules::V1)),
+            (&mut self.v2_rows, flags.rules == Some(ValueRules::V2)),
         ] {
             if is_member {
                 rows.insert(row);

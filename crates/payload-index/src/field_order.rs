@@ -21,18 +21,22 @@ pub struct FieldOrder {
 }
 
 impl FieldOrder {
-    /// Returns the rank of the first value that does not precede `start_value`.
-    pub fn find_start_rank(self, start_value: OrderValue) -> Rank {
+    /// Returns the rank of the first value that does not precede `start_value`, or `None` if all
+    /// values of the field's type do.
+    pub fn find_start_rank(self, start_value: OrderValue) -> Option<Rank> {
         let term = match (self.field_type, start_value) {
             (FieldType::Float, OrderValue::Float(float)) => Term::from_float(float),
             (FieldType::Float, OrderValue::Integer(integer)) => Term::from_float(integer as f64),
             (_, OrderValue::Integer(integer)) => Term::from_integer(integer),
-            (_, OrderValue::Float(float)) if self.is_descending => {
-                Term::from_integer(float.floor() as i64)
+            (_, OrderValue::Float(float)) => {
+                let integer = match self.is_descending {
+                    true => (float.floor() as i128).min(i64::MAX.into()),
+                    false => (float.ceil() as i128).max(i64::MIN.into()),
+                };
+                Term::from_integer(integer.try_into().ok()?)
             }
-            (_, OrderValue::Float(float)) => Term::from_integer(float.ceil() as i64),
         };
-        self.apply_direction(term.key)
+        Some(self.apply_direction(term.key))
     }
 
     pub fn decode_rank(self, rank: Rank) -> OrderValue {

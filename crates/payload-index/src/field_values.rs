@@ -1,18 +1,18 @@
 //! The encoding of payload values as 64-bit keys. Stored indexes depend on it.
 
 use liveshard_model::{
-    FieldType, GeoPoint, JsonObject, JsonPath, MAX_EXACT_FLOAT_INTEGER, convert_to_integer,
-    flatten_values, parse_datetime,
+    FieldType, GeoPoint, JsonObject, JsonPath, convert_to_integer, flatten_values, normalize_uuid,
+    parse_datetime,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::geo_keys::encode_geo_point;
+use crate::{ValueRules, geo_keys::encode_geo_point, value_rules::has_same_v1_term};
 
 /// Keys of numbers and datetimes preserve order. Keys of strings are hashes.
 pub(crate) type Key = u64;
 
-/// Columns use lower keys as markers, so the two lowest `i64` values are not indexed.
+/// Columns use lower keys as markers. Only the two lowest `i64` values have such keys.
 pub(crate) const MIN_KEY: Key = 2;
 
 /// One encoded value. A string is identified by 128 bits of its BLAKE3 hash: `key` and
@@ -43,12 +43,6 @@ impl Term {
         } else {
             !bits
         })
-    }
-
-    /// Returns `None` if another integer could round to the same float.
-    pub fn from_integer_as_float(integer: i64) -> Option<Self> {
-        (integer.unsigned_abs() <= MAX_EXACT_FLOAT_INTEGER)
-            .then(|| Self::from_float(integer as f64))
     }
 
     pub fn from_string(string: &str) -> Self {
@@ -87,7 +81,6 @@ impl FieldValues {
     /// Whether deserialized values have the properties that an index relies on.
     pub fn is_valid(&self) -> bool {
         self.terms.is_sorted_by(|left, right| left < right)
-            && self.terms.first().is_none_or(|term| term.key >= MIN_KEY)
     }
 }
 
@@ -99,6 +92,8 @@ pub(crate) struct RowFlags {
     pub is_null: bool,
     /// The field has a value that the terms do not represent, such as one of another type.
     pub is_partial: bool,
+    /// The rules under which the terms were encoded, or `None` if both give these terms.
+    pub rules: Option<ValueRules>,
 }
 
 /// Encodes the values at `path` in `payload` for an index of type `field_type`.
@@ -114,10 +109,11 @@ pub fn extract_values(path: &JsonPath, field_type: FieldType, payload: &JsonObje
         flags.is_null |= element.is_null();
         if let (FieldType::Text(params), Value::String(text)) = (field_type, element) {
             params.visit_document_tokens(text, |token| terms.push(Term::from_string(token)));
-        } else if let Some(term) =
-            encode_value(field_type, element).filter(|term| term.key >= MIN_KEY)
-        {
+        } else if let Some(term) = encode_value(field_type, element) {
             terms.push(term);
+            if !has_same_v1_term(field_type, element, term) {
+                flags.rules = Some(ValueRules::V2);
+            }
         } else {
             flags.is_partial |= !element.is_null();
         }
@@ -129,8 +125,9 @@ pub fn extract_values(path: &JsonPath, field_type: FieldType, payload: &JsonObje
 
 pub(crate) fn encode_value(field_type: FieldType, value: &Value) -> Option<Term> {
     match (field_type, value) {
-        (FieldType::Keyword | FieldType::Uuid, Value::String(string)) => {
-            Some(Term::from_string(string))
+        (FieldType::Keyword, Value::String(string)) => Some(Term::from_string(string)),
+        (FieldType::Uuid, Value::String(string)) => {
+            Some(Term::from_string(&normalize_uuid(string)))
         }
         (FieldType::Datetime, Value::String(string)) => {
             parse_datetime(string).map(Term::from_integer)
@@ -139,10 +136,7 @@ pub(crate) fn encode_value(field_type: FieldType, value: &Value) -> Option<Term>
         (FieldType::Integer, Value::Number(number)) => {
             convert_to_integer(number).map(Term::from_integer)
         }
-        (FieldType::Float, Value::Number(number)) => match number.as_i64() {
-            Some(integer) => Term::from_integer_as_float(integer),
-            None => number.as_f64().map(Term::from_float),
-        },
+        (FieldType::Float, Value::Number(number)) => number.as_f64().map(Term::from_float),
         (FieldType::Geo, _) => GeoPoint::from_json(value)
             .map(encode_geo_point)
             .map(Term::from_key),

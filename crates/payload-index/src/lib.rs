@@ -14,10 +14,12 @@ mod expression;
 mod facets;
 mod field_index;
 mod field_order;
+mod field_test;
 mod field_values;
 mod geo_keys;
 mod pair_tree;
 mod row_test;
+mod value_rules;
 
 pub use bound_filter::{BoundFilter, Estimate, Matches};
 pub use compiled_filter::CompiledFilter;
@@ -26,3 +28,4 @@ pub use field_index::FieldIndex;
 pub use field_order::{FieldOrder, Rank};
 pub use field_values::{FieldValues, Term, extract_values};
 pub use row_test::{ROW_TEST_COST_NS, RowSource};
+pub use value_rules::{FieldValuesV1, ValueRules};

@@ -122,6 +122,7 @@ impl RowSource for Shard {
 
 const INTEGERS: &[i64] = &[
     i64::MIN,
+    i64::MIN + 1,
     i64::MIN + 2,
     -1,
     0,
@@ -156,6 +157,10 @@ const STRINGS: &[&str] = &[
     "1970-01-01",
     "1970-01-01T00:00:00Z",
     "1970-01-01 00:00:01",
+    "1970-01-01 00:00:01 UTC",
+    "550e8400-e29b-41d4-a716-446655440000",
+    "550E8400-E29B-41D4-A716-446655440000",
+    "550e8400e29b41d4a716446655440000",
 ];
 
 fn generate_geo_point() -> impl Strategy<Value = GeoPoint> + Clone {
@@ -202,6 +207,7 @@ fn generate_payload() -> impl Strategy<Value = JsonObject> {
             json!(null),
             json!(true),
             json!(false),
+            json!(u64::MAX - 1),
             json!(u64::MAX)
         ]),
         select(INTEGERS).prop_map(Value::from),
@@ -253,7 +259,20 @@ fn generate_predicate() -> impl Strategy<Value = Predicate> {
         0..6,
     );
     let text_modes = select(&[TextMode::AllTokens, TextMode::AnyToken, TextMode::Phrase][..]);
+    let uuid_operands = (operands.clone()).prop_map(|operands| {
+        operands
+            .into_iter()
+            .map(MatchValue::normalize_uuid)
+            .collect()
+    });
+    let integer_bounds = (INTEGERS.iter().map(|&integer| integer.into())).chain([u64::MAX.into()]);
+    let exact_bounds = (FLOATS.iter().copied().map(ExactNumber::Float))
+        .chain(integer_bounds.map(ExactNumber::Integer));
+    let generate_datetime_range = || generate_range(vec![i64::MIN, 0, 1_000_000, i64::MAX]);
     prop_oneof![
+        2 => uuid_operands.clone().prop_map(Predicate::MatchAnyUuid),
+        2 => uuid_operands.prop_map(Predicate::MatchExceptUuid),
+        3 => generate_range(exact_bounds.collect()).prop_map(Predicate::from_range),
         3 => operands.clone().prop_map(Predicate::MatchAny),
         2 => operands.prop_map(Predicate::MatchExcept),
         2 => (select(STRINGS), option::weighted(0.8, generate_text_params()), text_modes)
@@ -264,8 +283,8 @@ fn generate_predicate() -> impl Strategy<Value = Predicate> {
         3 => generate_geo_area().prop_map(Predicate::Geo),
         3 => generate_range([FLOATS, &[f64::INFINITY, f64::NEG_INFINITY]].concat())
             .prop_map(Predicate::Range),
-        1 => generate_range(vec![i64::MIN, 0, 1_000_000, i64::MAX])
-            .prop_map(Predicate::DatetimeRange),
+        1 => generate_datetime_range().prop_map(Predicate::DatetimeRange),
+        1 => generate_datetime_range().prop_map(Predicate::DatetimeRangeV1),
         1 => generate_range(vec![0, 1, 2]).prop_map(Predicate::ValuesCount),
         2 => select(vec![Predicate::IsEmpty, Predicate::IsNull]),
     ]
@@ -336,10 +355,14 @@ proptest! {
         for (row, payload) in writes {
             shard.set_payload(row / 2, payload);
         }
-        // Loads the indexes again, as a restart does.
+        // Loads the indexes again, as a restart does. Some rows have the format of release 0.1.0.
         for index in shard.indexes.values_mut() {
-            let rows = Vec::from_iter((0..80).map(|row| (row, index.get_row_values(row))));
-            *index = FieldIndex::new(index.get_field_type());
+            let field_type = index.get_field_type();
+            let mut rows = Vec::from_iter((0..80).map(|row| (row, index.get_row_values(row))));
+            for (_, values) in rows.iter_mut().step_by(3) {
+                *values = FieldValues::from_v1(values.clone().into_v1(field_type), field_type);
+            }
+            *index = FieldIndex::new(field_type);
             index.insert_rows(&rows);
         }
         for filter in &filters {

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use itertools::Itertools;
 use liveshard_index::Candidate;
 use liveshard_model::{FacetHit, FieldType, Filter, JsonPath, MatchValue, Result, limits};
-use liveshard_payload_index::{Term, extract_facet_values};
+use liveshard_payload_index::{Term, ValueRules, extract_facet_values};
 use liveshard_rows::RowSet;
 use liveshard_runtime::Runtime;
 
@@ -32,6 +32,7 @@ pub async fn count_facet_values(
     filter: &Filter,
     key: &JsonPath,
     field_type: FieldType,
+    rules: ValueRules,
 ) -> Result<FacetCounts> {
     let selection = Selection::new(runtime, views, filter.clone()).await;
     let mut rows = selection.find_matching_rows().await?;
@@ -39,7 +40,7 @@ pub async fn count_facet_values(
     let job_key = key.clone();
     let job = move |selection: &Selection| {
         (
-            count_indexed_rows(&selection.views, &job_key, field_type, &mut rows),
+            count_indexed_rows(&selection.views, &job_key, field_type, rules, &mut rows),
             rows,
         )
     };
@@ -53,7 +54,8 @@ pub async fn count_facet_values(
     {
         for (candidate, payload) in batch {
             let sample = samples.get(&candidate);
-            for (term, value) in extract_facet_values(key, field_type, &payload.to_object()) {
+            for (term, value) in extract_facet_values(key, field_type, rules, &payload.to_object())
+            {
                 *counts.entry(value).or_default() += sample.map_or(1, |terms| {
                     let position = terms.binary_search_by_key(&term, |(term, _)| *term);
                     position.map_or(0, |position| terms[position].1)
@@ -69,6 +71,7 @@ fn count_indexed_rows(
     views: &Views,
     key: &JsonPath,
     field_type: FieldType,
+    rules: ValueRules,
     rows: &mut [RowSet],
 ) -> Samples {
     let mut totals = BTreeMap::new();
@@ -80,7 +83,7 @@ fn count_indexed_rows(
             continue;
         };
         let counts;
-        (counts, *rows) = index.count_terms(rows);
+        (counts, *rows) = index.count_terms(rows, rules);
         for count in counts {
             let row = count.sample_row;
             let (_, total) = totals

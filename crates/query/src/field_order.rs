@@ -50,9 +50,11 @@ pub async fn order_points(
         field_type: *field_type,
         is_descending: order_by.is_descending,
     };
-    let start_rank = order_by
-        .start_value
-        .map_or(0, |value| order.find_start_rank(value));
+    let Some(start_rank) =
+        (order_by.start_value).map_or(Some(0), |value| order.find_start_rank(value))
+    else {
+        return Ok(Vec::new());
+    };
     let selection = Selection::new(runtime, views, request.filter.clone()).await;
     let indexes: Option<Arc<[_]>> = (views.iter())
         .map(|view| {
@@ -62,10 +64,23 @@ pub async fn order_points(
                 .cloned()
         })
         .collect();
-    let entries = match indexes {
-        Some(indexes) => traverse_indexes(&selection, indexes, order, start_rank, *limit).await?,
-        None => scan_payloads(&selection, &order_by.key, order, start_rank, *limit).await?,
-    };
+    let mut entries = scan_payloads(
+        &selection,
+        indexes.as_deref(),
+        &order_by.key,
+        order,
+        start_rank,
+        *limit,
+    )
+    .await?;
+    if let Some(indexes) = indexes {
+        let indexed_entries =
+            traverse_indexes(&selection, indexes, order, start_rank, *limit).await?;
+        entries = itertools::merge(entries, indexed_entries)
+            .dedup()
+            .take(*limit)
+            .collect();
+    }
     let candidates: Vec<_> = entries.iter().map(|(_, _, candidate)| *candidate).collect();
     let mut records = read_records(views, &candidates, &request.projection).await?;
     for (record, (rank, _, _)) in records.iter_mut().zip_eq(entries) {
@@ -154,15 +169,31 @@ fn collect_entries(
     (entries, *ranks.end())
 }
 
-/// Gives the result of `traverse_indexes` while an index is still being built.
+/// Returns the first entries of the rows whose values `indexes` may lack: the outdated rows, or
+/// all rows while an index is still being built.
 async fn scan_payloads(
     selection: &Arc<Selection>,
+    indexes: Option<&[FieldIndex]>,
     key: &JsonPath,
     order: FieldOrder,
     start_rank: Rank,
     limit: usize,
 ) -> Result<Vec<Entry>> {
-    let rows = selection.find_matching_rows().await?;
+    if indexes.is_some_and(|indexes| {
+        indexes
+            .iter()
+            .all(|index| index.get_outdated_rows().is_empty())
+    }) {
+        return Ok(Vec::new());
+    }
+    let mut rows = selection.find_matching_rows().await?;
+    for (rows, index) in rows.iter_mut().zip(indexes.unwrap_or_default()) {
+        *rows = index
+            .get_outdated_rows()
+            .iter()
+            .filter(|&row| rows.contains(row))
+            .collect();
+    }
     let mut batches = Batches::new(iterate_all_rows(&rows));
     let mut entries = BinaryHeap::new();
     while let Some(batch) = batches.read_next_payloads(&selection.views).await? {

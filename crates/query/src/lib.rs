@@ -27,6 +27,7 @@ mod shard_groups;
 use std::sync::Arc;
 
 use liveshard_model::{Filter, Result, Statistics};
+pub use liveshard_payload_index::ValueRules;
 use liveshard_runtime::Runtime;
 use liveshard_storage::View;
 

@@ -147,7 +147,14 @@ impl View {
 
     pub(crate) fn is_indexing(&self) -> bool {
         self.iterate_missing_fields().next().is_some()
+            || self.iterate_outdated_fields().next().is_some()
             || self.iterate_stale_columns().next().is_some()
+    }
+
+    pub(crate) fn iterate_outdated_fields(
+        &self,
+    ) -> impl Iterator<Item = &(Arc<JsonPath>, FieldIndex)> {
+        (self.field_indexes.iter()).filter(|(_, index)| !index.get_outdated_rows().is_empty())
     }
 
     pub(crate) fn iterate_missing_fields(&self) -> impl Iterator<Item = (&JsonPath, FieldType)> {

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use liveshard_model::{
-    Condition, Error, Filter, GeoArea, GeoPoint, MatchValue, MinShould, Predicate, Range, Result,
-    Slice, TextMode,
+    Condition, Error, ExactNumber, Filter, GeoArea, GeoPoint, MatchValue, MinShould, Predicate,
+    Range, Result, Slice, TextMode,
 };
 use qdrant_client::qdrant::{self as proto, condition::ConditionOneOf};
 
@@ -68,7 +68,8 @@ fn decode_field_condition(field: proto::FieldCondition) -> Result<Condition> {
         predicates.push(decode_match(operand)?);
     }
     if let Some(proto::Range { gt, gte, lt, lte }) = field.range {
-        predicates.push(Predicate::Range(Range { gt, gte, lt, lte }));
+        let range = Range { gt, gte, lt, lte };
+        predicates.push(Predicate::from_range(range.map_bounds(ExactNumber::Float)));
     }
     if let Some(range) = field.datetime_range {
         predicates.push(Predicate::DatetimeRange(Range {

@@ -1,6 +1,8 @@
 //! The JSON forms of `match`, `range` and `values_count`.
 
-use liveshard_model::{Error, MatchValue, Predicate, Range, Result, TextMode, parse_datetime};
+use liveshard_model::{
+    Error, ExactNumber, MatchValue, Predicate, Range, Result, TextMode, parse_datetime,
+};
 use serde::{Deserialize, Deserializer, de};
 use serde_untagged::UntaggedEnumVisitor;
 
@@ -93,14 +95,14 @@ impl RangeBody<Bound> {
                     Bound::Number(number) => Ok(number),
                     Bound::Datetime(_) => Err(build_error()),
                 })
-                .map(Predicate::Range),
+                .map(Predicate::from_range),
         }
     }
 }
 
 #[derive(Clone, Copy)]
 pub enum Bound {
-    Number(f64),
+    Number(ExactNumber),
     Datetime(i64),
 }
 
@@ -109,9 +111,9 @@ impl<'de> Deserialize<'de> for Bound {
         const EXPECTED: &str = "a number or an RFC 3339 datetime";
         UntaggedEnumVisitor::new()
             .expecting(EXPECTED)
-            .i64(|number| Ok(Self::Number(number as f64)))
-            .u64(|number| Ok(Self::Number(number as f64)))
-            .f64(|number| Ok(Self::Number(number)))
+            .i64(|number| Ok(Self::Number(ExactNumber::Integer(number.into()))))
+            .u64(|number| Ok(Self::Number(ExactNumber::Integer(number.into()))))
+            .f64(|number| Ok(Self::Number(ExactNumber::Float(number))))
             .string(|text| {
                 parse_datetime(text)
                     .map(Self::Datetime)

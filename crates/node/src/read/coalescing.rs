@@ -186,7 +186,12 @@ fn is_indexed(filter: &Filter, schema: &PayloadSchema) -> bool {
                 Condition::Field {
                     key,
                     predicate:
-                        Predicate::MatchAny(_) | Predicate::Range(_) | Predicate::DatetimeRange(_),
+                        Predicate::MatchAny(_)
+                        | Predicate::MatchAnyUuid(_)
+                        | Predicate::Range(_)
+                        | Predicate::ExactRange(_)
+                        | Predicate::DatetimeRange(_)
+                        | Predicate::DatetimeRangeV1(_),
                 } => schema.contains_key(key),
                 Condition::HasId(_) => true,
                 Condition::Filter(filter) => is_indexed(filter, schema),

@@ -29,7 +29,11 @@ pub(crate) async fn query_groups(
     target: Target,
     mut request: GroupRequest,
 ) -> TargetResult<Vec<PointGroup>> {
-    target.collection.config.prepare_groups(&mut request)?;
+    let (config, cluster_version) = (
+        &target.collection.config,
+        context.runtime.get_cluster_version(),
+    );
+    config.prepare_groups(&mut request, cluster_version)?;
     resolve_inputs(context, &target, &mut request.query).await?;
     let mut ranking = None;
     if !request.query.prefetches.is_empty() {
@@ -38,7 +42,11 @@ pub(crate) async fn query_groups(
         ranking = execute_prefetches(context, &target, &mut request.query).await?;
         request.query.projection.payload = selector;
     }
-    let mut grouping = Grouping::default();
+    let mut grouping = Grouping {
+        normalizes_uuids: (config.payload_schema.get(&request.key))
+            .is_some_and(|schema| schema.field_type.normalizes_uuids(cluster_version)),
+        ..Grouping::default()
+    };
     match ranking {
         Some(hits) => grouping.add_hits(&request, hits).await?,
         None => grouping.run_rounds(context, &target, &request).await?,
@@ -70,7 +78,9 @@ fn compare_hits(
 
 #[derive(Default)]
 struct Grouping {
-    groups: BTreeMap<MatchValue, Vec<ScoredRecord>>,
+    /// Whether the keys of `groups` are normalized. A group has the spelling of its first hit.
+    normalizes_uuids: bool,
+    groups: BTreeMap<MatchValue, PointGroup>,
     /// The hits that a later round's condition on the group key might admit again.
     excluded_ids: BTreeSet<PointId>,
     ungroupable_hit_count: usize,
@@ -112,13 +122,16 @@ impl Grouping {
     /// Returns `None` once the result has all its groups and each is full.
     fn plan_round(&self, request: &GroupRequest, hit_count: usize) -> Option<QueryRequest> {
         let (full_values, open_values): (BTreeSet<_>, BTreeSet<_>) = (self.groups.keys().cloned())
-            .partition(|value| self.groups[value].len() == request.group_size);
-        let predicate = if self.groups.len() < request.query.limit {
-            Predicate::MatchExcept(full_values)
-        } else if open_values.is_empty() {
-            return None;
-        } else {
-            Predicate::MatchAny(open_values)
+            .partition(|value| self.groups[value].hits.len() == request.group_size);
+        let predicate = match (
+            self.groups.len() < request.query.limit,
+            self.normalizes_uuids,
+        ) {
+            (true, true) => Predicate::MatchExceptUuid(full_values),
+            (true, false) => Predicate::MatchExcept(full_values),
+            (false, _) if open_values.is_empty() => return None,
+            (false, true) => Predicate::MatchAnyUuid(open_values),
+            (false, false) => Predicate::MatchAny(open_values),
         };
         let mut query = request.query.clone();
         let key = request.key.clone();
@@ -155,9 +168,20 @@ impl Grouping {
             return limits::UNGROUPABLE_HIT_COUNT.check_value(self.ungroupable_hit_count);
         }
         for value in values.into_iter().flatten() {
-            if self.groups.len() < request.query.limit || self.groups.contains_key(&value) {
-                let hits = self.groups.entry(value).or_default();
-                if hits.len() < request.group_size {
+            let key = match self.normalizes_uuids {
+                true => value.clone().normalize_uuid(),
+                false => value.clone(),
+            };
+            if self.groups.len() < request.query.limit || self.groups.contains_key(&key) {
+                let hits = Vec::new();
+                let hits = &mut self
+                    .groups
+                    .entry(key)
+                    .or_insert(PointGroup { value, hits })
+                    .hits;
+                // A point can have several spellings of one UUID.
+                let is_member = hits.last().is_some_and(|hit| hit.record.id == id);
+                if hits.len() < request.group_size && !is_member {
                     hits.push(hit.clone());
                     self.excluded_ids.insert(id);
                 }
@@ -171,10 +195,9 @@ impl Grouping {
         self,
         compare: impl Fn(&ScoredRecord, &ScoredRecord) -> Ordering,
     ) -> Vec<PointGroup> {
-        let mut groups = Vec::with_capacity(self.groups.len());
-        for (value, mut hits) in self.groups {
-            hits.sort_by(&compare);
-            groups.push(PointGroup { value, hits });
+        let mut groups = Vec::from_iter(self.groups.into_values());
+        for group in &mut groups {
+            group.hits.sort_by(&compare);
         }
         groups.sort_by(|left, right| compare(&left.hits[0], &right.hits[0]));
         groups

@@ -37,6 +37,7 @@ pub(crate) fn register_handlers(context: &Arc<Context>) {
     context.register_handler(serve_read::<operations::Count>);
     context.register_handler(serve_read::<operations::OrderPoints>);
     context.register_handler(serve_read::<operations::CountFacets>);
+    context.register_handler(serve_read::<operations::CountUuidFacets>);
     context.register_handler(serve_read::<operations::Sample>);
     context.register_handler(serve_read::<operations::SearchByExamples>);
     context.register_handler(serve_read::<FindIds>);

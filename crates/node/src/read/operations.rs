@@ -8,7 +8,7 @@ use liveshard_model::{
 };
 use liveshard_query::{
     self as query, ExampleRequest, FacetCounts, GroupedViews, OrderRequest, PartialPage,
-    PartialSample, SampleRequest,
+    PartialSample, SampleRequest, ValueRules,
 };
 use liveshard_runtime::Runtime;
 use liveshard_transport::TrafficClass;
@@ -117,7 +117,31 @@ impl ReadOperation for CountFacets {
     type Output = FacetCounts;
 
     async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
-        query::count_facet_values(runtime, views, &self.filter, &self.key, self.field_type).await
+        query::count_facet_values(
+            runtime,
+            views,
+            &self.filter,
+            &self.key,
+            self.field_type,
+            ValueRules::V1,
+        )
+        .await
+    }
+}
+
+/// Counts all spellings of a UUID together, whereas `CountFacets` counts each as written. The
+/// counts of other types do not depend on the rules.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CountUuidFacets(pub CountFacets);
+
+impl ReadOperation for CountUuidFacets {
+    const NAME: &'static str = "node.count_uuid_facets";
+    type Output = FacetCounts;
+
+    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
+        let CountFacets { filter, key, .. } = &self.0;
+        query::count_facet_values(runtime, views, filter, key, FieldType::Uuid, ValueRules::V2)
+            .await
     }
 }
 

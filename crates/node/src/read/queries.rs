@@ -36,7 +36,10 @@ pub(crate) async fn query_points(
     target: Target,
     mut requests: Vec<QueryRequest>,
 ) -> TargetResult<Vec<Vec<ScoredRecord>>> {
-    target.collection.config.prepare_queries(&mut requests)?;
+    target
+        .collection
+        .config
+        .prepare_queries(&mut requests, context.runtime.get_cluster_version())?;
     for request in &mut requests {
         resolve_inputs(context, &target, request).await?;
     }

@@ -9,7 +9,7 @@ use liveshard_query::{merge_facet_counts, merge_retrieved_records, merge_scroll_
 use liveshard_runtime::Pool;
 
 use super::{
-    operations::{Count, CountFacets, Retrieve, Scroll},
+    operations::{Count, CountFacets, CountUuidFacets, Retrieve, Scroll},
     read_all_shards, read_shards,
 };
 use crate::{
@@ -44,7 +44,10 @@ pub(crate) async fn scroll_points(
     target: Target,
     mut request: ScrollRequest,
 ) -> TargetResult<ScrollPage> {
-    target.collection.config.prepare_scroll(&mut request)?;
+    target
+        .collection
+        .config
+        .prepare_scroll(&mut request, context.runtime.get_cluster_version())?;
     read_page(context, &target, request).await
 }
 
@@ -65,7 +68,10 @@ pub(crate) async fn count_points(
     target: Target,
     mut filter: Filter,
 ) -> TargetResult<u64> {
-    target.collection.config.prepare_filter(&mut filter)?;
+    target
+        .collection
+        .config
+        .prepare_filter(&mut filter, context.runtime.get_cluster_version())?;
     Ok(read_all_shards(context, &target, Count(filter))
         .await?
         .into_iter()
@@ -77,12 +83,19 @@ pub(crate) async fn count_facets(
     target: Target,
     mut request: FacetRequest,
 ) -> TargetResult<Vec<FacetHit>> {
+    let cluster_version = context.runtime.get_cluster_version();
     let operation = CountFacets {
-        field_type: target.collection.config.prepare_facets(&mut request)?,
+        field_type: target
+            .collection
+            .config
+            .prepare_facets(&mut request, cluster_version)?,
         filter: request.filter,
         key: request.key,
     };
-    let outputs = read_all_shards(context, &target, operation).await?;
+    let outputs = match operation.field_type.normalizes_uuids(cluster_version) {
+        true => read_all_shards(context, &target, CountUuidFacets(operation)).await?,
+        false => read_all_shards(context, &target, operation).await?,
+    };
     let job = move || merge_facet_counts(outputs, request.limit);
     Ok(context.runtime.run_blocking(Pool::Query, job).await?)
 }

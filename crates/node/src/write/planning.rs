@@ -43,7 +43,10 @@ pub(super) async fn plan_write(
     target: &Target,
     mut request: WriteRequest,
 ) -> TargetResult<PendingWork> {
-    target.collection.config.prepare_write(&mut request)?;
+    target
+        .collection
+        .config
+        .prepare_write(&mut request, context.runtime.get_cluster_version())?;
     let operations = match request {
         WriteRequest::Batch(operations) => operations,
         operation => vec![operation],

@@ -86,7 +86,14 @@ pub async fn check_facets(
             });
         let (path, mut results) = (key.parse().unwrap(), Vec::new());
         for views in split_views(views) {
-            let counts = count_facet_values(&collection.runtime, &views, filter, &path, field_type);
+            let counts = count_facet_values(
+                &collection.runtime,
+                &views,
+                filter,
+                &path,
+                field_type,
+                ValueRules::V2,
+            );
             results.push(counts.await.unwrap());
         }
         assert_eq!(

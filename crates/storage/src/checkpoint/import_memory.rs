@@ -6,12 +6,13 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use liveshard_model::{Error, Result};
+use liveshard_model::{Error, FieldType, Result};
 use liveshard_rows::Row;
 
 use super::{
     Checkpoint, Manifest,
-    row_table::{FIELD_FORMAT, FieldFile, POINT_FORMAT, PointFile, TableKey},
+    field_file::decode_field_file,
+    row_table::{POINT_FORMAT, PointFile, TableKey},
 };
 use crate::StorageContext;
 
@@ -116,7 +117,8 @@ async fn find_last_row(checkpoint: &Checkpoint) -> Result<Row> {
                 Ok(file.points.iter().map(|(row, ..)| *row).max())
             },
             TableKey::Field(_) => |content| {
-                let file: FieldFile = FIELD_FORMAT.decode_value(&content)?;
+                // The row numbers do not depend on the field type.
+                let file = decode_field_file(&content, FieldType::Keyword)?;
                 Ok(file.iter().map(|(row, _)| *row).max())
             },
             TableKey::Postings { .. } => continue,

@@ -14,8 +14,9 @@ use tokio::time::Instant;
 
 use super::{
     Checkpoint, MANIFEST_FILE_NAME, Manifest,
+    field_file::decode_field_file,
     manifest::{ExtentContent, LogEntry},
-    row_table::{FIELD_FORMAT, FieldFile, POINT_FORMAT, PointFile, RowFile, RowTables, TableKey},
+    row_table::{POINT_FORMAT, PointFile, RowFile, RowTables, TableKey},
     validation::{check_invariant, validate_log, validate_view},
 };
 use crate::{
@@ -351,7 +352,7 @@ fn load_field_file(
     content: Bytes,
     obsolete_rows: &RoaringBitmap,
 ) -> io::Result<RoaringBitmap> {
-    let mut file: FieldFile = FIELD_FORMAT.decode_value(&content)?;
+    let mut file = decode_field_file(&content, index.get_field_type())?;
     file.retain(|(row, _)| !obsolete_rows.contains(*row));
     check_invariant(
         file.iter()

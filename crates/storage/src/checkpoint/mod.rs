@@ -1,5 +1,6 @@
 //! Saves a view to immutable files and loads it again.
 
+mod field_file;
 mod import;
 mod import_memory;
 mod loader;

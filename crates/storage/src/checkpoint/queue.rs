@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, mem, sync::Arc};
 
 use bytes::Bytes;
-use liveshard_model::{JsonPath, SpaceLevel};
+use liveshard_model::{ClusterVersion, JsonPath, SpaceLevel};
 use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
 
@@ -60,6 +60,9 @@ pub(crate) struct CheckpointQueue {
     pub has_collectible_rows: bool,
     /// Whether compaction has dropped files that the last request still references.
     pub has_obsolete_files: bool,
+    /// Fields whose files may have format version 1, and would be converted again at every start.
+    /// The first checkpoint in cluster version 2 rewrites them.
+    pub v1_fields: BTreeSet<JsonPath>,
     /// The request that has not started yet. A later one supersedes it.
     pub request: Option<CheckpointRequest>,
     pub is_running: bool,
@@ -81,6 +84,7 @@ impl CheckpointQueue {
             has_new_writes: false,
             has_obsolete_files: false,
             has_collectible_rows: false,
+            v1_fields: BTreeSet::new(),
             request: None,
             is_running: false,
             insufficient_free_bytes: None,
@@ -129,10 +133,26 @@ impl State {
         let idle_delay = self.context.options.idle_delay * IDLE_DELAY_FACTOR;
         queue.is_idle()
             && (queue.is_interval_reached
+                || !queue.v1_fields.is_empty() && !self.writes_v1_files()
                 || (queue.has_obsolete_files || queue.has_collectible_rows)
                     && self.context.get_space_level() >= SpaceLevel::Low
                 || (queue.has_new_writes || queue.has_obsolete_files)
                     && self.last_write_time.elapsed() >= idle_delay)
+    }
+
+    fn writes_v1_files(&self) -> bool {
+        self.context.runtime.get_cluster_version() < ClusterVersion::V2
+    }
+
+    fn update_v1_fields(&mut self) {
+        if self.writes_v1_files() {
+            let fields =
+                (self.view.field_indexes.iter()).filter(|(_, index)| index.depends_on_rules());
+            (self.checkpoints.v1_fields).extend(fields.map(|(path, _)| JsonPath::clone(path)));
+        } else {
+            let queue = &mut self.checkpoints;
+            queue.changes.built_fields.append(&mut queue.v1_fields);
+        }
     }
 
     pub fn request_checkpoint(
@@ -141,6 +161,7 @@ impl State {
         replication_state: Bytes,
     ) -> oneshot::Receiver<Arc<Checkpoint>> {
         self.seal_buffers();
+        self.update_v1_fields();
         let queue = &mut self.checkpoints;
         (
             queue.unsaved_bytes,

@@ -9,22 +9,17 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use itertools::Itertools;
 use liveshard_index::PostingSegment;
-use liveshard_model::{ContentHash, JsonPath, PointId};
-use liveshard_payload_index::FieldValues;
+use liveshard_model::{ClusterVersion, ContentHash, JsonPath, PointId};
 use liveshard_rows::Row;
 use liveshard_runtime::FileFormat;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::queue::RowChanges;
+use super::{field_file::encode_field_file, queue::RowChanges};
 use crate::{PostingGroup, StoredFile, View, merge_policy::count_merge_inputs};
 
 pub(super) const POINT_FORMAT: FileFormat = FileFormat {
     magic: *b"LSPOINTS",
-    version: 1,
-};
-pub(super) const FIELD_FORMAT: FileFormat = FileFormat {
-    magic: *b"LSFIELDS",
     version: 1,
 };
 
@@ -38,8 +33,6 @@ pub(super) struct PointFile {
     /// Per column, the row and the sequence of each vector.
     pub vectors: Vec<Vec<(Row, u64)>>,
 }
-
-pub(super) type FieldFile = Vec<(Row, FieldValues)>;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum TableKey {
@@ -202,7 +195,12 @@ impl TableKey {
         }
     }
 
-    pub fn encode_file(&self, view: &View, rows: &RoaringBitmap) -> Bytes {
+    pub fn encode_file(
+        &self,
+        view: &View,
+        rows: &RoaringBitmap,
+        cluster_version: ClusterVersion,
+    ) -> Bytes {
         match self {
             Self::Points => POINT_FORMAT.encode_value(&PointFile {
                 points: rows
@@ -230,12 +228,7 @@ impl TableKey {
                 let index = view
                     .get_field_index(path)
                     .expect("a planned field is indexed");
-                FIELD_FORMAT.encode_value::<FieldFile>(
-                    &rows
-                        .iter()
-                        .map(|row| (row, index.get_row_values(row)))
-                        .collect(),
-                )
+                encode_field_file(index, rows, cluster_version)
             }
             Self::Postings {
                 column_index,

@@ -141,6 +141,7 @@ async fn write_row_tables(
 ) -> Result<RowTables> {
     let (view, previous) = (request.view.clone(), replica.checkpoint.load_full());
     let is_space_low = replica.context.get_space_level() >= SpaceLevel::Low;
+    let cluster_version = replica.get_runtime().get_cluster_version();
     let max_file_rows = replica.get_options().max_row_file_rows;
     let job = move || {
         plan_tables(
@@ -162,7 +163,7 @@ async fn write_row_tables(
             }
             let (key, view) = (plan.key.clone(), view.clone());
             let (content, valid_rows) = replica
-                .run_in_background(move || (key.encode_file(&view, &rows), rows))
+                .run_in_background(move || (key.encode_file(&view, &rows, cluster_version), rows))
                 .await;
             if matches!(plan.key, TableKey::Postings { .. })
                 && !fits_above_reserve(replica, content.len() as u64).await?

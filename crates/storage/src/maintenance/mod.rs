@@ -1,6 +1,7 @@
 //! The background jobs of a replica. Each works on an immutable view and installs its result
 //! with one short update, so writes continue meanwhile.
 
+mod field_conversion;
 mod field_indexing;
 mod posting_merge;
 mod record_files;
@@ -22,16 +23,18 @@ enum Job {
     PostingMerge,
     VectorIndexing,
     FieldIndexing,
+    FieldConversion,
 }
 
 impl Job {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::Flush,
         Self::Checkpoint,
         Self::Compaction,
         Self::PostingMerge,
         Self::VectorIndexing,
         Self::FieldIndexing,
+        Self::FieldConversion,
     ];
 
     /// `idle_time` is the time since the last write.
@@ -49,6 +52,7 @@ impl Job {
             Self::PostingMerge => posting_merge::plan_merge(state, idle_time).is_some(),
             Self::VectorIndexing => vector_indexing::is_due(state),
             Self::FieldIndexing => state.view.iterate_missing_fields().next().is_some(),
+            Self::FieldConversion => state.view.iterate_outdated_fields().next().is_some(),
         }
     }
 
@@ -60,6 +64,7 @@ impl Job {
             Self::PostingMerge => posting_merge::merge_postings(replica).await,
             Self::VectorIndexing => vector_indexing::index_vectors(replica).await?,
             Self::FieldIndexing => field_indexing::index_fields(replica).await?,
+            Self::FieldConversion => field_conversion::convert_fields(replica).await?,
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! Runs the replica store on the simulator and compares it with an in-memory reference.
 
+mod field_conversion;
 mod files;
 mod harness;
 mod increments;
