@@ -47,7 +47,7 @@ A join can race with the command in both orders. The command names the last node
 join names a map version that its node saw through a handshake; whichever commits second fails. From
 then on the handshake refuses lower versions.
 
-The map is nested in nine files and messages, so new fields could not follow it as trailing bytes. Its
+The map is nested in several files and messages, so new fields could not follow it as trailing bytes. Its
 encoding describes itself instead: map version 0, which never exists, introduces the later form. At cluster
 version 1 the bytes are those of 0.1.0.
 

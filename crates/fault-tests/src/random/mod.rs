@@ -16,7 +16,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use liveshard_model::NodeId;
+use liveshard_model::{ClusterVersion, NodeId};
 use liveshard_simulator::{DiskImage, Simulation, run_simulation};
 use strum::VariantArray;
 use tokio::time::Instant;
@@ -55,6 +55,8 @@ pub struct RunSummary {
 #[derive(Debug)]
 struct Scenario {
     host_count: usize,
+    /// A lower version than the latest rises once host 0 has restarted.
+    initial_cluster_version: ClusterVersion,
     shard_count: u32,
     replication_factor: u32,
     fault_duration: Duration,
@@ -69,10 +71,14 @@ struct Scenario {
 }
 
 impl Scenario {
-    fn from_simulation(simulation: &Simulation) -> Self {
+    fn from_simulation(simulation: &Simulation, seed: u64) -> Self {
         let host_count = [3, 3, 4, 4, 4, 5, 5, 6][simulation.generate_in_range(0..8)];
         Self {
             host_count,
+            initial_cluster_version: match seed % 8 {
+                7 => ClusterVersion::V1,
+                _ => ClusterVersion::LATEST,
+            },
             shard_count: simulation.generate_in_range(1..=3),
             replication_factor: simulation.generate_in_range(1..=10).min(3),
             fault_duration: Duration::from_secs(simulation.generate_in_range(5..=15)),
@@ -122,7 +128,7 @@ struct Run {
 /// Panics if a guarantee is violated, or if the cluster does not converge once the faults end.
 pub fn run_random_faults(seed: u64) -> RunSummary {
     run_simulation(seed, async |simulation| {
-        let run = Run::start(simulation.clone()).await;
+        let run = Run::start(simulation.clone(), seed).await;
         tokio::select! {
             biased;
             never = run.supervise_processes() => match never {},
@@ -141,9 +147,18 @@ pub fn run_random_faults(seed: u64) -> RunSummary {
 }
 
 impl Run {
-    async fn start(simulation: Simulation) -> Self {
-        let scenario = Scenario::from_simulation(&simulation);
-        let cluster = TestCluster::start(&simulation, scenario.host_count).await;
+    async fn start(simulation: Simulation, seed: u64) -> Self {
+        let scenario = Scenario::from_simulation(&simulation, seed);
+        let cluster =
+            TestCluster::start_with_options(&simulation, scenario.host_count, |options| {
+                if options.cluster.bootstrap {
+                    options.cluster.max_cluster_version = scenario.initial_cluster_version;
+                }
+            })
+            .await;
+        cluster
+            .get_host(0)
+            .update_options(|options| options.cluster.max_cluster_version = ClusterVersion::LATEST);
         tracing::info!(?scenario);
         let monitor = LogMonitor::start(&cluster);
         let workload = Workload::create_collection(
