@@ -29,8 +29,8 @@ pub use encoding::EncodedVector;
 pub use kernels::{compute_score, normalize_vector};
 pub use ranking::ProbePlan;
 pub use search::{
-    AbandonReason, AllowedRows, Candidate, CandidateRequest, LazyFilter, Postings, SearchScope,
-    ShardPostings, find_candidates, try_find_candidates,
+    AbandonReason, AllowedRows, Candidate, CandidateRequest, LazyFilter, PointIdLookup, Postings,
+    SearchScope, ShardPostings, find_candidates, get_row_as_id, try_find_candidates,
 };
 pub use segment::PostingSegment;
 pub use training::{

@@ -23,7 +23,8 @@ pub fn from_sort_key(key: i32) -> f32 {
 }
 
 /// Returns the indexes of the `count` highest keys that are at least `min_key`, or of all such
-/// keys, in no particular order. Later calls with the same `keys` omit them.
+/// keys, in no particular order. Keys equal to the lowest of them are included, so their order does
+/// not matter. Later calls with the same `keys` omit them.
 pub fn take_best_indexes(keys: &mut [i32], count: usize, min_key: i32) -> Vec<usize> {
     if count == 0 {
         return Vec::new();
@@ -56,9 +57,15 @@ pub fn take_best_indexes(keys: &mut [i32], count: usize, min_key: i32) -> Vec<us
             best
         },
     );
-    let start = best.len().saturating_sub(count);
+    let mut start = best.len().saturating_sub(count);
     if start > 0 {
-        best.select_nth_unstable(start);
+        let lowest_key = *best.select_nth_unstable(start).1 >> 32;
+        for index in (0..start).rev() {
+            if best[index] >> 32 == lowest_key {
+                start -= 1;
+                best.swap(index, start);
+            }
+        }
     }
     let indexes = best[start..].iter().map(|&element| element as u32 as usize);
     indexes.inspect(|&index| keys[index] = TAKEN_KEY).collect()
@@ -97,7 +104,10 @@ mod tests {
             let mut expected: Vec<_> = original.iter().copied().filter(|&key| key >= -1).collect();
             expected.sort_unstable();
             let mut keys = original.clone();
-            for expected in expected.rchunks(count).chain([&[][..]]) {
+            for _ in 0..=expected.len().div_ceil(count) {
+                let lowest_key = expected.get(expected.len().saturating_sub(count));
+                let start = expected.partition_point(|key| Some(key) < lowest_key);
+                let expected = expected.split_off(start);
                 let indexes = take_best_indexes(&mut keys, count, -1);
                 let mut actual: Vec<_> = indexes.iter().map(|&index| original[index]).collect();
                 actual.sort_unstable();

@@ -307,6 +307,7 @@ impl Planner<'_> {
                 .map(|entry| ShardPostings {
                     postings: entry.group.iterate_postings().collect(),
                     allowed_rows: entry.rows,
+                    live_row_count: entry.group.get_rows().len(),
                 })
                 .collect_vec();
             let is_match = |entry_index: usize, row| {
@@ -323,7 +324,17 @@ impl Planner<'_> {
                 is_match: &is_match,
                 ..filter
             });
-            let found = try_find_candidates(codebook, &request, &shards, filter, self.max_cost_ns)?;
+            let get_point_id = |entry_index: usize, row| {
+                self.selection.views[entries[entry_index].shard_index].get_id(row)
+            };
+            let found = try_find_candidates(
+                codebook,
+                &request,
+                &shards,
+                &get_point_id,
+                filter,
+                self.max_cost_ns,
+            )?;
             candidates.extend(found.into_iter().map(|candidate| Candidate {
                 shard_index: entries[candidate.shard_index].shard_index,
                 row: candidate.row,

@@ -9,7 +9,7 @@ mod runs;
 mod scanner;
 mod sources;
 
-use liveshard_model::SearchEffort;
+use liveshard_model::{PointId, SearchEffort};
 use liveshard_rows::Row;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,17 @@ pub struct ShardPostings<'a> {
     pub postings: Vec<Postings<'a>>,
     /// The live rows, or the filter's matches. May include rows that are not in `postings`.
     pub allowed_rows: AllowedRows<'a>,
+    /// At most this many rows of `postings` are not deleted.
+    pub live_row_count: usize,
+}
+
+/// Takes a shard index and an allowed row. Of many equal vectors, a search returns those with the
+/// lowest ids.
+pub type PointIdLookup<'a> = &'a dyn Fn(usize, Row) -> PointId;
+
+/// Stands in for the ids of a search that may return any of several equal vectors.
+pub fn get_row_as_id(_shard_index: usize, row: Row) -> PointId {
+    PointId::Integer(row.into())
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -81,7 +92,7 @@ pub fn find_candidates(
     request: &CandidateRequest,
     shards: &[ShardPostings],
 ) -> Vec<Candidate> {
-    try_find_candidates(codebook, request, shards, None, u64::MAX)
+    try_find_candidates(codebook, request, shards, &get_row_as_id, None, u64::MAX)
         .expect("only a lazy filter or a cost limit abandons a search")
 }
 
@@ -100,6 +111,7 @@ pub fn try_find_candidates(
     codebook: &Codebook,
     request: &CandidateRequest,
     shards: &[ShardPostings],
+    get_point_id: PointIdLookup,
     filter: Option<LazyFilter>,
     max_cost_ns: u64,
 ) -> Result<Vec<Candidate>, AbandonReason> {
@@ -108,6 +120,7 @@ pub fn try_find_candidates(
         codebook.effort,
         request,
         shards,
+        get_point_id,
         filter,
         max_cost_ns,
     )
@@ -118,6 +131,7 @@ pub fn search_postings(
     default_effort: Effort,
     request: &CandidateRequest,
     shards: &[ShardPostings],
+    get_point_id: PointIdLookup,
     filter: Option<LazyFilter>,
     max_cost_ns: u64,
 ) -> Result<Vec<Candidate>, AbandonReason> {
@@ -129,7 +143,7 @@ pub fn search_postings(
         SearchEffort::Default | SearchEffort::Exact => default_effort,
     };
     let query = codebook.prepare_query(request.query);
-    let sources = sources::Sources::new(shards);
+    let sources = sources::Sources::new(shards, get_point_id);
     if request.effort == SearchEffort::Exact || sources.match_count <= request.limit {
         return match filter {
             None => Ok(sources.list_allowed_rows()),
@@ -143,7 +157,7 @@ pub fn search_postings(
         )
     });
     let create_scanner = || {
-        let pool = Pool::new(effort, request.limit, merged_limit, row_share);
+        let pool = Pool::new(&sources, effort, request.limit, merged_limit, row_share);
         Scanner::new(codebook, &query, &sources, pool, filter)
     };
     let mut scanner = create_scanner();

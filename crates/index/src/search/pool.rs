@@ -3,9 +3,10 @@
 use std::collections::hash_map::Entry;
 
 use liveshard_rows::{Row, retain_branchless};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Effort;
+use super::sources::Sources;
 use crate::selection::{from_sort_key, to_sort_key};
 
 /// How many rows beyond the limit the convergence sample has.
@@ -38,6 +39,15 @@ pub struct Estimate {
 }
 
 impl Estimate {
+    fn get_row_key(&self) -> (u32, Row) {
+        (self.source_index, self.row)
+    }
+
+    /// Equal for the copies of a vector.
+    fn get_copy_key(&self) -> (u32, u32) {
+        (self.score.to_bits(), self.deviation.to_bits())
+    }
+
     /// Averages the estimates from a row's two lists, whose errors are almost independent.
     fn merge_estimate(&mut self, other: &Self) {
         let ratio = self.deviation / other.deviation.max(f32::MIN_POSITIVE);
@@ -55,7 +65,8 @@ pub fn combine_deviations(left: f32, right: f32) -> f32 {
     0.65 * (left + right) + 0.35 * (left - right).abs()
 }
 
-pub struct Pool {
+pub struct Pool<'a> {
+    sources: &'a Sources<'a>,
     pub estimates: Vec<Estimate>,
     pub effort: Effort,
     initial_confidence: f32,
@@ -75,13 +86,21 @@ pub struct Pool {
     pub min_upper_bound: f32,
     /// The length after the last `prune_estimates`.
     pruned_len: usize,
+    /// The rows that `remove_surplus_copies` removed. Their other entries must not add them again.
+    surplus_rows: FxHashSet<(u32, Row)>,
     /// Scratch space, used only for lookups.
     indexes: FxHashMap<(u32, u32), usize>,
 }
 
-impl Pool {
+impl<'a> Pool<'a> {
     /// The searched shards hold `row_share` of the rows that compete for `merged_limit` results.
-    pub fn new(mut effort: Effort, limit: usize, merged_limit: usize, row_share: f32) -> Self {
+    pub fn new(
+        sources: &'a Sources<'a>,
+        mut effort: Effort,
+        limit: usize,
+        merged_limit: usize,
+        row_share: f32,
+    ) -> Self {
         // With a small limit, a larger share of the results is close to the threshold.
         effort.confidence *= 1.0 + 0.3 / limit as f32;
         let extra_count = EXTRA_SAMPLE_COUNT as f32 * row_share.sqrt().max(0.5);
@@ -89,6 +108,7 @@ impl Pool {
         let merged_limit = merged_limit.max(MIN_PROBED_LIMIT) as f32;
         let depth_ratio = sample_count as f32 / (row_share * merged_limit);
         Self {
+            sources,
             estimates: Vec::with_capacity(1024),
             effort,
             initial_confidence: effort.confidence,
@@ -100,6 +120,7 @@ impl Pool {
             sample_threshold: f32::NEG_INFINITY,
             min_upper_bound: f32::NEG_INFINITY,
             pruned_len: 0,
+            surplus_rows: FxHashSet::default(),
             indexes: FxHashMap::with_capacity_and_hasher(1024, Default::default()),
         }
     }
@@ -111,7 +132,10 @@ impl Pool {
             & (score < self.sample_threshold)
     }
 
-    pub fn add_estimates(&mut self, estimates: Vec<Estimate>) {
+    pub fn add_estimates(&mut self, mut estimates: Vec<Estimate>) {
+        if !self.surplus_rows.is_empty() {
+            estimates.retain(|estimate| !self.surplus_rows.contains(&estimate.get_row_key()));
+        }
         self.estimates
             .extend(estimates.into_iter().map(|mut estimate| {
                 if !(estimate.score + estimate.deviation).is_finite() {
@@ -167,7 +191,7 @@ impl Pool {
         let mut len = 0;
         for index in 0..self.estimates.len() {
             let estimate = self.estimates[index];
-            match self.indexes.entry((estimate.source_index, estimate.row)) {
+            match self.indexes.entry(estimate.get_row_key()) {
                 Entry::Occupied(entry) => self.estimates[*entry.get()].merge_estimate(&estimate),
                 Entry::Vacant(entry) => {
                     entry.insert(len);
@@ -182,15 +206,53 @@ impl Pool {
     /// Keeps `limit` rows of each repeated vector. The others could only tie with those.
     fn limit_duplicates(&mut self) {
         self.indexes.clear();
-        self.estimates.retain_mut(|estimate| {
-            let count = self
-                .indexes
-                .entry((estimate.score.to_bits(), estimate.deviation.to_bits()))
-                .or_default();
+        let mut has_surplus = false;
+        for estimate in &mut self.estimates {
+            // Only the exact scores can tell such rows apart.
+            if estimate.deviation > f32::MAX / 2.0 {
+                continue;
+            }
+            let count = self.indexes.entry(estimate.get_copy_key()).or_default();
             *count += 1;
             estimate.is_duplicate = *count > 1;
-            *count <= self.limit || estimate.deviation > f32::MAX / 2.0
-        });
+            has_surplus |= *count > self.limit;
+        }
+        if has_surplus {
+            self.remove_surplus_copies();
+        }
+    }
+
+    /// Keeps the copies with the lowest ids. Requires the copy counts in `indexes`.
+    fn remove_surplus_copies(&mut self) {
+        let has_surplus = |estimate: &mut Estimate| {
+            (self.indexes.get(&estimate.get_copy_key())).is_some_and(|&count| count > self.limit)
+        };
+        let mut copies =
+            Vec::from_iter(self.estimates.extract_if(.., has_surplus).map(|estimate| {
+                (
+                    self.sources
+                        .get_point_id(estimate.source_index, estimate.row),
+                    estimate,
+                )
+            }));
+        copies.sort_unstable_by_key(|(_, estimate)| estimate.get_copy_key());
+        for copies in
+            copies.chunk_by_mut(|left, right| left.1.get_copy_key() == right.1.get_copy_key())
+        {
+            copies.select_nth_unstable_by_key(self.limit, |&(id, _)| id);
+            let (kept, surplus) = copies.split_at(self.limit);
+            self.estimates
+                .extend(
+                    kept.iter()
+                        .enumerate()
+                        .map(|(index, &(_, estimate))| Estimate {
+                            is_duplicate: index > 0,
+                            ..estimate
+                        }),
+                );
+            self.surplus_rows
+                .extend(surplus.iter().map(|(_, estimate)| estimate.get_row_key()));
+        }
     }
 
     /// The fraction of the best rows that were first found at `late_probe_index` or later, as a

@@ -93,7 +93,8 @@ impl<'a, 'b> Prober<'a, 'b> {
         let (list_count, match_count) =
             (codebook.get_list_count() as f32, sources.match_count as f32);
         let entries_per_list = 2.0 * sources.row_count as f32 / list_count;
-        let segment_count = sources.segments.len() as f32;
+        // That of idle shards. The actual count differs between replicas, which must decide alike.
+        let segment_count = sources.shards.len() as f32;
         let run_ns = if self.scanner.is_prefiltered {
             25.0
         } else {

@@ -15,8 +15,9 @@ use crate::kernels::{RecordBatch, sum_selected};
 use crate::selection::{take_best_indexes, to_sort_key};
 use crate::space::Query;
 
-/// The queue is scanned at this length, and at the end of each round.
-const MAX_QUEUE_LEN: usize = 7168;
+/// The queue is scanned at this length, and at the end of each round. Up to this length, the result
+/// does not depend on the order of the entries, which differs between replicas.
+const MAX_QUEUE_LEN: usize = 1 << 18;
 const QUEUE_CAPACITY: usize = 8192;
 /// Estimates are computed after this many codes, while the next codes arrive from memory.
 const CHUNK_LEN: usize = 32;
@@ -30,7 +31,7 @@ pub struct Scanner<'a> {
     pub filter_rejection_count: usize,
     /// Whether only the entries of allowed rows are queued.
     pub is_prefiltered: bool,
-    pub pool: Pool,
+    pub pool: Pool<'a>,
     pub probe_table: ProbeTable<'a>,
     queued_entries: RecordBatch<'a>,
     /// The queue index at which the entries of each source start, with the source index.
@@ -81,7 +82,7 @@ impl<'a> Scanner<'a> {
         codebook: &'a Codebook,
         query: &'a Query,
         sources: &'a Sources<'a>,
-        pool: Pool,
+        pool: Pool<'a>,
         filter: Option<LazyFilter<'a>>,
     ) -> Self {
         Self {

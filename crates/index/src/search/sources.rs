@@ -2,9 +2,10 @@
 
 use std::borrow::Cow;
 
+use liveshard_model::PointId;
 use liveshard_rows::{Bitset, Row, RowSet, prefetch_address, run_vectorized};
 
-use super::{Candidate, Postings, ShardPostings};
+use super::{Candidate, PointIdLookup, Postings, ShardPostings};
 use crate::PostingSegment;
 use crate::segment::{RowWord, Sections};
 
@@ -50,15 +51,17 @@ pub struct Source<'a> {
 
 pub struct Sources<'a> {
     pub shards: &'a [ShardPostings<'a>],
+    get_point_id: PointIdLookup<'a>,
     /// The non-empty segments, ordered by shard.
     pub segments: Vec<Source<'a>>,
+    /// Excludes deleted rows, which replicas remove at different times.
     pub row_count: usize,
     /// An upper bound on the number of allowed rows in `segments`.
     pub match_count: usize,
 }
 
 impl<'a> Sources<'a> {
-    pub fn new(shards: &'a [ShardPostings<'a>]) -> Self {
+    pub fn new(shards: &'a [ShardPostings<'a>], get_point_id: PointIdLookup<'a>) -> Self {
         let mut segments =
             Vec::with_capacity(shards.iter().map(|shard| shard.postings.len() + 3).sum());
         let (mut row_count, mut match_count) = (0, 0);
@@ -82,15 +85,20 @@ impl<'a> Sources<'a> {
                     }
                 }
             }
-            row_count += shard_row_count;
+            row_count += shard_row_count.min(shard.live_row_count);
             match_count += shard_row_count.min(shard.allowed_rows.count_rows());
         }
         Self {
             shards,
+            get_point_id,
             segments,
             row_count,
             match_count,
         }
+    }
+
+    pub fn get_point_id(&self, source_index: u32, row: Row) -> PointId {
+        (self.get_point_id)(self.segments[source_index as usize].shard_index, row)
     }
 
     pub fn get_selectivity(&self) -> f32 {

@@ -7,7 +7,7 @@ use liveshard_rows::{Row, RowSet};
 
 use super::jobs::map_chunks;
 use super::{JOB_VECTOR_COUNT, JobRunner, TrainingSet};
-use crate::search::{Effort, search_postings};
+use crate::search::{Effort, get_row_as_id, search_postings};
 use crate::{
     AllowedRows, CandidateRequest, Codebook, PostingSegment, Postings, ShardPostings, compute_score,
 };
@@ -189,19 +189,28 @@ impl Benchmark {
             scope: None,
         };
         let shard = ShardPostings {
+            live_row_count: usize::MAX,
             postings: vec![Postings::Segment(&self.segment)],
             allowed_rows: AllowedRows::Shared(&self.rows),
         };
-        search_postings(&self.codebook, effort, &request, &[shard], None, u64::MAX)
-            .into_iter()
-            .flatten()
-            .map(|candidate| self.set.load_vector(candidate.row as usize))
-            .filter(|vector| {
-                compute_similarity(self.set.space.params.distance, query, vector)
-                    >= self.thresholds[query_index]
-            })
-            .take(LIMIT)
-            .count()
+        search_postings(
+            &self.codebook,
+            effort,
+            &request,
+            &[shard],
+            &get_row_as_id,
+            None,
+            u64::MAX,
+        )
+        .into_iter()
+        .flatten()
+        .map(|candidate| self.set.load_vector(candidate.row as usize))
+        .filter(|vector| {
+            compute_similarity(self.set.space.params.distance, query, vector)
+                >= self.thresholds[query_index]
+        })
+        .take(LIMIT)
+        .count()
     }
 }
 

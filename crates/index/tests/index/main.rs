@@ -3,6 +3,7 @@
 mod codebook;
 mod dataset;
 mod postings;
+mod replicas;
 mod search;
 mod sharded_index;
 

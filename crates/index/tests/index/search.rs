@@ -1,6 +1,7 @@
 use clap::ValueEnum;
 use liveshard_index::{
-    AbandonReason, CandidateRequest, LazyFilter, find_candidates, try_find_candidates,
+    AbandonReason, CandidateRequest, LazyFilter, find_candidates, get_row_as_id,
+    try_find_candidates,
 };
 use liveshard_model::SearchEffort;
 
@@ -283,6 +284,7 @@ fn lazy_filter_finds_common_matches_and_gives_up_on_rare_ones() {
             &fixture.codebook,
             &create_request(query, 10),
             &shards,
+            &get_row_as_id,
             Some(filter),
             u64::MAX,
         )
@@ -373,8 +375,16 @@ fn cost_limit_abandons_only_an_expensive_search() {
     let fixture = Fixture::from_clusters();
     let row_sets = fixture.index.to_row_sets(&fixture.all_ids);
     let shards = fixture.index.list_postings(&row_sets);
-    let try_search =
-        |request| try_find_candidates(&fixture.codebook, &request, &shards, None, 400_000);
+    let try_search = |request| {
+        try_find_candidates(
+            &fixture.codebook,
+            &request,
+            &shards,
+            &get_row_as_id,
+            None,
+            400_000,
+        )
+    };
     let request = create_request(&fixture.dataset.queries[0], 10);
     assert_eq!(
         try_search(request),

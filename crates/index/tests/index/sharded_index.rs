@@ -63,6 +63,7 @@ impl ShardedIndex {
                     .chain([Postings::Buffer(buffer)])
                     .collect(),
                 allowed_rows: AllowedRows::Flat(allowed_rows),
+                live_row_count: usize::MAX,
             })
             .collect()
     }
