@@ -56,3 +56,40 @@ to 127 on 32 CPUs, so the CPU times are more reliable than the elapsed times.
 A wrong guess: parsing directly into `f32` seemed cheaper than building a `Value`, but it took 30% more
 CPU time. Vectors are now parsed only if their texts differ. 45% of the remaining CPU time validates JSON.
 gRPC would avoid that, but needs a second port on both sides, and was not built.
+
+## Writes that a scroll omits
+
+Both sides were compared through the same reads, so whatever Qdrant hid was missing from the copy and from
+its verification. Release 0.1.0 against three Qdrant 1.18.3 peers on loopback, one run each:
+
+| Source | Result of 0.1.0 | Signal that is now used |
+| --- | --- | --- |
+| 42 operations queued with `wait=false` | "Equal" with 3,000 of 3,100 points | `update_queue.length` |
+| `prevent_unoptimized` | "Equal" with 400 of 3,000 | `update_queue.deferred_points` |
+| A replica rolled back by a `no_sync` recovery, factor 2 or 3 | "Equal" with 300 of 400 | The `majority` count exceeds the `all` count |
+| The same, with one outdated vector | "Equal" | A retrieval with `consistency=all` omits the id |
+| Two ids under two shard keys each | Exit code 0 with 200 of 202 | A count by `has_id` exceeds the number of ids |
+| Cosine with float16, or a vector of length 2e-5 | 381 of 500, and that one, always "changed" | The source vector is normalized first |
+| 11 incompatibilities | Approved by `--dry-run` | The server's own validation, run on one parameter at a time |
+
+Found by reading: a resumed `--update` missed the changes before its position, so it now starts again, and
+a collection could be verified against itself. That a failed operation gives status `red` with an optimizer
+status of `ok` is from Qdrant's source, and was not reproduced.
+
+Options for a lagging replica:
+
+| Option | Assessment |
+| --- | --- |
+| Scroll with `consistency=all` or `majority` | Harmful. Qdrant drops the points on which replicas differ, and takes the short page for the last one: with `all`, one outdated vector ended a scroll after 20 of 300 points. `--update` would delete the rest. |
+| Read every replica through its own peer | Not built. It is exact, but needs the REST address of each peer, which Qdrant does not publish. |
+| Fail if the counts of both sides differ after a pass | Not built. Every pass under writes would fail. |
+| List ids on one replica, retrieve them from all, and compare the replicas' counts | Chosen. |
+
+The retrieval also halves Qdrant's work on 12 shards without replication, because a scroll reads a whole page
+from every shard. Verifying 20,000 points of 128 dimensions took 2.0, 2.0 and 1.9 s of its CPU time before, and
+1.1, 1.0 and 1.0 s after (alternating runs, a little optimized build of Qdrant). Each further replica is read too.
+Five passes under 225 write requests per second, with three replicas, reported no false staleness.
+
+A wrong guess: the first error message advised turning `prevent_unoptimized` off. The points then stayed
+hidden, and `deferred_points` disappeared, so the new code also reported "equal" with 400 of 3,000. In that
+state, `points_count` is now compared with the exact count. It is approximate, so it is not used otherwise.

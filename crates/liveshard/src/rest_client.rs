@@ -183,7 +183,7 @@ struct ServerError {
 
 fn is_temporary(error: &anyhow::Error) -> bool {
     match error.downcast_ref::<ServerError>() {
-        Some(error) => matches!(error.status.as_u16(), 429 | 502..=504),
+        Some(error) => matches!(error.status.as_u16(), 408 | 429 | 502..=504),
         None => error.is::<reqwest::Error>(),
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, num::NonZeroUsize};
 
 use anyhow::{Context, Result, ensure};
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{
     Value, json,
@@ -28,6 +28,7 @@ pub enum PointId {
 pub struct Point {
     pub id: PointId,
     /// Unparsed, because converting the numbers would take most of the CPU time of a pass.
+    #[serde(default)]
     pub vector: Box<RawValue>,
     #[serde(default)]
     pub payload: Value,
@@ -51,6 +52,17 @@ pub struct Page {
     pub next_page_offset: Option<PointId>,
 }
 
+/// The replicas of each shard that answer a read in Qdrant. liveshard ignores it.
+#[derive(Clone, Copy)]
+pub enum Consistency {
+    One,
+    /// A count is the median over all replicas.
+    Majority,
+    /// A count is the minimum over all replicas, and a retrieval omits the points in which they
+    /// differ.
+    All,
+}
+
 pub struct RemoteCollection {
     client: RestClient,
     name: String,
@@ -62,6 +74,10 @@ impl RemoteCollection {
             client,
             name: name.to_owned(),
         }
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.name
     }
 
     pub fn get_location(&self) -> String {
@@ -100,42 +116,46 @@ impl RemoteCollection {
         }
     }
 
-    pub async fn count_points(&self) -> Result<u64> {
+    pub async fn count_points(&self, consistency: Consistency) -> Result<u64> {
+        self.count_matches(Value::Null, consistency).await
+    }
+
+    pub async fn count_matches(&self, filter: Value, consistency: Consistency) -> Result<u64> {
+        let body = json!({"filter": filter, "exact": true});
         let result: Value = self
-            .send_request(Method::POST, &["points", "count"], &json!({"exact": true}))
+            .send_read(&["points", "count"], consistency, &body)
             .await?;
         result["count"]
             .as_u64()
             .context("the response lacks `count`")
     }
 
-    /// Returns the `next_page_offset` of `scroll_points`, without reading vectors or payloads.
-    pub async fn find_next_offset(
+    pub async fn retrieve_points(
         &self,
-        offset: Option<PointId>,
-        limit: NonZeroUsize,
-    ) -> Result<Option<PointId>> {
-        let body = json!({"offset": offset, "limit": limit, "with_payload": false});
-        let page: Value = self
-            .send_request(Method::POST, &["points", "scroll"], &body)
-            .await?;
-        let next_offset = Option::deserialize(&page["next_page_offset"])?;
-        ensure!(
-            next_offset.is_none() || next_offset > offset,
-            "the scroll from offset {offset:?} continues at {next_offset:?}, expected a higher id"
-        );
-        Ok(next_offset)
+        ids: &[PointId],
+        with_vector: &Value,
+        consistency: Consistency,
+    ) -> Result<Vec<Point>> {
+        let body = json!({"ids": ids, "with_payload": true, "with_vector": with_vector});
+        self.send_read(&["points"], consistency, &body).await
     }
 
+    /// Without `includes_content`, the points have only ids.
     pub async fn scroll_points(
         &self,
         offset: Option<PointId>,
         limit: NonZeroUsize,
+        includes_content: bool,
     ) -> Result<Page> {
-        let body =
-            json!({"offset": offset, "limit": limit, "with_payload": true, "with_vector": true});
+        let body = json!({
+            "offset": offset,
+            "limit": limit,
+            "with_payload": includes_content,
+            "with_vector": includes_content,
+        });
+        // With a higher consistency, Qdrant ends a scroll at the first page in which replicas differ.
         let page: Page = self
-            .send_request(Method::POST, &["points", "scroll"], &body)
+            .send_read(&["points", "scroll"], Consistency::One, &body)
             .await?;
         // A pass deletes the ids that a range of the source lacks, so it depends on this order.
         let ids = page
@@ -144,7 +164,8 @@ impl RemoteCollection {
             .map(|point| point.id)
             .chain(page.next_page_offset);
         ensure!(
-            offset.into_iter().chain(ids).is_sorted(),
+            offset.into_iter().chain(ids).is_sorted()
+                && (page.next_page_offset.is_none() || page.next_page_offset > offset),
             "the scroll from offset {offset:?} is not in ascending id order"
         );
         Ok(page)
@@ -182,21 +203,39 @@ impl RemoteCollection {
         subpath: &[&str],
         body: &impl Serialize,
     ) -> Result<()> {
-        self.send_request::<Value>(method, subpath, body)
+        let request = self.build_request(method, subpath, &[])?.json(body);
+        self.client
+            .send_idempotent_request::<Value>(request)
             .await
             .map(drop)
     }
 
-    async fn send_request<T: DeserializeOwned>(
+    async fn send_read<T: DeserializeOwned>(
+        &self,
+        subpath: &[&str],
+        consistency: Consistency,
+        body: &Value,
+    ) -> Result<T> {
+        let consistency = match consistency {
+            Consistency::One => "1",
+            Consistency::Majority => "majority",
+            Consistency::All => "all",
+        };
+        let query_pairs = [("consistency", consistency.to_owned())];
+        let request = self
+            .build_request(Method::POST, subpath, &query_pairs)?
+            .json(body);
+        self.client.send_idempotent_request(request).await
+    }
+
+    fn build_request(
         &self,
         method: Method,
         subpath: &[&str],
-        body: &impl Serialize,
-    ) -> Result<T> {
+        query_pairs: &[(&str, String)],
+    ) -> Result<RequestBuilder> {
         let path_segments = [&["collections", self.name.as_str()], subpath].concat();
-        let request = self.client.build_request(method, &path_segments, &[])?;
         self.client
-            .send_idempotent_request(request.json(body))
-            .await
+            .build_request(method, &path_segments, query_pairs)
     }
 }

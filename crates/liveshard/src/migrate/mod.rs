@@ -5,9 +5,12 @@
 
 mod collection;
 mod comparison;
+mod compatibility;
 mod pass;
 mod points;
 mod schema;
+mod source_reader;
+mod staleness;
 mod state;
 mod summary;
 
@@ -73,6 +76,7 @@ pub fn run_migration(options: MigrateOptions) -> Result<()> {
         };
         let summary = migration.run_pass().await?;
         output.print_result(&summary, summary.format_report(is_read_only))?;
+        summary.check_completeness()?;
         ensure!(
             !is_verification || !summary.has_differences(),
             "the collections differ"

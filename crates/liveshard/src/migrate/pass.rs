@@ -1,16 +1,27 @@
 //! The steps of one pass: the collection, its payload indexes, and its points.
 
-use std::{num::NonZeroUsize, path::PathBuf, pin::pin, sync::Arc};
+use std::{num::NonZeroUsize, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use serde_json::Value;
 
 use super::{
-    collection::RemoteCollection, comparison::Comparator, points::Synchronizer, schema,
-    state::PassState, summary::Summary,
+    collection::{Consistency, RemoteCollection},
+    compatibility::list_incompatibilities,
+    points::Synchronizer,
+    schema,
+    source_reader::SourceReader,
+    staleness::wait_for_current_source,
+    state::PassState,
+    summary::Summary,
 };
-use crate::progress::{Progress, Unit};
+use crate::{
+    progress::{Progress, Unit},
+    terminal::escape_text,
+};
+
+const SOURCE_FAILURE: &str = "cannot read the source collection";
 
 #[derive(clap::Args)]
 pub struct PassOptions {
@@ -31,16 +42,19 @@ pub struct PassOptions {
     /// Only compare both sides, and fail if they differ
     #[arg(long, conflicts_with = "update")]
     pub verify: bool,
-    /// Show what the pass would create, copy and delete, and change nothing
+    /// List every incompatibility and what the pass would copy and delete, and change nothing
     #[arg(long, conflicts_with = "verify")]
     dry_run: bool,
-    /// Points per scroll request
+    /// Points per read request
     #[arg(long, value_name = "COUNT", default_value = "1000")]
     batch_size: NonZeroUsize,
     /// Batches that are read and written concurrently
     #[arg(long, value_name = "COUNT", default_value = "4")]
     concurrency: NonZeroUsize,
-    /// Records the position of an unfinished pass, from which the same command resumes
+    /// How long to wait for a source that makes no progress in applying acknowledged writes
+    #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = humantime::parse_duration)]
+    source_lag_timeout: Duration,
+    /// Records the position of an unfinished copy, from which the same command resumes
     #[arg(long, value_name = "FILE", default_value = "liveshard-migrate.json")]
     state_file: PathBuf,
 }
@@ -64,67 +78,93 @@ impl Migration {
             target,
             options,
         } = self;
-        let source_info = source
-            .fetch_info()
+        ensure!(
+            source.get_location() != target.get_location(),
+            "the source and the target are both {:?}",
+            source.get_location()
+        );
+        let staleness = wait_for_current_source(source, options.source_lag_timeout)
             .await
-            .context("cannot read the source collection")?;
+            .context(SOURCE_FAILURE)?;
+        let source_info = source.fetch_info().await.context(SOURCE_FAILURE)?;
         let creation_request = schema::build_creation_request(
             &source_info,
             options.shards,
             options.replication_factor,
         );
-        if options.dry_run && !target.is_present().await? {
-            return self.preview_creation(&source_info, &creation_request).await;
-        }
+        let target_info = match options.verify || target.is_present().await? {
+            true => Some(
+                target
+                    .fetch_info()
+                    .await
+                    .context("cannot read the target collection")?,
+            ),
+            false => None,
+        };
+        let has_target = target_info.is_some();
+
         let mut state = PassState::new(source.get_location(), target.get_location());
+        for description in list_incompatibilities(
+            &source_info,
+            target.get_name(),
+            target_info.as_ref(),
+            &creation_request,
+        )? {
+            eprintln!("Incompatible {}", escape_text(&description));
+            state.summary.incompatibility_count += 1;
+        }
+        if !options.dry_run {
+            state.summary.check_compatibility()?;
+        } else if !has_target {
+            eprintln!(
+                "Would create {:?} with {} shards and a replication factor of {}.",
+                target.get_location(),
+                creation_request["shard_number"],
+                creation_request["replication_factor"]
+            );
+        }
         if !options.is_read_only() {
-            state = self.prepare_target(&creation_request, state).await?;
+            state = self
+                .prepare_target(has_target, &creation_request, state)
+                .await?;
         }
-        let target_info = target
-            .fetch_info()
-            .await
-            .context("cannot read the target collection")?;
-        let comparator =
-            Comparator::new(schema::require_equal_vectors(&source_info, &target_info)?);
-        for (field_name, index) in schema::list_index_changes(&source_info, &target_info) {
-            state.summary.changed_index_count += 1;
-            if !options.is_read_only() {
-                (target.set_index(field_name, index).await)
-                    .with_context(|| format!("cannot copy the payload index of {field_name:?}"))?;
-            }
+        state.summary.changed_index_count += self
+            .synchronize_indexes(&source_info, &target_info.unwrap_or_default())
+            .await?;
+        let synchronizer = Synchronizer {
+            source: SourceReader::new(source.clone(), &source_info, staleness.as_ref())?,
+            target: (has_target || !options.dry_run).then(|| target.clone()),
+            schema: schema::parse_dense_vectors(&source_info)?,
+            batch_size: options.batch_size,
+            is_read_only: options.is_read_only(),
+        };
+        state.summary.record_staleness(staleness);
+        let mut summary = self.synchronize_points(synchronizer.into(), state).await?;
+        if options.verify && summary.stale_source_reason.is_none() {
+            summary.record_staleness(wait_for_current_source(source, Duration::ZERO).await?);
         }
-        let mut summary = self.synchronize_points(comparator, state).await?;
-        (summary.source_point_count, summary.target_point_count) =
-            tokio::try_join!(source.count_points(), target.count_points())?;
         if !options.is_read_only() {
             std::fs::remove_file(&options.state_file)?;
         }
         Ok(summary)
     }
 
-    async fn preview_creation(
-        &self,
-        source_info: &Value,
-        creation_request: &Value,
-    ) -> Result<Summary> {
-        eprintln!(
-            "Would create {:?} with {} shards and a replication factor of {}.",
-            self.target.get_location(),
-            creation_request["shard_number"],
-            creation_request["replication_factor"]
-        );
-        let point_count = self.source.count_points().await?;
-        Ok(Summary {
-            missing_point_count: point_count,
-            changed_index_count: schema::list_index_changes(source_info, &Value::Null).len() as u64,
-            source_point_count: point_count,
-            ..Summary::default()
-        })
+    /// Returns the number of payload indexes that differed.
+    async fn synchronize_indexes(&self, source_info: &Value, target_info: &Value) -> Result<u64> {
+        let changes = schema::list_index_changes(source_info, target_info);
+        if !self.options.is_read_only() {
+            for &(field_name, index) in &changes {
+                (self.target.set_index(field_name, index).await)
+                    .with_context(|| format!("cannot copy the payload index of {field_name:?}"))?;
+            }
+        }
+        Ok(changes.len() as u64)
     }
 
-    /// Creates a missing target. Returns the state of an interrupted pass, or else `initial_state`.
+    /// Creates a missing target. Returns the state of an interrupted copy, or else `initial_state`.
     async fn prepare_target(
         &self,
+        has_target: bool,
         creation_request: &Value,
         initial_state: PassState,
     ) -> Result<PassState> {
@@ -132,23 +172,22 @@ impl Migration {
             target, options, ..
         } = self;
         let saved_state = initial_state.load_matching_state(&options.state_file)?;
-        if !target.is_present().await? {
+        if !has_target {
             target
                 .create_collection(creation_request)
                 .await
                 .context("cannot create the target collection")?;
-        } else if let Some(state) = saved_state {
+        } else if !options.update {
+            // An update never resumes, because it would miss the changes before the saved position.
+            let state = saved_state.with_context(|| format!(
+                "{:?} exists. --verify compares it with the source; --update overwrites and deletes its points to make it equal",
+                target.get_location()
+            ))?;
             eprintln!(
                 "Resuming after {} points.",
                 state.summary.count_compared_points()
             );
             return Ok(state);
-        } else {
-            ensure!(
-                options.update,
-                "{:?} exists. --verify compares it with the source; --update overwrites and deletes its points to make it equal",
-                target.get_location()
-            );
         }
         initial_state.save_state(&options.state_file)?;
         Ok(initial_state)
@@ -156,32 +195,27 @@ impl Migration {
 
     async fn synchronize_points(
         &self,
-        comparator: Comparator,
+        synchronizer: Arc<Synchronizer>,
         mut state: PassState,
     ) -> Result<Summary> {
         let Self {
-            source,
-            target,
-            options,
+            source, options, ..
         } = self;
-        let synchronizer = Arc::new(Synchronizer {
-            source: source.clone(),
-            target: target.clone(),
-            comparator,
-            batch_size: options.batch_size,
-            is_read_only: options.is_read_only(),
-        });
-        let (mut progress, point_count) =
-            (Progress::new(Unit::Points), source.count_points().await?);
+        let mut progress = Progress::new(Unit::Points);
+        let point_count = source.count_points(Consistency::One).await?;
         let mut ranges =
             pin!(synchronizer.synchronize_ranges(state.next_offset, options.concurrency));
-        while let Some((range, summary)) = ranges.try_next().await? {
+        while let Some((end_id, summary)) = ranges.try_next().await? {
             state.summary.add_point_counts(&summary);
-            state.next_offset = range.end_id;
-            if !options.is_read_only() && range.end_id.is_some() {
+            state.next_offset = end_id;
+            if !options.is_read_only() && end_id.is_some() {
                 state.save_state(&options.state_file)?;
             }
             progress.show_progress(state.summary.count_compared_points(), point_count, "");
+        }
+        state.summary.source_point_count = source.count_points(Consistency::One).await?;
+        if let Some(target) = &synchronizer.target {
+            state.summary.target_point_count = target.count_points(Consistency::One).await?;
         }
         Ok(state.summary)
     }

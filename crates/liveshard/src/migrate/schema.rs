@@ -1,23 +1,13 @@
 //! Converts and compares the parameters and payload indexes in collection descriptions.
 
-use std::collections::BTreeMap;
-
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use itertools::Itertools;
+use liveshard_model::{VectorParams, VectorSchema};
 use liveshard_shard_map::DEFAULT_REPLICATION_FACTOR;
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::Value;
 
-/// The name of an unnamed vector is empty.
-pub type VectorSchema = BTreeMap<String, VectorParams>;
-
-#[derive(Debug, PartialEq, Deserialize)]
-pub struct VectorParams {
-    size: u64,
-    pub distance: String,
-}
-
-/// Passes on unsupported features too, so that the target refuses them by name.
+/// Includes unsupported features, so that they are refused by name.
 pub fn build_creation_request(
     source_info: &Value,
     shard_count: Option<u32>,
@@ -25,8 +15,8 @@ pub fn build_creation_request(
 ) -> Value {
     let config = &source_info["config"];
     let mut request = config["params"].clone();
-    for (key, value) in config.as_object().into_iter().flatten() {
-        match key.as_str() {
+    for (key, value) in list_entries(config) {
+        match key {
             "params" => {}
             "optimizer_config" => request["optimizers_config"] = value.clone(),
             _ => request[key] = value.clone(),
@@ -42,22 +32,31 @@ pub fn build_creation_request(
     request
 }
 
-pub fn require_equal_vectors(source_info: &Value, target_info: &Value) -> Result<VectorSchema> {
-    let (source, target) = (parse_vectors(source_info)?, parse_vectors(target_info)?);
-    ensure!(
-        source == target,
-        "the target has the vectors {target:?}, expected {source:?}"
-    );
-    Ok(source)
+/// The name of an unnamed vector is empty.
+pub fn list_vectors(info: &Value) -> Vec<(&str, &Value)> {
+    match &info["config"]["params"]["vectors"] {
+        params if params["size"].is_number() => vec![("", params)],
+        vectors => list_entries(vectors).collect(),
+    }
 }
 
-fn parse_vectors(info: &Value) -> Result<VectorSchema> {
-    let named_vectors = match &info["config"]["params"]["vectors"] {
-        Value::Null => json!({}),
-        vectors if vectors["size"].is_number() => json!({"": vectors}),
-        vectors => vectors.clone(),
-    };
-    Ok(serde_json::from_value(named_vectors)?)
+/// Returns nothing if `object` is not an object.
+pub fn list_entries(object: &Value) -> impl Iterator<Item = (&str, &Value)> {
+    (object.as_object().into_iter().flatten()).map(|(key, value)| (key.as_str(), value))
+}
+
+/// Omits sparse vectors and multi-vectors.
+pub fn parse_dense_vectors(info: &Value) -> Result<VectorSchema> {
+    (list_vectors(info).into_iter())
+        .filter(|(_, params)| params["multivector_config"].is_null())
+        .map(|(name, params)| {
+            let params = VectorParams {
+                dimension: Deserialize::deserialize(&params["size"])?,
+                distance: Deserialize::deserialize(&params["distance"])?,
+            };
+            Ok((name.to_owned(), params))
+        })
+        .collect()
 }
 
 /// Returns each field whose payload index differs, with its `field_schema` in the source.
@@ -95,6 +94,8 @@ fn remove_nulls(schema: &Value) -> Value {
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
 
     #[test]

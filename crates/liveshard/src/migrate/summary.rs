@@ -1,6 +1,9 @@
 //! The result of a pass.
 
+use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+
+use super::staleness::Staleness;
 
 /// What a pass found in the target, and the sizes of both sides at its end.
 #[derive(Default, Serialize, Deserialize)]
@@ -13,6 +16,14 @@ pub struct Summary {
     pub changed_index_count: u64,
     pub source_point_count: u64,
     pub target_point_count: u64,
+    /// The points in which the replicas of the source differ.
+    #[serde(default)]
+    pub diverged_point_count: u64,
+    /// The parameters and points that liveshard does not support.
+    #[serde(default)]
+    pub incompatibility_count: u64,
+    /// Why reads of the source may have omitted writes that it had acknowledged.
+    pub stale_source_reason: Option<String>,
 }
 
 impl Summary {
@@ -21,6 +32,15 @@ impl Summary {
         self.missing_point_count += other.missing_point_count;
         self.changed_point_count += other.changed_point_count;
         self.extra_point_count += other.extra_point_count;
+        self.diverged_point_count += other.diverged_point_count;
+        self.incompatibility_count += other.incompatibility_count;
+    }
+
+    /// Keeps the reason of an interrupted run, whose omissions remain in the target.
+    pub fn record_staleness(&mut self, staleness: Option<Staleness>) {
+        if let Some(staleness) = staleness {
+            self.stale_source_reason = Some(staleness.to_string());
+        }
     }
 
     pub fn count_compared_points(&self) -> u64 {
@@ -33,12 +53,38 @@ impl Summary {
             || self.source_point_count != self.target_point_count
     }
 
+    pub fn check_compatibility(&self) -> Result<()> {
+        ensure!(
+            self.incompatibility_count == 0,
+            "found {} incompatibilities, which are listed above",
+            self.incompatibility_count
+        );
+        Ok(())
+    }
+
+    /// Fails unless the pass has read every acknowledged write, and the target supports them all.
+    pub fn check_completeness(&self) -> Result<()> {
+        self.check_compatibility()?;
+        if let Some(reason) = &self.stale_source_reason {
+            bail!("the pass may have missed acknowledged writes, because {reason}");
+        }
+        ensure!(
+            self.diverged_point_count == 0,
+            "the replicas of the source differ in {} points, which are listed above. Upsert or delete them in Qdrant again",
+            self.diverged_point_count
+        );
+        Ok(())
+    }
+
     pub fn format_report(&self, is_read_only: bool) -> String {
-        let conclusion = match (self.has_differences(), is_read_only) {
-            (false, _) => "The collections are equal.",
-            (true, true) => "Nothing was changed.",
+        let conclusion = match (self.check_completeness().is_ok(), is_read_only) {
+            (true, _) if !self.has_differences() => "The collections are equal.",
+            (_, true) => "Nothing was changed.",
             (true, false) => {
                 "The differences were copied. To copy later changes, run a pass with --update."
+            }
+            (false, false) => {
+                "The copy may be incomplete. To complete it, run a pass with --update."
             }
         };
         format!(

@@ -1,4 +1,8 @@
-//! The source is a collection of the same liveshard cluster.
+//! The source is a collection of the same liveshard cluster, or in the submodules a mock of Qdrant.
+
+mod incompatibilities;
+mod mock_qdrant;
+mod stale_sources;
 
 use std::sync::{Arc, Mutex};
 
@@ -105,15 +109,15 @@ async fn further_pass_copies_only_changes() {
     );
 }
 
-/// Forwards requests to `server_url`. `intercept_scroll` can change the body of a scroll, and fails
+/// Forwards requests to `server_url`. `intercept_request` can change the body of a request, and fails
 /// the request by returning false.
 async fn start_proxy(
     server_url: String,
-    intercept_scroll: impl Fn(&mut Value) -> bool + Clone + Send + Sync + 'static,
+    intercept_request: impl Fn(&mut Value) -> bool + Clone + Send + Sync + 'static,
 ) -> String {
     let forward_request = move |method: Method, uri: Uri, body: Bytes| async move {
         let mut body: Value = serde_json::from_slice(&body).unwrap_or_default();
-        if uri.path().ends_with("/scroll") && !intercept_scroll(&mut body) {
+        if !intercept_request(&mut body) {
             return (StatusCode::INTERNAL_SERVER_ERROR, Bytes::new());
         }
         let request = create_client().request(method, format!("{server_url}{uri}"));
@@ -125,10 +129,15 @@ async fn start_proxy(
             .unwrap();
         (response.status(), response.bytes().await.unwrap())
     };
+    serve_router(Router::new().fallback(forward_request)).await
+}
+
+/// Returns the URL of the server.
+async fn serve_router(router: Router) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let proxy_url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, Router::new().fallback(forward_request)).into_future());
-    proxy_url
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
 }
 
 #[tokio::test]
@@ -143,7 +152,7 @@ async fn interrupted_pass_resumes_at_its_last_page() {
         }
         let (mut offsets, offset) = (
             recorded_offsets.lock().unwrap(),
-            body["offset"].as_u64().unwrap_or(0),
+            body["ids"][0].as_u64().unwrap(),
         );
         let is_forwarded = offset != 30 || offsets.contains(&offset);
         offsets.push(offset);
@@ -175,14 +184,14 @@ async fn interrupted_pass_resumes_at_its_last_page() {
     );
 }
 
-/// Ranges of another size than a page result from writes to the source during a pass.
+/// The ranges of the source need not align with the pages of the target.
 #[tokio::test]
 async fn range_with_more_or_fewer_points_than_a_page_is_covered_once() {
     let harness = Harness::start_cluster(1).await;
     harness.create_products().await;
     for (range_size, expected_counts) in [(25, [0, 100, 0, 0]), (7, [100, 0, 0, 0])] {
         let resize_range = move |body: &mut Value| {
-            if body["with_vector"] != true {
+            if body["with_vector"] == false {
                 body["limit"] = range_size.into();
             }
             true

@@ -1,0 +1,131 @@
+//! Sources with content that liveshard refuses or stores differently.
+
+use serde_json::{Value, json};
+
+use super::{mock_qdrant::MockQdrant, run_pass};
+use crate::Harness;
+
+/// Asserts that `command` fails with one line for each pair of a subject and a cause.
+async fn assert_incompatibilities(harness: &Harness, command: &str, expected: &[(&str, &str)]) {
+    let output = harness.collect_output(command).await;
+    let text = String::from_utf8(output.stderr).unwrap();
+    let lines: Vec<_> = text
+        .lines()
+        .filter_map(|line| line.strip_prefix("Incompatible "))
+        .collect();
+    assert!(
+        !output.status.success() && lines.len() == expected.len(),
+        "{text}"
+    );
+    for (subject, cause) in expected {
+        let is_match = |line: &&str| line.starts_with(subject) && line.contains(cause);
+        assert!(lines.iter().any(is_match), "{subject}, {cause}: {text}");
+    }
+}
+
+#[tokio::test]
+async fn dry_run_lists_every_incompatibility() {
+    let harness = Harness::start_cluster(1).await;
+    let mut source = MockQdrant::new(&[0]);
+    source.info["config"] = json!({
+        "params": {
+            "vectors": {
+                "image": {"size": 2, "distance": "Dot"},
+                "tokens": {"size": 2, "distance": "Dot", "datatype": "uint8", "multivector_config": {"comparator": "max_sim"}},
+            },
+            "sparse_vectors": {"terms": {}},
+            "sharding_method": "custom",
+        },
+        "strict_mode_config": {"enabled": true},
+    });
+    let text_params = json!({"type": "text", "tokenizer": "multilingual", "stopwords": "english"});
+    source.info["payload_schema"] = json!({
+        "title": {"data_type": "text", "params": text_params},
+        "price": {"data_type": "integer"},
+    });
+    let deep_payload = (0..70).fold(json!(1), |value, _| json!({"key": value}));
+    for (id, component, payload) in [
+        (1, 1.0, json!({})),
+        (2, 1e30, json!({})),
+        (3, 1.0, deep_payload),
+    ] {
+        let point = json!({"id": id, "vector": {"image": [component, 1]}, "payload": payload});
+        source.replicas[0].insert(id, point);
+    }
+    let command = source.start_server().await + " --shards 5000";
+    let mut expected = vec![
+        ("vector \"tokens\"", "`datatype`"),
+        ("vector \"tokens\"", "multi-vectors"),
+        ("parameter", "sparse vectors"),
+        ("parameter", "shard keys"),
+        ("parameter", "strict mode"),
+        ("parameter", "shard_number must be 4096 or smaller"),
+        ("payload index \"title\"", "`tokenizer`"),
+        ("payload index \"title\"", "`stopwords`"),
+    ];
+    assert_incompatibilities(&harness, &command, &expected).await;
+    expected.extend([("point 2", "Euclidean norm"), ("point 3", "nesting depth")]);
+    assert_incompatibilities(&harness, &format!("{command} --dry-run"), &expected).await;
+    let result = harness
+        .fetch_result("GET /collections/copy/exists", Value::Null)
+        .await;
+    assert_eq!(result["exists"], false);
+}
+
+#[tokio::test]
+async fn source_with_shard_keys_is_copied_only_if_its_ids_are_unique() {
+    let harness = Harness::start_cluster(1).await;
+    let start_source = async |duplicate_ids| {
+        let mut source = MockQdrant {
+            duplicate_ids,
+            ..MockQdrant::new(&[20])
+        };
+        source.info["config"]["params"]["sharding_method"] = "custom".into();
+        source.start_server().await
+    };
+    let config = json!({"vectors": {"size": 2, "distance": "Dot"}});
+    harness.fetch_result("PUT /collections/copy", config).await;
+    let command = start_source(vec![13, 19]).await;
+    let expected = [("point 13", "2 shard keys"), ("point 19", "2 shard keys")];
+    for flag in ["--dry-run", "--update"] {
+        assert_incompatibilities(&harness, &format!("{command} {flag}"), &expected).await;
+    }
+    let command = start_source(Vec::new()).await + " --state-file second.json";
+    assert_eq!(
+        run_pass(&harness, &format!("{command} --update")).await,
+        [10, 10, 0, 0]
+    );
+}
+
+#[tokio::test]
+async fn cosine_vectors_without_unit_length_are_verified() {
+    let harness = Harness::start_cluster(1).await;
+    let start_source = async |vectors: [[f32; 2]; 3]| {
+        let mut source = MockQdrant::new(&[3]);
+        source.info["config"]["params"]["vectors"] =
+            json!({"size": 2, "distance": "Cosine", "datatype": "float16"});
+        for (point, vector) in source.replicas[0].values_mut().zip(vectors) {
+            point["vector"] = json!(vector);
+        }
+        source.start_server().await
+    };
+    let mut vectors = [
+        [0.600_097_66, 0.799_804_7],
+        [0.000_100_016_594, 0.0],
+        [0.0, 0.0],
+    ];
+    let command = start_source(vectors).await;
+    harness.run_command(&command).await;
+    assert_eq!(
+        run_pass(&harness, &format!("{command} --verify")).await,
+        [3, 0, 0, 0]
+    );
+
+    // The next float16 value.
+    vectors[0][0] = 0.600_585_94;
+    let command = start_source(vectors).await;
+    assert_eq!(
+        run_pass(&harness, &format!("{command} --update")).await,
+        [2, 0, 1, 0]
+    );
+}
