@@ -76,6 +76,9 @@ Found by reading: a resumed `--update` missed the changes before its position, s
 a collection could be verified against itself. That a failed operation gives status `red` with an optimizer
 status of `ok` is from Qdrant's source, and was not reproduced.
 
+A scroll that timed out behind a long update returned 500 with "read operations failed", not the expected 408.
+Both are now retried.
+
 Options for a lagging replica:
 
 | Option | Assessment |

@@ -183,6 +183,8 @@ struct ServerError {
 
 fn is_temporary(error: &anyhow::Error) -> bool {
     match error.downcast_ref::<ServerError>() {
+        // Qdrant's error for a replica that has timed out or is unreachable.
+        Some(error) if error.status == 500 => error.message.contains("read operations failed"),
         Some(error) => matches!(error.status.as_u16(), 408 | 429 | 502..=504),
         None => error.is::<reqwest::Error>(),
     }

@@ -61,7 +61,9 @@ impl MockQdrant {
                 .and_then(|query| query.strip_prefix("consistency="));
             let consistency = consistency.unwrap_or("1");
             if let Some(status) = hook(source, endpoint) {
-                return (status, String::new());
+                let body =
+                    json!({"status": {"error": "1 of 1 read operations failed: Timeout error"}});
+                return (status, body.to_string());
             }
             if source.has_dead_replica && consistency != "1" {
                 let body = json!({"status": {"error": "does not have enough active replicas"}});

@@ -125,16 +125,22 @@ async fn point_that_differs_between_replicas_is_reread_and_then_reported() {
 #[tokio::test]
 async fn timeout_of_the_source_is_retried() {
     let harness = Harness::start_cluster(1).await;
-    let mut failing_endpoints =
-        std::collections::BTreeSet::from(["products", "count", "scroll", "points"]);
-    let command = MockQdrant::new(&[20])
-        .start_server_with_hook(Box::new(move |_, endpoint| {
-            failing_endpoints
-                .remove(endpoint)
-                .then_some(StatusCode::REQUEST_TIMEOUT)
-        }))
-        .await;
-    assert_eq!(run_pass(&harness, &command).await, [0, 20, 0, 0]);
+    for status in [
+        StatusCode::REQUEST_TIMEOUT,
+        StatusCode::INTERNAL_SERVER_ERROR,
+    ] {
+        let mut failing_endpoints =
+            std::collections::BTreeSet::from(["products", "count", "scroll", "points"]);
+        let command = MockQdrant::new(&[20])
+            .start_server_with_hook(Box::new(move |_, endpoint| {
+                failing_endpoints.remove(endpoint).then_some(status)
+            }))
+            .await;
+        assert_eq!(run_pass(&harness, &command).await, [0, 20, 0, 0]);
+        harness
+            .fetch_result("DELETE /collections/copy", json!({}))
+            .await;
+    }
 }
 
 #[tokio::test]
@@ -157,7 +163,7 @@ async fn update_covers_the_ids_before_the_position_of_an_interrupted_pass() {
         .start_server_with_hook(Box::new(move |source, endpoint| {
             scroll_count += u32::from(endpoint == "scroll");
             (scroll_count == 5 && source.replicas[0].remove(&0).is_some())
-                .then_some(StatusCode::INTERNAL_SERVER_ERROR)
+                .then_some(StatusCode::BAD_REQUEST)
         }))
         .await;
     let command = format!("{command} --update --concurrency 1");
