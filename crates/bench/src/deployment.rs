@@ -140,6 +140,10 @@ impl Deployment {
         Ok(())
     }
 
+    pub fn get_cluster(&self) -> &LocalCluster {
+        self.cluster.as_ref().expect("the options name a binary")
+    }
+
     pub fn get_node_mut(&mut self, node_index: usize) -> &mut LocalNode {
         let cluster = self.cluster.as_mut().expect("the options name a binary");
         &mut cluster.get_nodes_mut()[node_index]

@@ -10,7 +10,9 @@ mod checker;
 mod client;
 mod deployment;
 mod distributed;
+pub mod extreme;
 mod ingest;
+mod interference;
 mod ledger;
 mod load;
 mod operations;
@@ -26,6 +28,7 @@ mod workload;
 
 pub use benchmark::{Report, run_scenario};
 pub use distributed::{DistributedOptions, DistributedReport, measure_distributed_load};
+pub use interference::{InterferenceOptions, InterferenceReport, measure_interference};
 pub use options::CommonOptions;
 pub use rebuild::{RebuildOptions, RebuildReport, measure_rebuild};
 pub use steady::{SteadyOptions, SteadyReport, measure_steady_state};

@@ -2,8 +2,9 @@
 
 use clap::Parser;
 use liveshard_bench::{
-    DistributedOptions, RebuildOptions, SteadyOptions, measure_distributed_load, measure_rebuild,
-    measure_steady_state, run_scenario,
+    DistributedOptions, InterferenceOptions, RebuildOptions, SteadyOptions,
+    measure_distributed_load, measure_interference, measure_rebuild, measure_steady_state,
+    run_scenario,
 };
 
 #[global_allocator]
@@ -16,6 +17,8 @@ enum Scenario {
     Steady(SteadyOptions),
     /// Kill a node under load and measure until redundancy is restored
     Rebuild(RebuildOptions),
+    /// Measure searches beside each of several extreme requests
+    Interference(InterferenceOptions),
     /// Send load from several machines to a running cluster, while something else injects faults
     Distributed(DistributedOptions),
 }
@@ -27,6 +30,9 @@ fn main() -> anyhow::Result<()> {
         }
         Scenario::Distributed(options) => {
             run_scenario(&options.common, measure_distributed_load(&options)).map(drop)
+        }
+        Scenario::Interference(options) => {
+            run_scenario(&options.common, measure_interference(&options)).map(drop)
         }
         Scenario::Rebuild(options) => {
             run_scenario(&options.common, measure_rebuild(&options)).map(drop)

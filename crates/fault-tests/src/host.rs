@@ -5,6 +5,7 @@ use std::sync::Arc;
 use liveshard_model::{Error, NodeId, Result, Service, ShardKey};
 use liveshard_node::{Exit, Node, NodeOptions};
 use liveshard_replica::ShardReplica;
+use liveshard_runtime::RequestScope;
 use liveshard_shard_map::ShardMap;
 use liveshard_simulator::SimulatedNode;
 use parking_lot::Mutex;
@@ -125,10 +126,9 @@ impl Host {
         if !self.machine.is_running() {
             return Err(Error::Unavailable(format!("{name} refused the connection")));
         }
-        let task = self
-            .machine
-            .get_runtime()
-            .spawn_task(request(self.get_node()));
+        let (runtime, request) = (self.machine.get_runtime(), request(self.get_node()));
+        let scope = RequestScope::new(&runtime);
+        let task = runtime.spawn_task(async move { scope.run_request(request).await });
         task.try_join()
             .await
             .ok_or_else(|| Error::UnknownOutcome(format!("{name} stopped during the request")))?

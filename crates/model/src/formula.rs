@@ -126,7 +126,7 @@ impl Expression {
         }
     }
 
-    pub(crate) fn count_terms(&self) -> usize {
+    pub fn count_terms(&self) -> usize {
         match self {
             Self::Constant(_) | Self::Variable(..) => 1,
             Self::Condition(filter) => filter.count_terms(),

@@ -136,18 +136,44 @@ const _: () = assert!(PATH_STEP_COUNT.max + PAYLOAD_DEPTH.max < 128);
 
 /// The running total of one result.
 #[derive(Default)]
-pub struct ResultSize(AtomicUsize);
+pub struct ResultSize {
+    content_bytes: AtomicUsize,
+    memory_bytes: AtomicUsize,
+}
 
 impl ResultSize {
     /// Fails once the total exceeds [`RESULT_BYTE_COUNT`].
     pub fn add_records<'a>(&self, records: impl IntoIterator<Item = &'a Record>) -> Result<()> {
-        let byte_count = records.into_iter().map(count_record_bytes).sum();
-        RESULT_BYTE_COUNT.check_value(self.0.fetch_add(byte_count, Relaxed) + byte_count)
+        let (mut byte_count, mut overhead_bytes) = (0, 0);
+        for record in records {
+            byte_count += count_record_bytes(record);
+            overhead_bytes += estimate_record_overhead(
+                record.vectors.as_ref().map_or(0, |vectors| vectors.len()),
+            );
+        }
+        self.add_memory_bytes(byte_count + overhead_bytes);
+        RESULT_BYTE_COUNT
+            .check_value(self.content_bytes.fetch_add(byte_count, Relaxed) + byte_count)
+    }
+
+    pub fn add_memory_bytes(&self, byte_count: usize) {
+        self.memory_bytes.fetch_add(byte_count, Relaxed);
+    }
+
+    /// Returns an estimate of the memory that the result holds.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes.load(Relaxed)
     }
 
     pub fn add_scored_records(&self, records: &[ScoredRecord]) -> Result<()> {
         self.add_records(records.iter().map(|scored| &scored.record))
     }
+}
+
+/// The bytes of a record besides its payload and vector components: its positions in a partial and
+/// a merged result, and the nodes of its map of vectors.
+pub fn estimate_record_overhead(vector_count: usize) -> usize {
+    3 * size_of::<ScoredRecord>() + 512 * vector_count.div_ceil(3)
 }
 
 fn count_record_bytes(record: &Record) -> usize {

@@ -4,11 +4,12 @@
 //! never looks like that: the requests that it holds do not complete, the others are fast, and
 //! afterwards the backlog shrinks. See `journal/overload.md`.
 
-use std::time::Duration;
+use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
 
 use liveshard_model::{Error, Result};
+use liveshard_runtime::request_scope::is_request_expensive;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// A request that takes longer is slow.
@@ -20,6 +21,52 @@ const MIN_GROWTH_INTERVAL_COUNT: u32 = 3;
 const MIN_BACKLOG_GROWTH: usize = 64;
 const MIN_CONCURRENCY_LIMIT: usize = 16;
 const RECOVERY_INTERVAL_COUNT: u32 = 3;
+/// A quarter of the node's concurrent requests, so that ordinary ones keep the rest.
+const MAX_EXPENSIVE_READ_COUNT: usize = 4_096;
+
+/// Admits ordinary and expensive reads separately, so that the latency and the backlog of expensive
+/// ones cause no refusal of ordinary ones.
+pub(crate) struct ReadAdmission {
+    ordinary_reads: AdmissionController,
+    expensive_reads: AdmissionController,
+    expensive_permits: Semaphore,
+}
+
+impl Default for ReadAdmission {
+    fn default() -> Self {
+        Self {
+            ordinary_reads: AdmissionController::default(),
+            expensive_reads: AdmissionController::default(),
+            expensive_permits: Semaphore::new(MAX_EXPENSIVE_READ_COUNT),
+        }
+    }
+}
+
+impl ReadAdmission {
+    /// Admits `read` again when it becomes expensive.
+    pub(crate) async fn run_read<T>(
+        &self,
+        mut read: Pin<&mut impl Future<Output = Result<T>>>,
+    ) -> Result<T> {
+        if !is_request_expensive() {
+            let run_while_ordinary = poll_fn(|context| match is_request_expensive() {
+                true => Poll::Ready(Err(None)),
+                false => read.as_mut().poll(context).map_err(Some),
+            });
+            match self.ordinary_reads.run_request(run_while_ordinary).await {
+                Ok(output) => return Ok(output),
+                Err(Some(error)) => return Err(error),
+                Err(None) => {}
+            }
+        }
+        let _permit = self.expensive_permits.try_acquire().map_err(|_| {
+            Error::Overloaded(format!(
+                "The peer is at its limit of {MAX_EXPENSIVE_READ_COUNT} concurrent expensive reads"
+            ))
+        })?;
+        self.expensive_reads.run_request(read).await
+    }
+}
 
 /// Limits the concurrency of one class of requests during overload.
 #[derive(Default)]
@@ -66,10 +113,10 @@ enum Mode {
 
 impl AdmissionController {
     /// Runs `request`, or fails with `Error::Overloaded` without starting it.
-    pub(crate) async fn run_request<T>(
+    pub(crate) async fn run_request<T, E: From<Error>>(
         &self,
-        request: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
+        request: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
         let start_time = Instant::now();
         self.0.lock().admit_request(start_time)?;
         scopeguard::defer! { self.0.lock().pending_count -= 1; }
@@ -195,10 +242,7 @@ impl State {
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
-    use tokio::{
-        sync::Semaphore,
-        time::{sleep, sleep_until},
-    };
+    use tokio::time::{sleep, sleep_until};
 
     use super::*;
 
@@ -214,7 +258,7 @@ mod tests {
                 sleep(Duration::from_millis(get_delay_ms(arrival_ms))).await;
                 let _worker = workers.acquire().await;
                 sleep(Duration::from_millis(10)).await;
-                Ok(arrival_time.elapsed())
+                Result::<_>::Ok(arrival_time.elapsed())
             };
             controller.run_request(request).await.ok()
         };
@@ -241,7 +285,7 @@ mod tests {
             sleep_until(start_time + Duration::from_millis(5 * index)).await;
             let request = async {
                 sleep_until(start_time + Duration::from_millis(300 * (1 + index / 30))).await;
-                Ok(())
+                Result::<_>::Ok(())
             };
             controller.run_request(request).await
         });

@@ -14,7 +14,7 @@ use liveshard_transfer::Reconciler;
 use liveshard_transport::{Rpc, Transport};
 
 use crate::{
-    read::{DelegatePermits, ReadQueue, ReadRouter, SearchCoalescer, SearchLoad},
+    read::{DelegatePermits, ReadQueue, ReadRouter, RemoteParts, SearchCoalescer, SearchLoad},
     snapshot::LeasedNames,
     transfer_pacing::ReadLatencies,
     write::LeaderHints,
@@ -31,6 +31,7 @@ pub(crate) struct Context {
     pub leased_snapshot_names: LeasedNames,
     pub read_router: ReadRouter,
     pub read_queue: ReadQueue,
+    pub remote_parts: RemoteParts,
     pub search_coalescer: SearchCoalescer,
     pub search_load: SearchLoad,
     pub delegate_permits: DelegatePermits,

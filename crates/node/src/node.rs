@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use liveshard_cluster::{Cluster, ConflictEffect, Exit, InitSender, create_init_channel};
 use liveshard_model::{Error, Result};
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Runtime, request_scope::is_request_expensive};
 use liveshard_transfer::Reconciler;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, oneshot};
 
 use crate::{
-    admission::AdmissionController,
+    admission::{AdmissionController, ReadAdmission},
     context::Context,
     readiness,
     startup::{NodeOptions, start_components},
@@ -38,7 +38,7 @@ pub struct Node {
     init_sender: SetOnce<InitSender>,
     pub(crate) phase: Mutex<Phase>,
     request_permits: Arc<Semaphore>,
-    read_admission: AdmissionController,
+    read_admission: ReadAdmission,
     pub(crate) write_admission: AdmissionController,
 }
 
@@ -49,7 +49,7 @@ impl Node {
             init_sender: SetOnce::new(),
             phase: Mutex::new(Phase::Starting),
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS)),
-            read_admission: AdmissionController::default(),
+            read_admission: ReadAdmission::default(),
             write_admission: AdmissionController::default(),
         })
     }
@@ -168,10 +168,12 @@ impl Node {
         F: Future<Output = TargetResult<T>>,
     {
         let (context, _permit) = self.admit_request()?;
-        let request = context.run_on_target(name, |target| read(context, target));
+        let request = std::pin::pin!(context.run_on_target(name, |target| read(context, target)));
         let start_time = tokio::time::Instant::now();
-        let output = self.read_admission.run_request(request).await?;
-        context.read_latencies.record_latency(start_time.elapsed());
+        let output = self.read_admission.run_read(request).await?;
+        if !is_request_expensive() {
+            context.read_latencies.record_latency(start_time.elapsed());
+        }
         Ok(output)
     }
 
@@ -185,7 +187,7 @@ impl Node {
     {
         let (context, permit) = self.admit_request()?;
         let (request, (sender, receiver)) = (run_request(context.clone()), oneshot::channel());
-        let task = context.runtime.spawn_task(async move {
+        let task = context.runtime.spawn_subtask(async move {
             let _ = sender.send(request.await);
             drop(permit);
         });

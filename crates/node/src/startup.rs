@@ -116,6 +116,7 @@ pub(crate) async fn start_components(
     let context = Arc::new(Context {
         read_router: read::ReadRouter::new(transport.clone()),
         read_queue: read::ReadQueue::new(&runtime),
+        remote_parts: read::RemoteParts::new(&runtime),
         search_coalescer: read::SearchCoalescer::default(),
         search_load: read::SearchLoad::default(),
         delegate_permits: Default::default(),

@@ -1,8 +1,9 @@
 //! Batched reads of the vectors and payloads of rows of several shards.
 
 use liveshard_index::Candidate;
-use liveshard_model::{Payload, Result};
+use liveshard_model::{Payload, Result, estimate_json_tree_bytes};
 use liveshard_rows::RowSet;
+use liveshard_runtime::request_scope::{TemporaryMemory, reserve_temporary_memory};
 use liveshard_storage::{StoredVector, VectorColumn, View};
 
 use crate::Views;
@@ -11,10 +12,14 @@ use crate::Views;
 const MAX_BATCH_BYTE_COUNT: usize = 1 << 20;
 const MAX_BATCH_ROW_COUNT: usize = 192;
 
+/// Each thread parses one payload at a time, so the tree of a smaller one needs no reservation.
+const MIN_RESERVED_PAYLOAD_BYTES: usize = 16 << 10;
+
 /// Splits a sequence of rows into batches, and yields to other tasks between them.
 pub(crate) struct Batches<'a> {
     rows: Box<dyn Iterator<Item = Candidate> + Send + 'a>,
     is_first: bool,
+    parsing_memory: TemporaryMemory,
 }
 
 impl<'a> Batches<'a> {
@@ -22,6 +27,7 @@ impl<'a> Batches<'a> {
         Self {
             rows: Box::new(rows.fuse()),
             is_first: true,
+            parsing_memory: TemporaryMemory::default(),
         }
     }
 
@@ -48,7 +54,7 @@ impl<'a> Batches<'a> {
         Some(batch)
     }
 
-    /// Returns the rows of the next batch with their payloads.
+    /// Returns the rows of the next batch with their payloads, which the caller may parse.
     pub async fn read_next_payloads(
         &mut self,
         views: &Views,
@@ -60,8 +66,19 @@ impl<'a> Batches<'a> {
             return Ok(None);
         };
         let payloads = read_payloads(views, &batch).await?;
+        self.parsing_memory = TemporaryMemory::default();
+        self.parsing_memory = reserve_parsing_memory(&payloads).await?;
         Ok(Some(batch.into_iter().zip(payloads).collect()))
     }
+}
+
+/// Reserves the memory for parsing `payloads` one at a time.
+pub fn reserve_parsing_memory<'a, I: IntoIterator<Item = &'a Payload>>(
+    payloads: I,
+) -> impl Future<Output = Result<TemporaryMemory>> + Send + use<I> {
+    let texts = payloads.into_iter().map(Payload::as_bytes);
+    let large_texts = texts.filter(|text| text.len() >= MIN_RESERVED_PAYLOAD_BYTES);
+    reserve_temporary_memory(large_texts.map(estimate_json_tree_bytes).max().unwrap_or(0))
 }
 
 pub(crate) fn iterate_shard_rows(

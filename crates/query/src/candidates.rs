@@ -10,6 +10,7 @@ use liveshard_index::{
 use liveshard_model::SearchEffort;
 use liveshard_payload_index::ROW_TEST_COST_NS;
 use liveshard_rows::{Bitset, RowSet};
+use liveshard_runtime::request_scope::announce_cost;
 use liveshard_storage::{PostingGroup, VectorColumn};
 
 use crate::{
@@ -94,6 +95,7 @@ pub(crate) async fn collect_candidates(
     {
         return candidates;
     }
+    announce_cost(cost_ns).await;
     let result = selection.run_job(f64::INFINITY, move |selection| job(selection, u64::MAX));
     result
         .await

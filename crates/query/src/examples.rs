@@ -8,7 +8,7 @@ use liveshard_model::{
     Condition, Distance, ExampleScoring, Examples, Filter, Projection, Result, ScoredRecord,
     SearchEffort, Vector, VectorName, compute_norm, limits::MAX_VECTOR_NORM,
 };
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Runtime, request_scope::announce_cost};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
     compare_ranks,
     mmr::convert_to_similarity,
     retrieve::read_records,
-    search_points,
+    search::rank_points,
     selection::Selection,
 };
 
@@ -32,6 +32,9 @@ const EXTRA_CANDIDATE_COUNT: usize = 256;
 
 /// With a target, the best points lie at the boundaries of the pairs, away from the anchors.
 const EXTRA_DISCOVERY_CANDIDATE_COUNT: usize = 1_024;
+
+/// The approximate cost per byte of the examples, for the first hundred scored points.
+const COMPARED_BYTE_COST_NS: f64 = 5.0;
 
 #[derive(Serialize, Deserialize)]
 pub struct ExampleRequest {
@@ -64,8 +67,8 @@ pub async fn search_by_examples(
     {
         let mut ids = BTreeSet::new();
         for anchor in anchors {
-            let hits = search_points(runtime, views, request.build_search(anchor)).await?;
-            ids.extend(hits.iter().map(|hit| hit.record.id));
+            let hits = rank_points(runtime, views, request.build_search(anchor)).await?;
+            ids.extend(hits.iter().map(|hit| hit.id));
             tokio::task::yield_now().await;
         }
         selection = Selection::new(runtime, views, Condition::HasId(ids).into()).await;
@@ -82,6 +85,7 @@ async fn score_matches(
     let mut batches = Batches::new(iterate_all_rows(&rows));
     let inputs = request.examples.iterate_inputs();
     let compared_byte_count: usize = inputs.map(|vector| size_of_val(&**vector)).sum();
+    announce_cost(compared_byte_count as f64 * COMPARED_BYTE_COST_NS).await;
     let mut best = Vec::new();
     let retain_best = |best: &mut Vec<(_, _)>| {
         best.sort_unstable_by(|left, right| compare_ranks(Distance::Dot, left.0, right.0));

@@ -7,7 +7,7 @@ use liveshard_index::Candidate;
 use liveshard_model::{FacetHit, FieldType, Filter, JsonPath, MatchValue, Result, limits};
 use liveshard_payload_index::{Term, ValueRules, extract_facet_values};
 use liveshard_rows::RowSet;
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Runtime, request_scope::reserve_memory};
 
 use crate::{
     Views,
@@ -53,17 +53,31 @@ pub async fn count_facet_values(
         && let Some(batch) = batches.read_next_payloads(views).await?
     {
         for (candidate, payload) in batch {
-            let sample = samples.get(&candidate);
+            let (sample, mut added_bytes) = (samples.get(&candidate), 0);
             for (term, value) in extract_facet_values(key, field_type, rules, &payload.to_object())
             {
-                *counts.entry(value).or_default() += sample.map_or(1, |terms| {
+                let count = counts.entry(value).or_insert_with_key(|value| {
+                    added_bytes += estimate_facet_bytes(value);
+                    0
+                });
+                *count += sample.map_or(1, |terms| {
                     let position = terms.binary_search_by_key(&term, |(term, _)| *term);
                     position.map_or(0, |position| terms[position].1)
                 });
             }
+            reserve_memory(added_bytes).await?;
         }
     }
     Ok(counts)
+}
+
+/// The memory of one counted value, with its merged and its encoded form.
+pub fn estimate_facet_bytes(value: &MatchValue) -> usize {
+    let text_bytes = match value {
+        MatchValue::Keyword(text) => text.len(),
+        _ => 0,
+    };
+    4 * size_of::<FacetHit>() + 2 * text_bytes
 }
 
 /// Leaves in `rows` those that no index could count. The terms of each sample are sorted.

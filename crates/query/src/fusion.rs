@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use liveshard_model::{
     Distance, Formula, Fusion, FusionMethod, PointId, Record, Result, ScoredRecord,
 };
+use liveshard_runtime::request_scope::check_cancellation;
 
 use crate::compare_scored_records;
 
@@ -67,6 +68,7 @@ fn rank_union(
     let ranking_count = rankings.len();
     let mut points = BTreeMap::<PointId, (Record, Vec<Option<f32>>)>::new();
     for (index, hits) in rankings.into_iter().enumerate() {
+        check_cancellation()?;
         for ScoredRecord { score, record } in hits {
             // The prefetches are separate reads, so a concurrent write can give them other versions.
             let (record, mut scores) = match points.remove(&record.id) {
@@ -82,6 +84,7 @@ fn rank_union(
     }
     let mut hits = Vec::with_capacity(points.len());
     for (record, scores) in points.into_values() {
+        check_cancellation()?;
         let score = compute_score(&record, &scores)?;
         hits.push(ScoredRecord { score, record });
     }

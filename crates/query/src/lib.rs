@@ -31,8 +31,9 @@ pub use liveshard_payload_index::ValueRules;
 use liveshard_runtime::Runtime;
 use liveshard_storage::View;
 
+pub use batch_reader::reserve_parsing_memory;
 pub use examples::{ExampleRequest, search_by_examples, sum_weighted_vectors};
-pub use facets::{FacetCounts, count_facet_values, merge_facet_counts};
+pub use facets::{FacetCounts, count_facet_values, estimate_facet_bytes, merge_facet_counts};
 pub use field_order::{OrderRequest, compare_ordered_records, merge_ordered_records, order_points};
 pub use fusion::{fuse_rankings, rank_by_formula};
 pub use merge::{merge_retrieved_records, merge_scroll_pages, merge_search_results};

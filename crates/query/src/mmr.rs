@@ -1,7 +1,8 @@
 //! Maximal marginal relevance (Carbonell and Goldstein, 1998).
 
 use liveshard_index::compute_score;
-use liveshard_model::{Distance, ScoredRecord};
+use liveshard_model::{Distance, Result, ScoredRecord};
+use liveshard_runtime::request_scope::check_cancellation;
 
 /// Repeatedly selects the candidate with the best balance between its similarity to the query and
 /// its highest similarity to a selected one. The hits keep their scores.
@@ -13,7 +14,7 @@ pub fn select_diverse_hits(
     distance: Distance,
     diversity: f32,
     limit: usize,
-) -> Vec<ScoredRecord> {
+) -> Result<Vec<ScoredRecord>> {
     let get_vector = |hit: &ScoredRecord| {
         hit.record
             .find_vector(vector_name)
@@ -23,6 +24,7 @@ pub fn select_diverse_hits(
     let mut remaining: Vec<_> = candidates.into_iter().map(|hit| (hit, f32::MIN)).collect();
     let (mut selected, mut best_index) = (Vec::new(), 0);
     while selected.len() < limit && !remaining.is_empty() {
+        check_cancellation()?;
         let (best_hit, _) = remaining.remove(best_index);
         let selected_vector = get_vector(&best_hit);
         selected.push(best_hit);
@@ -37,7 +39,7 @@ pub fn select_diverse_hits(
             }
         }
     }
-    selected
+    Ok(selected)
 }
 
 /// Qdrant weighs squared Euclidean distances, and the same parameters must give the same result.

@@ -6,17 +6,21 @@ use itertools::Itertools;
 use liveshard_index::Candidate;
 use liveshard_model::{
     NamedVectors, PayloadSelector, PointId, Projection, Record, Result, VectorSelector,
-    limits::ResultSize,
+    limits::{RESULT_BYTE_COUNT, ResultSize, estimate_record_overhead},
 };
 use liveshard_payload_index::RowSource;
+use liveshard_runtime::request_scope::{announce_cost, reserve_memory};
 
 use crate::{
     Views,
-    batch_reader::{Batches, get_payload_len, read_payloads, read_vectors},
+    batch_reader::{Batches, get_payload_len, read_payloads, read_vectors, reserve_parsing_memory},
 };
 
 /// Bounds the id lookups between two yields.
 const MAX_LOOKUP_COUNT: usize = 4_096;
+
+/// The approximate cost of comparing one path of a payload selector with one byte of a payload.
+const PATH_COST_NS: f64 = 0.3;
 
 /// Returns the records of the distinct `ids` that exist in `views`, in the order of `ids`.
 pub async fn retrieve_points(
@@ -85,6 +89,20 @@ pub(crate) async fn read_records(
             }
     };
 
+    let path_count = match &projection.payload {
+        PayloadSelector::Include(paths) | PayloadSelector::Exclude(paths) => Some(paths.len()),
+        PayloadSelector::None | PayloadSelector::All => None,
+    };
+
+    // The size of a partial payload is known only after its projection.
+    let content_bytes = match path_count {
+        Some(_) => vector_byte_count * candidates.len(),
+        None => candidates.iter().copied().map(get_byte_count).sum(),
+    };
+    let mut reserved_bytes = content_bytes.min(RESULT_BYTE_COUNT.max)
+        + candidates.len() * estimate_record_overhead(vector_names.len());
+    reserve_memory(reserved_bytes).await?;
+
     let result_size = ResultSize::default();
     let mut records = Vec::with_capacity(candidates.len());
     let mut batches = Batches::new(candidates.iter().copied());
@@ -100,6 +118,15 @@ pub(crate) async fn read_records(
         let records = &mut records[batch_offset..];
         if has_payload {
             let payloads = read_payloads(views, &batch).await?;
+            let mut _parsing_memory = None;
+            if let Some(path_count) = path_count {
+                let byte_count: usize = payloads
+                    .iter()
+                    .map(|payload| payload.as_bytes().len())
+                    .sum();
+                announce_cost((path_count * byte_count) as f64 * PATH_COST_NS).await;
+                _parsing_memory = Some(reserve_parsing_memory(&payloads).await?);
+            }
             for (record, payload) in records.iter_mut().zip_eq(payloads) {
                 record.payload = projection.payload.project_payload(&payload);
             }
@@ -108,6 +135,10 @@ pub(crate) async fn read_records(
             attach_vectors(views, name, &batch, records).await?;
         }
         result_size.add_records(&*records)?;
+        if result_size.get_memory_bytes() > reserved_bytes {
+            reserve_memory(result_size.get_memory_bytes() - reserved_bytes).await?;
+            reserved_bytes = result_size.get_memory_bytes();
+        }
     }
     Ok(records)
 }

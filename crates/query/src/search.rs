@@ -7,7 +7,7 @@ use liveshard_model::{
     ContentHash, Distance, Filter, Projection, Result, ScoredRecord, SearchEffort, Vector,
     VectorName,
 };
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Runtime, request_scope::reserve_temporary_memory};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -20,6 +20,9 @@ use crate::{
 
 /// The approximate cost of reading, parsing and testing one payload.
 const VERIFICATION_COST_NS: f64 = 2_000.0;
+
+/// The approximate memory of the candidates for one position of a ranking.
+const RANK_BYTES: usize = 256;
 
 /// What a coordinator sends to each node of a search.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +66,8 @@ pub(crate) async fn rank_points(
     mut request: SearchRequest,
 ) -> Result<Vec<ScoredCandidate>> {
     let selection = Selection::new(runtime, views, std::mem::take(&mut request.filter)).await;
+    let _ranking =
+        reserve_temporary_memory(request.limit.min(selection.row_count) * RANK_BYTES).await?;
     let request = Arc::new(request);
     match rank_then_verify(&selection, &request).await? {
         Some(best) => Ok(best),

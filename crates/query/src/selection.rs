@@ -8,7 +8,7 @@ use liveshard_payload_index::{
     BoundFilter, CompiledFilter, Estimate, FieldIndex, Matches, RowSource,
 };
 use liveshard_rows::{Bitset, RowSet};
-use liveshard_runtime::{Pool, Runtime};
+use liveshard_runtime::{Pool, Runtime, request_scope::announce_cost};
 
 use crate::{
     Views,
@@ -50,6 +50,7 @@ impl Selection {
         if binding_cost_ns <= MAX_INLINE_COST_NS {
             return Self::compile_filter(runtime.clone(), views.clone(), filter, binding_cost_ns);
         }
+        announce_cost(binding_cost_ns).await;
         let (job_runtime, views) = (runtime.clone(), views.clone());
         let job = move || Self::compile_filter(job_runtime, views, filter, binding_cost_ns);
         runtime.run_blocking(Pool::Query, job).await
@@ -89,7 +90,8 @@ impl Selection {
         self.estimate.possible_count / self.row_count.max(1) as f64
     }
 
-    /// Runs `job` inline or on `Pool::Query`, depending on its estimated `cost_ns`.
+    /// Runs `job` inline or on `Pool::Query`, depending on its estimated `cost_ns`, which is infinite
+    /// if unknown.
     pub async fn run_job<T: Send + 'static>(
         self: &Arc<Self>,
         cost_ns: f64,
@@ -97,6 +99,9 @@ impl Selection {
     ) -> T {
         if cost_ns <= MAX_INLINE_COST_NS {
             return job(self);
+        }
+        if cost_ns.is_finite() {
+            announce_cost(cost_ns).await;
         }
         let selection = self.clone();
         self.runtime
@@ -214,6 +219,7 @@ impl Selection {
         let Some(batch) = batches.read_next_payloads(&self.views).await? else {
             return Ok(None);
         };
+        announce_cost(self.binding_cost_ns / self.views.len() as f64 * batch.len() as f64).await;
         let mismatches = batch.into_iter().filter_map(|(candidate, payload)| {
             let view = &self.views[candidate.shard_index];
             let has_vector = |name: &str| {

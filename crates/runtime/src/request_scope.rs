@@ -26,6 +26,8 @@ use crate::{Executor, Pool, Runtime, memory_budget::Reservation};
 const MAX_ORDINARY_RUN_TIME_NS: u64 = 20_000_000;
 /// A request is expensive once it holds this much memory.
 const MAX_ORDINARY_BYTES: usize = 4 << 20;
+/// Less temporary memory is not worth its accounting.
+const MIN_TEMPORARY_BYTES: usize = 64 << 10;
 
 tokio::task_local!(static CURRENT_SCOPE: Arc<RequestScope>);
 
@@ -41,7 +43,7 @@ pub struct RequestScope {
     run_time_ns: AtomicU64,
     /// The running steps, unfinished jobs and waits for memory.
     activity_count: AtomicUsize,
-    has_progress: AtomicBool,
+    finished_activity_count: AtomicUsize,
     is_expensive: AtomicBool,
     is_cancelled: AtomicBool,
 }
@@ -72,7 +74,7 @@ impl RequestScope {
             reservation: Mutex::default(),
             run_time_ns: AtomicU64::default(),
             activity_count: AtomicUsize::default(),
-            has_progress: AtomicBool::default(),
+            finished_activity_count: AtomicUsize::default(),
             is_expensive: AtomicBool::default(),
             is_cancelled: AtomicBool::default(),
         })
@@ -167,14 +169,18 @@ impl RequestScope {
     fn track_activity(&self) -> impl Sized {
         self.activity_count.fetch_add(1, Relaxed);
         scopeguard::guard((), |()| {
-            self.has_progress.store(true, Relaxed);
+            self.finished_activity_count.fetch_add(1, Relaxed);
             self.activity_count.fetch_sub(1, Relaxed);
         })
     }
 
     /// Returns false if the request has waited only for disks or peers since the previous call.
-    pub fn take_progress(&self) -> bool {
-        (self.activity_count.load(Relaxed) > 0) | self.has_progress.swap(false, Relaxed)
+    /// The steps that make these calls do not count.
+    pub fn take_progress(self: &Arc<Self>) -> bool {
+        let own_count =
+            usize::from(CURRENT_SCOPE.try_with(|scope| Arc::ptr_eq(scope, self)) == Ok(true));
+        let activity_count = self.activity_count.load(Relaxed);
+        activity_count.max(self.finished_activity_count.swap(0, Relaxed)) > own_count
     }
 
     pub fn is_expensive(&self) -> bool {
@@ -232,6 +238,12 @@ impl RequestScope {
         (budget.wait_for_bytes(&self.reservation, byte_count, self.admit_memory.is_some())).await
     }
 
+    fn release_memory(&self, byte_count: usize) {
+        let (budget, mut reservation) = (self.runtime.get_memory_budget(), self.reservation.lock());
+        let retained_bytes = reservation.get_byte_count().saturating_sub(byte_count);
+        budget.truncate_reservation(&mut reservation, retained_bytes, false);
+    }
+
     /// States that the request holds at most `byte_count` bytes, and reserves no more.
     pub fn finish_reservation(&self, byte_count: usize) {
         let budget = self.runtime.get_memory_budget();
@@ -257,10 +269,27 @@ pub async fn reserve_memory(byte_count: usize) -> Result<()> {
     }
 }
 
+/// Releases its bytes when dropped.
+#[derive(Default)]
+pub struct TemporaryMemory(Option<(Arc<RequestScope>, usize)>);
+
+impl Drop for TemporaryMemory {
+    fn drop(&mut self) {
+        if let Some((scope, byte_count)) = &self.0 {
+            scope.release_memory(*byte_count);
+        }
+    }
+}
+
 /// Like [`reserve_memory`], until the result is dropped.
-pub async fn reserve_temporary_memory(byte_count: usize) -> Result<impl Send + use<>> {
+pub async fn reserve_temporary_memory(byte_count: usize) -> Result<TemporaryMemory> {
+    if byte_count < MIN_TEMPORARY_BYTES {
+        return Ok(TemporaryMemory(None));
+    }
     reserve_memory(byte_count).await?;
-    Ok(scopeguard::guard(byte_count, release_memory))
+    Ok(TemporaryMemory(
+        RequestScope::find_current().zip(Some(byte_count)),
+    ))
 }
 
 /// Like [`reserve_memory`], for memory that is already allocated and must count during the wait.
@@ -280,12 +309,7 @@ pub async fn charge_memory(byte_count: usize) -> Result<()> {
 /// Returns `byte_count` bytes to the budget before the request ends.
 pub fn release_memory(byte_count: usize) {
     if byte_count > 0 {
-        let _ = CURRENT_SCOPE.try_with(|scope| {
-            let budget = scope.runtime.get_memory_budget();
-            let mut reservation = scope.reservation.lock();
-            let retained_bytes = reservation.get_byte_count().saturating_sub(byte_count);
-            budget.truncate_reservation(&mut reservation, retained_bytes, false);
-        });
+        let _ = CURRENT_SCOPE.try_with(|scope| scope.release_memory(byte_count));
     }
 }
 

@@ -77,7 +77,11 @@ impl MemoryCgroup {
             .find_map(|line| line.strip_prefix(self.interface.anonymous_statistic))
             .context("memory.stat does not list the anonymous memory")?
             .parse()?;
-        self.write_limit(&(anonymous_bytes + cache_bytes).to_string())
+        self.limit_memory(anonymous_bytes + cache_bytes)
+    }
+
+    pub fn limit_memory(&self, byte_count: u64) -> Result<()> {
+        self.write_limit(&byte_count.to_string())
     }
 
     pub fn remove_limit(&self) -> Result<()> {

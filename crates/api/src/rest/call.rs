@@ -9,9 +9,11 @@ use axum::{
 };
 use futures::TryStreamExt;
 use liveshard_model::{Error, Result, Service};
+use liveshard_runtime::request_scope::reserve_memory;
 use serde::de::DeserializeOwned;
 use serde_path_to_error::Segment;
 
+use super::parsed_size::estimate_parsed_bytes;
 use crate::{
     BYTE_ORDER_MARK, admin::json_form::JsonForm, errors::build_parse_error,
     requests::run_conversion,
@@ -86,6 +88,7 @@ impl Call {
 
     pub async fn parse_body<T: DeserializeOwned + Send + 'static>(&mut self) -> Result<T> {
         let body = std::mem::take(&mut self.body);
+        reserve_memory(estimate_parsed_bytes(&body)).await?;
         run_conversion(body.len() > MAX_INLINE_BODY_BYTES, move || {
             parse_json(&body)
         })

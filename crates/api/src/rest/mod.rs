@@ -13,6 +13,7 @@ mod monitoring;
 #[cfg(test)]
 mod openapi_tests;
 mod operator;
+mod parsed_size;
 mod points;
 mod predicates;
 mod queries;
@@ -60,8 +61,7 @@ pub async fn serve_rest(
         ));
     let router = routes::build_router(server.clone()).with_state(service);
     let router = Protocol::Rest
-        .guard_routes(router, server.clone())
-        .layer(compression)
+        .guard_routes(router.layer(compression), server.clone())
         // The guard refuses the other encodings, with a message.
         .layer(RequestDecompressionLayer::new().pass_through_unaccepted(true));
     serve_connections(listener, Protocol::Rest, router, server, shutdown).await;

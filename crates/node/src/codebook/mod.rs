@@ -13,10 +13,10 @@ use std::{collections::BTreeMap, sync::Arc};
 pub(crate) use encoding::encode_points;
 pub(crate) use training::is_codebook_outgrown;
 
-use crate::{context::Context, read::serve_read};
+use crate::{context::Context, read::register_operation};
 
 pub(crate) fn start_tasks(context: &Arc<Context>) {
-    context.register_handler(serve_read::<sampling::SampleVectors>);
+    register_operation::<sampling::SampleVectors>(context);
     context
         .runtime
         .spawn_task(distribution::fetch_missing_codebooks(context.clone()))

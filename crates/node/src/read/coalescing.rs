@@ -16,6 +16,7 @@ use liveshard_model::{
     SearchEffort,
 };
 use liveshard_query::SearchRequest;
+use liveshard_runtime::{RequestScope, request_scope::is_request_expensive};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, mpsc, oneshot},
@@ -153,8 +154,15 @@ async fn run_in_batch(
         let _used_permits = permits.split(count_parts(members.len()));
         drop(permits);
         let (requests, senders): (Vec<_>, Vec<_>) = members.into_iter().unzip();
-        let outcomes: Vec<_> = match search_all_shards(context, target, requests.into(), true).await
-        {
+        // A batch must not wait for memory, so its searches then run alone.
+        let refuse_memory = |byte_count| {
+            let message = format!("a batch of searches needs {byte_count} bytes of memory");
+            Box::pin(std::future::ready(Err(Error::OutOfRange(message)))) as _
+        };
+        let scope =
+            RequestScope::with_admission(&context.runtime, senders.len(), Box::new(refuse_memory));
+        let search = search_all_shards(context, target, requests.into(), true);
+        let outcomes: Vec<_> = match scope.run_inline(Box::pin(search)).await {
             Ok(results) => results.into_iter().map(Ok).collect(),
             Err(error) => vec![Err(error); senders.len()],
         };
@@ -168,6 +176,7 @@ async fn run_in_batch(
 fn is_coalescible(context: &Context, target: &Target, request: &SearchRequest) -> bool {
     let config = &target.collection.config;
     context.read_router.estimate_node_count(config) >= WIDE_READ_NODE_COUNT
+        && !is_request_expensive()
         && request.limit <= MAX_LIMIT
         && matches!(
             request.effort,

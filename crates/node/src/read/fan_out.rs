@@ -3,18 +3,26 @@
 //! Every step returns outputs that together cover its shards exactly once, or fails. A retry or a
 //! hedge replaces a whole step, so no combination of them can omit or repeat a shard (G9).
 
-use std::{pin::pin, sync::Arc};
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use futures::{
     FutureExt,
     future::{BoxFuture, Either, select, try_join_all},
 };
 use liveshard_model::{Error, NodeId, ShardId, limits::ResultSize};
+use liveshard_runtime::{RequestScope, request_scope::is_request_expensive};
 use liveshard_transport::RpcError;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     ReadOperation,
+    remote_part::{PROGRESS_INTERVAL, RemotePart},
     router::Assignment,
     serving::{ReadRefusal, ReadShards, ReplicaFailure, read_local_shards},
 };
@@ -23,6 +31,9 @@ use crate::{
     retry::Backoff,
     target::{Target, TargetError, TargetResult},
 };
+
+/// Multiplies the stall delay of an expensive read, whose low-priority threads may wait for a CPU.
+const EXPENSIVE_STALL_FACTOR: u32 = 3;
 
 pub(crate) async fn read_all_shards<O: ReadOperation>(
     context: &Context,
@@ -63,6 +74,7 @@ pub(crate) async fn read_shards<O: ReadOperation>(
             {
                 continue;
             }
+            ReplicaFailure::Read(Error::Unavailable(_)) => Error::Unavailable,
             ReplicaFailure::Read(_) | ReplicaFailure::Rpc(RpcError::Protocol(_)) => Error::Internal,
             ReplicaFailure::Rpc(RpcError::Overloaded) => Error::Overloaded,
             _ if backoff.wait_for_retry(&context.transport, &shard).await => continue,
@@ -101,6 +113,26 @@ impl Exclusion {
     fn covers_shard(&self, shard_id: ShardId) -> bool {
         self.shard_id
             .is_none_or(|excluded_id| excluded_id == shard_id)
+    }
+}
+
+/// One node's attempt at its assignment.
+struct Attempt {
+    /// `None` on the coordinator's own node.
+    remote_part: Option<Arc<RemotePart>>,
+    has_failed: AtomicBool,
+}
+
+impl Attempt {
+    /// Returns whether the read is slow by nature, and has advanced since the previous call. The
+    /// successors of a failed attempt detect their own stalls.
+    fn take_progress(&self) -> bool {
+        let scope = RequestScope::find_current().filter(|scope| scope.is_expensive());
+        match &self.remote_part {
+            _ if self.has_failed.load(Relaxed) => scope.is_some(),
+            Some(part) => part.take_progress(),
+            None => scope.is_some_and(|scope| scope.take_progress()),
+        }
     }
 }
 
@@ -171,22 +203,60 @@ impl<O: ReadOperation> FanOut<'_, O> {
         exclusions: &[Exclusion],
     ) -> StepResult<O::Output> {
         let router = &self.context.read_router;
-        let mut primary = pin!(self.read_with_failover(assignment, exclusions));
-        let mut is_hedge_allowed = false;
-        if self.operation.is_hedged() {
+        let is_remote = assignment.node_id != self.context.transport.get_node_id();
+        let attempt = Attempt {
+            remote_part: is_remote.then(RemotePart::new),
+            has_failed: AtomicBool::new(false),
+        };
+        let mut primary = pin!(self.read_with_failover(assignment, exclusions, &attempt));
+        if self.is_hedged() {
             if let Ok(result) = timeout(router.get_hedge_delay(), &mut primary).await {
                 return result;
             }
-            is_hedge_allowed = router.try_spend_hedge_tokens();
-        }
-        // A node with a stalled disk still sends heartbeats, so nothing else ends the attempt.
-        if !is_hedge_allowed {
-            let slow_nodes = exclusions.iter().filter(|node| node.cause.is_none());
-            let stall_delay = router.get_stall_delay(slow_nodes.count());
-            if let Ok(result) = timeout(stall_delay, &mut primary).await {
-                return result;
+            if self.is_hedged() && router.try_spend_hedge_tokens() {
+                let wait_for_progress = async {
+                    while !attempt.take_progress() {
+                        sleep(PROGRESS_INTERVAL).await;
+                    }
+                };
+                tokio::select! {
+                    biased;
+                    result = self.race_hedge(&mut primary, assignment, exclusions) => return result,
+                    () = wait_for_progress => {}
+                }
             }
         }
+        // A node with a stalled disk still sends heartbeats, so nothing else ends the attempt.
+        loop {
+            let slow_nodes = exclusions.iter().filter(|node| node.cause.is_none());
+            let factor = if is_request_expensive() {
+                EXPENSIVE_STALL_FACTOR
+            } else {
+                1
+            };
+            match timeout(
+                factor * router.get_stall_delay(slow_nodes.count()),
+                &mut primary,
+            )
+            .await
+            {
+                Ok(result) => return result,
+                Err(_) if attempt.take_progress() => {}
+                Err(_) => return self.race_hedge(primary, assignment, exclusions).await,
+            }
+        }
+    }
+
+    fn is_hedged(&self) -> bool {
+        self.operation.is_hedged() && !is_request_expensive()
+    }
+
+    async fn race_hedge(
+        &self,
+        primary: impl Future<Output = StepResult<O::Output>> + Unpin,
+        assignment: &Assignment,
+        exclusions: &[Exclusion],
+    ) -> StepResult<O::Output> {
         let exclusions = [
             exclusions,
             &[Exclusion {
@@ -205,7 +275,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
             Either::Left((result, _)) => result,
             Either::Right((Err(_), primary)) => primary.await,
             Either::Right((Ok(outputs), _)) => {
-                router.penalize_node(assignment.node_id);
+                self.context.read_router.penalize_node(assignment.node_id);
                 Ok(outputs)
             }
         }
@@ -215,6 +285,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
         &self,
         assignment: &Assignment,
         exclusions: &[Exclusion],
+        attempt: &Attempt,
     ) -> StepResult<O::Output> {
         let node_id = assignment.node_id;
         let exclude = |shard_id, cause| Exclusion {
@@ -222,7 +293,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
             shard_id,
             cause: Some(cause),
         };
-        let new_exclusions = match self.call_node(assignment).await {
+        let new_exclusions = match self.call_node(assignment, attempt).await {
             Ok(output) => return Ok(vec![output]),
             Err(ReadRefusal::StaleMap { minimum_version }) => {
                 return Err(StepError::Target(TargetError::StaleMap { minimum_version }));
@@ -231,8 +302,10 @@ impl<O: ReadOperation> FanOut<'_, O> {
                 let message = format!("The result is too large, so request fewer points: {error}");
                 return Err(StepError::Target(Error::OutOfRange(message).into()));
             }
-            // Every replica would exceed the limit.
-            Err(ReadRefusal::Node(ReplicaFailure::Read(error @ Error::OutOfRange(_)))) => {
+            // Every replica would exceed the limit, or the read has already waited for memory.
+            Err(ReadRefusal::Node(ReplicaFailure::Read(
+                error @ (Error::OutOfRange(_) | Error::Overloaded(_)),
+            ))) => {
                 return Err(StepError::Target(error.into()));
             }
             Err(ReadRefusal::Node(cause)) => vec![exclude(None, cause)],
@@ -241,6 +314,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
                 .map(|(shard_id, cause)| exclude(Some(shard_id), cause))
                 .collect(),
         };
+        attempt.has_failed.store(true, Relaxed);
         self.context.read_router.penalize_node(node_id);
         self.cover_shards(
             &assignment.shard_ids,
@@ -249,12 +323,12 @@ impl<O: ReadOperation> FanOut<'_, O> {
         .await
     }
 
-    async fn call_node(&self, assignment: &Assignment) -> Result<O::Output, ReadRefusal> {
-        let Context {
-            read_router,
-            transport,
-            ..
-        } = self.context;
+    async fn call_node(
+        &self,
+        assignment: &Assignment,
+        attempt: &Attempt,
+    ) -> Result<O::Output, ReadRefusal> {
+        let read_router = &self.context.read_router;
         let request = ReadShards {
             collection_id: self.target.collection.id,
             map_version: self.target.map_version,
@@ -263,13 +337,14 @@ impl<O: ReadOperation> FanOut<'_, O> {
         };
         let (start_time, _pending_read) =
             (Instant::now(), read_router.track_read(assignment.node_id));
-        let output = if assignment.node_id == transport.get_node_id() {
-            read_local_shards(self.context, &request).await?
-        } else {
-            let response = transport.call(assignment.node_id, &request).await;
-            response.map_err(|error| ReadRefusal::Node(ReplicaFailure::Rpc(error)))??
+        let output = match &attempt.remote_part {
+            Some(part) => {
+                part.read_shards(self.context, assignment.node_id, request)
+                    .await?
+            }
+            None => read_local_shards(self.context, &request).await?,
         };
-        if self.operation.is_hedged() {
+        if self.is_hedged() {
             read_router.record_latency(assignment.node_id, start_time.elapsed());
         }
         Ok(output)

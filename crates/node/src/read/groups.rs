@@ -8,13 +8,15 @@ use std::{
 
 use liveshard_model::{
     Condition, Distance, GroupRequest, JsonPath, MatchValue, PayloadSelector, PointGroup, PointId,
-    Predicate, QueryRequest, QueryTarget, Result, ScoredRecord, flatten_values, limits,
+    Predicate, QueryRequest, QueryTarget, Result, ScoredRecord, flatten_values,
+    limits::{self, ResultSize},
 };
-use liveshard_query::{compare_ordered_records, compare_scored_records};
+use liveshard_query::{compare_ordered_records, compare_scored_records, reserve_parsing_memory};
+use liveshard_runtime::request_scope::{get_reserved_bytes, reserve_memory};
 
 use super::{
     prefetch::execute_prefetches,
-    queries::{execute_queries, resolve_inputs},
+    queries::{execute_queries, release_memory_above, resolve_inputs},
 };
 use crate::{
     context::Context,
@@ -34,7 +36,7 @@ pub(crate) async fn query_groups(
         context.runtime.get_cluster_version(),
     );
     config.prepare_groups(&mut request, cluster_version)?;
-    resolve_inputs(context, &target, &mut request.query).await?;
+    resolve_inputs(context, &target, &mut request.query, &ResultSize::default()).await?;
     let mut ranking = None;
     if !request.query.prefetches.is_empty() {
         let selector =
@@ -84,6 +86,8 @@ struct Grouping {
     /// The hits that a later round's condition on the group key might admit again.
     excluded_ids: BTreeSet<PointId>,
     ungroupable_hit_count: usize,
+    /// Counts a hit once for each of its groups.
+    result_size: ResultSize,
 }
 
 impl Grouping {
@@ -94,6 +98,7 @@ impl Grouping {
         request: &GroupRequest,
     ) -> TargetResult<()> {
         let mut hit_count = request.query.limit * request.group_size;
+        let initial_bytes = get_reserved_bytes();
         // The first hit of a round joins a group or is counted as ungroupable, and both are bounded.
         while let Some(query) = self.plan_round(request, hit_count) {
             let hits = execute_queries(context, target, vec![query])
@@ -101,6 +106,7 @@ impl Grouping {
                 .remove(0);
             let is_exhausted = hits.len() < hit_count;
             self.add_hits(request, hits).await?;
+            release_memory_above(initial_bytes + self.result_size.get_memory_bytes());
             if is_exhausted {
                 break;
             }
@@ -113,7 +119,10 @@ impl Grouping {
 
     async fn add_hits(&mut self, request: &GroupRequest, hits: Vec<ScoredRecord>) -> Result<()> {
         for hit in hits {
+            let _parsing_memory = reserve_parsing_memory(&hit.record.payload).await?;
+            let initial_bytes = self.result_size.get_memory_bytes();
             self.add_hit(request, hit)?;
+            reserve_memory(self.result_size.get_memory_bytes() - initial_bytes).await?;
             tokio::task::coop::consume_budget().await;
         }
         Ok(())
@@ -182,6 +191,7 @@ impl Grouping {
                 // A point can have several spellings of one UUID.
                 let is_member = hits.last().is_some_and(|hit| hit.record.id == id);
                 if hits.len() < request.group_size && !is_member {
+                    self.result_size.add_records([&hit.record])?;
                     hits.push(hit.clone());
                     self.excluded_ids.insert(id);
                 }

@@ -2,9 +2,13 @@
 //! does not depend on the sharding.
 
 use liveshard_model::{
-    Distance, QueryRequest, QueryTarget, ScoredRecord, VectorName, VectorSelector,
+    Distance, QueryRequest, QueryTarget, Result, ScoredRecord, VectorName, VectorSelector,
 };
 use liveshard_query::select_diverse_hits;
+use liveshard_runtime::{Pool, Runtime, request_scope::announce_cost};
+
+/// The approximate cost of comparing two candidates.
+const COMPARISON_COST_NS: f64 = 200.0;
 
 pub(super) struct MmrReranking {
     diversity: f32,
@@ -42,24 +46,29 @@ impl MmrReranking {
         Some(reranking)
     }
 
-    pub(super) fn select_hits(
+    pub(super) async fn select_hits(
         self,
+        runtime: &Runtime,
         candidates: Vec<ScoredRecord>,
         distance: Distance,
-    ) -> Vec<ScoredRecord> {
-        let hit_count = self.offset + self.limit;
-        let mut hits = select_diverse_hits(
-            candidates,
-            &self.vector_name,
-            distance,
-            self.diversity,
-            hit_count,
-        );
+    ) -> Result<Vec<ScoredRecord>> {
+        let hit_count = candidates.len().min(self.offset + self.limit);
+        announce_cost((hit_count * candidates.len()) as f64 * COMPARISON_COST_NS).await;
+        let job = move || {
+            select_diverse_hits(
+                candidates,
+                &self.vector_name,
+                distance,
+                self.diversity,
+                hit_count,
+            )
+        };
+        let mut hits = runtime.run_blocking(Pool::Query, job).await?;
         hits.drain(..self.offset.min(hits.len()));
         for hit in &mut hits {
             self.selected_vectors
                 .remove_unselected_vectors(&mut hit.record);
         }
-        hits
+        Ok(hits)
     }
 }

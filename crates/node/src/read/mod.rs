@@ -8,6 +8,7 @@ mod mmr;
 mod operations;
 mod prefetch;
 mod queries;
+mod remote_part;
 mod replica_weights;
 mod requests;
 mod router;
@@ -23,23 +24,25 @@ pub(crate) use fan_out::{read_all_shards, read_shards};
 pub(crate) use groups::query_groups;
 pub(crate) use operations::{CollectStatistics, FindIds, ReadOperation};
 pub(crate) use queries::query_points;
+pub(crate) use remote_part::{RemoteParts, register_operation};
 pub(crate) use requests::{count_facets, count_points, retrieve_points, scroll_points};
 pub(crate) use router::ReadRouter;
-pub(crate) use serving::{ReadQueue, serve_read};
+pub(crate) use serving::ReadQueue;
 
 use crate::context::Context;
 
 pub(crate) fn register_handlers(context: &Arc<Context>) {
+    remote_part::register_update_handler(context);
     context.register_handler(delegation::serve_delegated_search);
-    context.register_handler(serve_read::<search::Search>);
-    context.register_handler(serve_read::<operations::Retrieve>);
-    context.register_handler(serve_read::<operations::Scroll>);
-    context.register_handler(serve_read::<operations::Count>);
-    context.register_handler(serve_read::<operations::OrderPoints>);
-    context.register_handler(serve_read::<operations::CountFacets>);
-    context.register_handler(serve_read::<operations::CountUuidFacets>);
-    context.register_handler(serve_read::<operations::Sample>);
-    context.register_handler(serve_read::<operations::SearchByExamples>);
-    context.register_handler(serve_read::<FindIds>);
-    context.register_handler(serve_read::<CollectStatistics>);
+    register_operation::<search::Search>(context);
+    register_operation::<operations::Retrieve>(context);
+    register_operation::<operations::Scroll>(context);
+    register_operation::<operations::Count>(context);
+    register_operation::<operations::OrderPoints>(context);
+    register_operation::<operations::CountFacets>(context);
+    register_operation::<operations::CountUuidFacets>(context);
+    register_operation::<operations::Sample>(context);
+    register_operation::<operations::SearchByExamples>(context);
+    register_operation::<FindIds>(context);
+    register_operation::<CollectStatistics>(context);
 }

@@ -30,6 +30,11 @@ pub(crate) trait ReadOperation:
         false
     }
 
+    /// The number of client requests that share the operation.
+    fn count_clients(&self) -> usize {
+        1
+    }
+
     /// Adds the records of `output`, if it has any, to `size`.
     fn measure_output(_output: &Self::Output, _size: &ResultSize) -> Result<()> {
         Ok(())
@@ -116,6 +121,11 @@ impl ReadOperation for CountFacets {
     const NAME: &'static str = "node.count_facets";
     type Output = FacetCounts;
 
+    fn measure_output(output: &Self::Output, size: &ResultSize) -> Result<()> {
+        size.add_memory_bytes(output.keys().map(query::estimate_facet_bytes).sum());
+        Ok(())
+    }
+
     async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
         query::count_facet_values(
             runtime,
@@ -137,6 +147,10 @@ pub(crate) struct CountUuidFacets(pub CountFacets);
 impl ReadOperation for CountUuidFacets {
     const NAME: &'static str = "node.count_uuid_facets";
     type Output = FacetCounts;
+
+    fn measure_output(output: &Self::Output, size: &ResultSize) -> Result<()> {
+        CountFacets::measure_output(output, size)
+    }
 
     async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
         let CountFacets { filter, key, .. } = &self.0;

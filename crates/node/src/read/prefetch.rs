@@ -6,14 +6,20 @@ use liveshard_model::{
     Condition, PayloadSelector, Projection, QueryRequest, QueryTarget, ScoredRecord, SearchEffort,
     VectorSelector,
 };
-use liveshard_query::{fuse_rankings, rank_by_formula};
-use liveshard_runtime::Pool;
+use liveshard_query::{fuse_rankings, rank_by_formula, reserve_parsing_memory};
+use liveshard_runtime::{
+    Pool,
+    request_scope::{announce_cost, reserve_temporary_memory},
+};
 
 use super::queries::execute_queries;
 use crate::{
     context::Context,
     target::{Target, TargetResult},
 };
+
+/// The approximate cost of one term of a formula for one hit.
+const TERM_COST_NS: f64 = 50.0;
 
 /// Executes and removes the prefetches of `request`. For a fusion or a formula, returns all hits
 /// that meet the score threshold, best first. Otherwise restricts `request` to the prefetched points.
@@ -24,12 +30,24 @@ pub(super) fn execute_prefetches<'a>(
 ) -> BoxFuture<'a, TargetResult<Option<Vec<ScoredRecord>>>> {
     Box::pin(async move {
         let rankings = execute_queries(context, target, take_prefetches(request)).await?;
+        let hit_count: usize = rankings.iter().map(Vec::len).sum();
+        let score_bytes = hit_count * rankings.len() * size_of::<Option<f32>>();
+        let _scores = reserve_temporary_memory(score_bytes).await?;
         let mut hits = match request.target.clone() {
             QueryTarget::Fusion(fusion) => {
                 let job = move || fuse_rankings(rankings, &fusion);
                 context.runtime.run_blocking(Pool::Query, job).await?
             }
             QueryTarget::Formula(formula) => {
+                announce_cost((hit_count * formula.expression.count_terms()) as f64 * TERM_COST_NS)
+                    .await;
+                let payloads = Vec::from_iter(
+                    rankings
+                        .iter()
+                        .flatten()
+                        .flat_map(|hit| &hit.record.payload),
+                );
+                let _parsing_memory = reserve_parsing_memory(payloads).await?;
                 let projection = request.projection.clone();
                 let job = move || {
                     rank_by_formula(rankings, &formula).map(|mut hits| {

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use liveshard_index::SearchScope;
 use liveshard_model::{
-    Distance, Examples, Projection, QueryRequest, QueryTarget, ScoredRecord, ScrollRequest,
+    Distance, Examples, Projection, QueryRequest, QueryTarget, Result, ScoredRecord, ScrollRequest,
     SearchEffort, Vector, VectorInput, limits::ResultSize,
 };
 use liveshard_query::{
     ExampleRequest, OrderRequest, PagePlan, PageSearch, SampleRequest, SearchRequest,
     merge_ordered_records, merge_samples, merge_search_results, sum_weighted_vectors,
 };
-use liveshard_runtime::Pool;
+use liveshard_runtime::request_scope::{get_reserved_bytes, release_memory, reserve_memory};
 
 use super::{
     coalescing::run_searches,
@@ -31,6 +31,9 @@ use crate::{
 /// The score of each hit of a query without a vector.
 const CONSTANT_SCORE: f32 = 1.0;
 
+/// The approximate memory of one condition, id or match value of a filter.
+const TERM_BYTES: usize = 64;
+
 pub(crate) async fn query_points(
     context: &Context,
     target: Target,
@@ -40,31 +43,48 @@ pub(crate) async fn query_points(
         .collection
         .config
         .prepare_queries(&mut requests, context.runtime.get_cluster_version())?;
+    let input_size = ResultSize::default();
     for request in &mut requests {
-        resolve_inputs(context, &target, request).await?;
+        resolve_inputs(context, &target, request, &input_size).await?;
     }
     execute_queries(context, &target, requests).await
 }
 
 /// Replaces the stored points among the inputs of all stages with their vectors, and excludes those
-/// points from all stages.
+/// points from all stages. `input_size` counts the vectors that the request keeps.
 pub(super) async fn resolve_inputs(
     context: &Context,
     target: &Target,
     request: &mut QueryRequest,
+    input_size: &ResultSize,
 ) -> TargetResult<()> {
     let mut input_ids = BTreeSet::new();
     for (stage_target, vector_name) in request.iterate_targets_mut() {
         let ids = stage_target.list_input_ids();
         if !ids.is_empty() {
             let projection = Projection::from_vector_name(vector_name);
+            let initial_bytes = get_reserved_bytes();
             let records = retrieve_points(context, target.clone(), &ids, &projection).await?;
             stage_target.resolve_inputs(&records, vector_name)?;
+            if let QueryTarget::Recommend { positive, negative } = stage_target {
+                let vector = combine_examples(positive, &std::mem::take(negative));
+                release_memory_above(
+                    initial_bytes + size_of_val(&*vector) + ids.len() * TERM_BYTES,
+                );
+                *positive = vec![VectorInput::Vector(vector)];
+            } else {
+                input_size.add_records(&records)?;
+            }
             input_ids.extend(ids);
         }
     }
     request.filter.exclude_ids(input_ids);
     Ok(())
+}
+
+/// Ends a step whose intermediate results have been dropped.
+pub(super) fn release_memory_above(byte_count: usize) {
+    release_memory(get_reserved_bytes().saturating_sub(byte_count));
 }
 
 /// Executes prepared requests with resolved inputs. Their vector searches share one call per node.
@@ -77,11 +97,17 @@ pub(super) async fn execute_queries(
     let result_size = ResultSize::default();
     let (mut searches, mut merges) = (Vec::new(), Vec::new());
     for (index, mut request) in requests.into_iter().enumerate() {
+        let other_bytes = get_reserved_bytes().saturating_sub(result_size.get_memory_bytes());
+        let retain_hits = |hits: &[ScoredRecord]| -> Result<()> {
+            result_size.add_scored_records(hits)?;
+            release_memory_above(other_bytes + result_size.get_memory_bytes());
+            Ok(())
+        };
         if !request.prefetches.is_empty()
             && let Some(hits) = execute_prefetches(context, target, &mut request).await?
         {
             results[index].extend(hits.into_iter().skip(request.offset).take(request.limit));
-            result_size.add_scored_records(&results[index])?;
+            retain_hits(&results[index])?;
             continue;
         }
         let vector = match &request.target {
@@ -105,17 +131,20 @@ pub(super) async fn execute_queries(
             QueryTarget::Examples(examples) => {
                 results[index] =
                     Box::pin(query_by_examples(context, target, &request, examples)).await?;
-                result_size.add_scored_records(&results[index])?;
+                retain_hits(&results[index])?;
                 continue;
             }
             _ => {
                 results[index] = Box::pin(query_without_vector(context, target, request)).await?;
-                result_size.add_scored_records(&results[index])?;
+                retain_hits(&results[index])?;
                 continue;
             }
         };
         let reranking = MmrReranking::plan_candidates(&mut request);
         let page = PagePlan::new(request.offset, request.limit, request.effort);
+        release_memory_above(other_bytes + result_size.get_memory_bytes());
+        let search_count = page.earlier_searches.len() + 1;
+        reserve_memory(search_count * request.filter.count_terms() * TERM_BYTES).await?;
         let search = plan_search(context, target, vector, request)?;
         let shard_count = target.collection.shards.len();
         let set_depth = |search, PageSearch { depth, limit }| SearchRequest {
@@ -144,8 +173,9 @@ pub(super) async fn execute_queries(
         results[index] = match reranking {
             None => hits,
             Some(reranking) => {
-                let job = move || reranking.select_hits(hits, distance);
-                context.runtime.run_blocking(Pool::Query, job).await
+                reranking
+                    .select_hits(&context.runtime, hits, distance)
+                    .await?
             }
         };
     }

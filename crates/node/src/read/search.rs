@@ -78,6 +78,14 @@ impl ReadOperation for Search {
         (output.iter()).try_for_each(|part| size.add_scored_records(&part.hits))
     }
 
+    fn count_clients(&self) -> usize {
+        if self.is_coalesced {
+            self.requests.len()
+        } else {
+            1
+        }
+    }
+
     fn is_hedged(&self) -> bool {
         self.is_coalesced
             || (is_one_page(&self.requests) && self.requests[0].effort != SearchEffort::Exact)
@@ -100,7 +108,7 @@ impl ReadOperation for Search {
         let tasks = chunks.map(|requests| {
             let (task_runtime, views) = (runtime.clone(), views.clone());
             let (requests, result_size) = (requests.to_vec(), result_size.clone());
-            runtime.spawn_task(async move {
+            runtime.spawn_subtask(async move {
                 let mut parts = Vec::with_capacity(requests.len());
                 let mut slice_start_time = Instant::now();
                 for request in requests {

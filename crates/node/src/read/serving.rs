@@ -11,7 +11,7 @@ use std::{
 use liveshard_model::{CollectionId, Error, MapVersion, ShardId, ShardKey};
 use liveshard_replica::ShardReplica;
 use liveshard_replication::BarrierError;
-use liveshard_runtime::{Pool, Runtime};
+use liveshard_runtime::{Pool, RequestScope, Runtime, request_scope::is_request_expensive};
 use liveshard_transport::{Rpc, RpcError, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Semaphore, time::Instant};
@@ -49,6 +49,18 @@ pub(crate) enum ReadRefusal {
     /// The node could serve the shards that are not listed.
     Shards(Vec<(ShardId, ReplicaFailure)>),
     Node(ReplicaFailure),
+}
+
+impl From<Error> for ReadRefusal {
+    fn from(error: Error) -> Self {
+        Self::Node(ReplicaFailure::Read(error))
+    }
+}
+
+impl From<RpcError> for ReadRefusal {
+    fn from(error: RpcError) -> Self {
+        Self::Node(ReplicaFailure::Rpc(error))
+    }
 }
 
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
@@ -93,11 +105,14 @@ impl ReadQueue {
     }
 }
 
-pub(crate) async fn serve_read<O: ReadOperation>(
+pub(super) async fn serve_read<O: ReadOperation>(
     context: Arc<Context>,
     request: ReadShards<O>,
 ) -> Result<O::Output, ReadRefusal> {
-    read_local_shards(&context, &request).await
+    let scope = RequestScope::new(&context.runtime);
+    scope
+        .run_request(async move { read_local_shards(&context, &request).await })
+        .await
 }
 
 pub(super) async fn read_local_shards<O: ReadOperation>(
@@ -124,7 +139,9 @@ pub(super) async fn read_local_shards<O: ReadOperation>(
             )]));
         }
     }
-    context.read_queue.wait_for_turn().await;
+    if !is_request_expensive() {
+        context.read_queue.wait_for_turn().await;
+    }
     let minimum_version = replicas
         .iter()
         .map(|replica| replica.get_minimum_map_version())
@@ -142,8 +159,10 @@ pub(super) async fn read_local_shards<O: ReadOperation>(
         replicas,
     );
     context.runtime.pass_failpoint("node.read_views").await;
-    let output = request.operation.read_views(&context.runtime, &views).await;
-    output.map_err(|error| ReadRefusal::Node(ReplicaFailure::Read(error)))
+    Ok(request
+        .operation
+        .read_views(&context.runtime, &views)
+        .await?)
 }
 
 fn find_replicas<O>(

@@ -1,0 +1,80 @@
+//! Estimates the memory that a JSON body needs when parsed, which can be 500 times its size.
+
+use liveshard_model::estimate_json_tree_bytes;
+
+/// For an object, such as a point, a condition or a query, with its copies.
+const OBJECT_BYTES: usize = 1024;
+/// For an array, such as a vector with the map that names it.
+const ARRAY_BYTES: usize = 512;
+/// For an id, a match value or a string, without its text.
+const ELEMENT_BYTES: usize = 48;
+
+/// Only the objects of a smaller body can add up to a size that matters.
+const MIN_SCANNED_BODY_BYTES: usize = 128 << 10;
+
+pub fn estimate_parsed_bytes(body: &[u8]) -> usize {
+    if body.len() < MIN_SCANNED_BODY_BYTES {
+        return body.len() + OBJECT_BYTES * memchr::memchr_iter(b'{', body).count();
+    }
+    let (mut byte_count, mut max_payload_bytes) = (2 * body.len(), 0);
+    let (mut depth, mut is_float, mut index) = (0_isize, false, 0);
+    // The offset and the depth of the key of the payload that is being scanned.
+    let mut payload_key: Option<(usize, isize)> = None;
+    while let Some(&byte) = body.get(index) {
+        // Payloads are parsed one at a time, and stored as text.
+        if matches!(byte, b',' | b'}')
+            && let Some((offset, _)) = payload_key.take_if(|(_, key_depth)| *key_depth == depth)
+        {
+            max_payload_bytes =
+                max_payload_bytes.max(estimate_json_tree_bytes(&body[offset..index]));
+        }
+        depth +=
+            isize::from(matches!(byte, b'{' | b'[')) - isize::from(matches!(byte, b'}' | b']'));
+        is_float |= byte == b'.';
+        let token_bytes = match byte {
+            b'{' => OBJECT_BYTES,
+            b'[' => ARRAY_BYTES,
+            b',' if !std::mem::take(&mut is_float) => ELEMENT_BYTES,
+            b'"' => {
+                if body[index..].starts_with(b"\"payload") {
+                    payload_key.get_or_insert((index, depth));
+                }
+                index = find_closing_quote(body, index + 1);
+                ELEMENT_BYTES
+            }
+            _ => 0,
+        };
+        byte_count += payload_key.map_or(token_bytes, |_| 0);
+        index += 1;
+    }
+    let truncated_payload = payload_key.map_or(&[][..], |(offset, _)| &body[offset..]);
+    byte_count + max_payload_bytes.max(estimate_json_tree_bytes(truncated_payload))
+}
+
+fn find_closing_quote(body: &[u8], mut index: usize) -> usize {
+    while let Some(&byte) = body.get(index).filter(|&&byte| byte != b'"') {
+        index += 1 + usize::from(byte == b'\\');
+    }
+    index
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    #[test]
+    fn only_the_largest_payload_counts_as_a_tree() {
+        let compute_ratio = |points: Vec<Value>| {
+            let body = json!({"points": points}).to_string();
+            estimate_parsed_bytes(body.as_bytes()) / body.len()
+        };
+        let build_point = |value_count| {
+            let payload = json!({"text": "\"}}", "values": vec![0.5; value_count]});
+            json!({"id": 1, "payload": payload, "vector": vec![0.123_456_7; 384]})
+        };
+        assert_eq!(compute_ratio(vec![build_point(1000); 100]), 2);
+        assert!(compute_ratio(vec![build_point(100_000)]) > size_of::<Value>() / "0.5,".len());
+    }
+}

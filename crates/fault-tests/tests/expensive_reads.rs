@@ -1,0 +1,192 @@
+//! Reads that are large or slow by nature.
+
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use liveshard_fault_tests::{Host, TestCluster, Workload, assert_error_contains, create_point};
+use liveshard_model::*;
+use liveshard_simulator::{DiskOperation, Simulation, run_simulation};
+use tokio::time::{Instant, sleep, timeout};
+
+const NAME: &str = "products";
+const POINT_COUNT: usize = 240;
+const PAYLOAD_BYTES: usize = 100_000;
+
+fn create_payload(key: u64) -> Payload {
+    let text = key.to_string() + &" ".repeat(PAYLOAD_BYTES);
+    Payload::from_object(&JsonObject::from_iter([("text".into(), text.into())]))
+}
+
+/// Each of the three hosts has two of the three shards, so a read has a local and a remote part.
+async fn start_loaded_cluster(simulation: &Simulation) -> (Workload, Vec<Host>) {
+    let cluster = TestCluster::start(simulation, 3).await;
+    let workload = Workload::create_collection(&cluster, NAME, 3, 2).await;
+    for key in 0..POINT_COUNT as u64 {
+        let point = Point {
+            payload: create_payload(key),
+            ..create_point(key, 1)
+        };
+        let request = WriteRequest::Upsert(vec![point]);
+        let host = cluster.get_host(0);
+        host.run_request(|node| async move { node.write_points(NAME, request).await })
+            .await
+            .unwrap();
+    }
+    (workload, cluster.list_hosts())
+}
+
+async fn scroll_points(host: &Host, limit: usize) -> Result<()> {
+    let projection = Projection {
+        payload: PayloadSelector::All,
+        ..Projection::default()
+    };
+    let request = ScrollRequest {
+        filter: Filter::default(),
+        start_id: None,
+        limit,
+        projection,
+    };
+    let page = host
+        .run_request(|node| async move { node.scroll_points(NAME, request).await })
+        .await?;
+    let payloads = page
+        .records
+        .into_iter()
+        .map(|record| record.payload.unwrap());
+    assert!(payloads.eq((0..limit as u64).map(create_payload)));
+    Ok(())
+}
+
+fn get_reserved_bytes(host: &Host) -> usize {
+    host.machine.get_runtime().get_reserved_memory_bytes()
+}
+
+fn set_disk_latency(hosts: &[Host], latency_ms: u64) {
+    for host in hosts {
+        host.machine
+            .get_disk()
+            .set_latency_ms(latency_ms..=latency_ms);
+    }
+}
+
+#[test]
+fn large_reads_through_all_nodes_queue_within_the_memory_budget() {
+    const BUDGET_BYTES: usize = 100 << 20;
+    run_simulation(1, async |simulation| {
+        let (_, hosts) = start_loaded_cluster(&simulation).await;
+        set_disk_latency(&hosts, 1);
+        for host in &hosts {
+            host.machine
+                .set_available_memory_bytes(2 * BUDGET_BYTES as u64);
+        }
+        let scrolls = (hosts.iter().cycle().take(30)).map(|host| scroll_points(host, POINT_COUNT));
+        let (mut scrolls, mut peak_bytes) = (try_join_all(scrolls), 0);
+        while timeout(Duration::from_millis(1), &mut scrolls)
+            .await
+            .map(Result::unwrap)
+            .is_err()
+        {
+            peak_bytes = hosts
+                .iter()
+                .map(get_reserved_bytes)
+                .fold(peak_bytes, usize::max);
+        }
+        assert!(
+            (POINT_COUNT * PAYLOAD_BYTES..BUDGET_BYTES).contains(&peak_bytes),
+            "{peak_bytes}"
+        );
+        assert_eq!(hosts.iter().map(get_reserved_bytes).max(), Some(0));
+
+        let mut query = QueryRequest::new(QueryTarget::IdOrder, POINT_COUNT);
+        query.projection.payload = PayloadSelector::All;
+        let batch = hosts[0]
+            .run_request(|node| async move { node.query_points(NAME, vec![query; 4]).await });
+        assert_error_contains(batch.await.map(drop), "memory budget has a limit of");
+    });
+}
+
+#[test]
+fn slow_read_is_hedged_only_if_it_makes_no_progress() {
+    run_simulation(1, async |simulation| {
+        let (_, hosts) = start_loaded_cluster(&simulation).await;
+        sleep(Duration::from_secs(60)).await;
+        set_disk_latency(&hosts, 900);
+        let count_read_payloads = || {
+            let disks = hosts.iter().map(|host| host.machine.get_disk());
+            let byte_count: u64 = disks
+                .map(|disk| disk.get_byte_count(DiskOperation::Read))
+                .sum();
+            byte_count as usize / PAYLOAD_BYTES
+        };
+        let (start_time, initial_count) = (Instant::now(), count_read_payloads());
+        scroll_points(&hosts[0], POINT_COUNT).await.unwrap();
+        assert!(start_time.elapsed() > Duration::from_secs(10));
+        let payload_count = count_read_payloads() - initial_count;
+        assert!(payload_count <= POINT_COUNT + 1, "{payload_count}");
+
+        set_disk_latency(&hosts, 100);
+        for stalled_host in &hosts {
+            let stall_disk = async {
+                sleep(Duration::from_millis(400)).await;
+                stalled_host
+                    .machine
+                    .get_disk()
+                    .hold_operation(DiskOperation::Read);
+            };
+            let scrolls = try_join_all(hosts.iter().map(|host| scroll_points(host, POINT_COUNT)));
+            let (result, ()) =
+                futures::join!(timeout(Duration::from_secs(15), scrolls), stall_disk);
+            result.unwrap().unwrap();
+            stalled_host.machine.get_disk().release_operations();
+        }
+    });
+}
+
+#[test]
+fn part_ends_when_its_coordinator_cancels_it_or_is_paused() {
+    run_simulation(1, async |simulation| {
+        let (_, hosts) = start_loaded_cluster(&simulation).await;
+        set_disk_latency(&hosts, 900);
+        let is_part_running = || hosts[1..].iter().any(|host| get_reserved_bytes(host) > 0);
+        for is_paused in [false, true] {
+            let mut scroll = Box::pin(scroll_points(&hosts[0], POINT_COUNT));
+            assert!(
+                timeout(Duration::from_millis(500), &mut scroll)
+                    .await
+                    .is_err()
+            );
+            assert!(is_part_running());
+            match is_paused {
+                true => hosts[0].machine.pause_process(),
+                false => drop(scroll),
+            }
+            sleep(Duration::from_millis(if is_paused { 4_000 } else { 100 })).await;
+            assert!(!is_part_running());
+        }
+    });
+}
+
+#[test]
+fn backlog_of_large_reads_causes_no_refusal_of_ordinary_reads() {
+    run_simulation(1, async |simulation| {
+        let (workload, hosts) = start_loaded_cluster(&simulation).await;
+        for host in &hosts {
+            host.machine.get_disk().set_bandwidth(Some(200 << 20));
+        }
+        let requests = (0..400).map(async |index| {
+            sleep(index * Duration::from_millis(10)).await;
+            match index % 10 {
+                0 => assert_eq!(
+                    workload.count_keys(&hosts[0], None).await,
+                    Ok(POINT_COUNT as u64)
+                ),
+                _ => return scroll_points(&hosts[0], 50).await.is_err(),
+            }
+            false
+        });
+        assert!(
+            join_all(requests).await.contains(&true),
+            "the large reads must overload the node"
+        );
+    });
+}

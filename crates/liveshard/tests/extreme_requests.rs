@@ -1,0 +1,143 @@
+//! Extreme legal requests to real processes.
+
+#![allow(clippy::disallowed_methods, reason = "never simulated")]
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use clap::ValueEnum;
+use itertools::Itertools;
+use liveshard_bench::extreme::{ExtremeClient, Outcome, RequestKind};
+use liveshard_testkit::{ClusterOptions, LiveshardLauncher, LocalCluster, wait_until};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use tempfile::TempDir;
+
+const MEMORY_LIMIT_BYTES: u64 = 2 << 30;
+
+async fn start_cluster(has_memory_cgroups: bool) -> (TempDir, LocalCluster) {
+    let directory = TempDir::new().unwrap();
+    let launcher = LiveshardLauncher {
+        binary_path: std::env::var("LIVESHARD_BINARY")
+            .unwrap_or(env!("CARGO_BIN_EXE_liveshard").into())
+            .into(),
+        extra_arguments: Vec::new(),
+    };
+    let options = ClusterOptions {
+        has_memory_cgroups,
+        ..ClusterOptions::new(directory.path(), 3)
+    };
+    (
+        directory,
+        LocalCluster::start_nodes(Arc::new(launcher), options)
+            .await
+            .unwrap(),
+    )
+}
+
+/// Each task and job of a request keeps its reservation, so this also shows that all have ended.
+async fn wait_until_memory_is_released(cluster: &LocalCluster) {
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    for node in cluster.get_nodes() {
+        let url = format!("{}/metrics", node.get_http_url());
+        let is_released = async || {
+            let metrics = client.get(&url).send().await?.text().await?;
+            Ok(metrics.contains("\nliveshard_reserved_memory_bytes 0\n"))
+        };
+        let (timeout, interval) = (Duration::from_mins(1), Duration::from_millis(20));
+        wait_until(
+            "the release of all reserved memory",
+            timeout,
+            interval,
+            is_released,
+        )
+        .await
+        .unwrap();
+    }
+}
+
+/// The first round sends each request at its full size, and the second more copies of a random size.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "requires root and the memory cgroup controller"]
+async fn under_a_memory_limit_each_request_succeeds_or_is_refused_with_its_limit() {
+    let seed = std::env::var("SEED").map_or(1, |text| text.parse().unwrap());
+    let mut kinds = match std::env::var("REQUESTS") {
+        Ok(names) => names
+            .split(',')
+            .map(|name| RequestKind::from_str(name, false).unwrap())
+            .collect(),
+        Err(_) => RequestKind::value_variants().to_vec(),
+    };
+    let (mut rng, (_directory, mut cluster)) =
+        (SmallRng::seed_from_u64(seed), start_cluster(true).await);
+    for node in cluster.get_nodes() {
+        node.get_memory_cgroup()
+            .unwrap()
+            .limit_memory(MEMORY_LIMIT_BYTES)
+            .unwrap();
+    }
+    let mut client = ExtremeClient::new(&cluster).unwrap();
+    for is_full_size in [true, false] {
+        kinds.shuffle(&mut rng);
+        for &kind in &kinds {
+            let scale = if is_full_size {
+                1.0
+            } else {
+                0.02_f64.powf(rng.random())
+            };
+            let mut request = kind.build_request(scale);
+            if !is_full_size {
+                request.copy_count += rng.random_range(3..16);
+            }
+            let description = format!(
+                "seed {seed}: {} x {kind:?} at scale {scale:.3}",
+                request.copy_count
+            );
+            let loading = client.load_dataset(&request).await;
+            cluster.check_processes().and(loading).expect(&description);
+            let start_time = Instant::now();
+            let outcomes = client
+                .send_copies(&request, rng.random_range(0..3))
+                .await
+                .unwrap();
+            let groups = outcomes
+                .iter()
+                .into_group_map_by(|&outcome| std::mem::discriminant(outcome));
+            let summary = groups
+                .values()
+                .map(|group| format!("{} x {:?}", group.len(), group[0]))
+                .join(", ");
+            println!("{description}, {:.1?}: {summary}", start_time.elapsed());
+            cluster.check_processes().expect(&description);
+            let has_failure = outcomes
+                .iter()
+                .any(|outcome| matches!(outcome, Outcome::Failure(_)));
+            assert!(!has_failure, "{description}: {summary}");
+        }
+    }
+    wait_until_memory_is_released(&cluster).await;
+    cluster.check_processes().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn expired_and_oversized_reads_end_on_every_node() {
+    let (_directory, cluster) = start_cluster(false).await;
+    let mut client = ExtremeClient::new(&cluster).unwrap();
+    for (kind, expected_text) in [
+        (RequestKind::ExpiringBatch, "timeout of 1s"),
+        (RequestKind::ExpiringGrpcCalls, ""),
+        (RequestKind::Groups, "422"),
+    ] {
+        let request = kind.build_request(1.0);
+        client.load_dataset(&request).await.unwrap();
+        for outcome in client.send_copies(&request, 0).await.unwrap() {
+            assert!(
+                matches!(&outcome, Outcome::Refusal(text) if text.contains(expected_text))
+                    || outcome == Outcome::Success && expected_text.is_empty(),
+                "{kind:?}: {outcome:?}"
+            );
+        }
+        wait_until_memory_is_released(&cluster).await;
+    }
+}

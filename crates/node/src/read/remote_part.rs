@@ -1,0 +1,331 @@
+//! The call by which a coordinator runs one part of a read on another node.
+//!
+//! An ordinary part is one request and one response. During an expensive one, the serving node
+//! calls back: it reports its progress, so that the part is not hedged; it obtains the coordinator's
+//! memory before it reserves its own; and it sends a large output in chunks, beside the connection
+//! of ordinary reads. See `journal/request-isolation.md`.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use liveshard_model::{ClusterVersion, Error, NodeId, Result, limits::ResultSize};
+use liveshard_runtime::{
+    RequestScope, Runtime,
+    request_scope::{charge_memory, release_memory, reserve_memory, reserve_temporary_memory},
+};
+use liveshard_transport::{Rpc, RpcError, TrafficClass};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    ReadOperation,
+    serving::{ReadRefusal, ReadShards, read_local_shards, serve_read},
+};
+use crate::context::Context;
+
+pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// A larger output per client would delay the responses behind it.
+const CHUNK_BYTES: usize = 1 << 20;
+/// The memory of a decoded request, with its copies and its compiled filter, per encoded byte.
+const DECODED_REQUEST_FACTOR: usize = 16;
+
+/// `IS_BULK` selects only the connection.
+#[derive(Serialize, Deserialize)]
+struct ReadPart<O, const IS_BULK: bool> {
+    part_id: u64,
+    is_expensive: bool,
+    request: ReadShards<O>,
+}
+
+impl<O, const IS_BULK: bool> ReadPart<O, IS_BULK> {
+    fn new(part_id: u64, request: ReadShards<O>) -> Self {
+        Self {
+            part_id,
+            is_expensive: IS_BULK,
+            request,
+        }
+    }
+}
+
+impl<O: ReadOperation, const IS_BULK: bool> Rpc for ReadPart<O, IS_BULK> {
+    /// The name with the prefix is that of a bare `ReadShards`, which cluster version 1 sends.
+    const NAME: &'static str = O::NAME.split_at("node.".len()).1;
+    const CLASS: TrafficClass = if IS_BULK {
+        TrafficClass::Bulk
+    } else {
+        O::CLASS
+    };
+    /// `None` if the output was sent in chunks.
+    type Response = Result<Option<O::Output>, ReadRefusal>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct UpdatePart<const IS_BULK: bool>(u64, PartUpdate);
+
+#[derive(Serialize, Deserialize)]
+enum PartUpdate {
+    Progress,
+    /// Raises the coordinator's reservation for the part to this many bytes.
+    Reservation(usize),
+    Chunk(Bytes),
+}
+
+impl<const IS_BULK: bool> Rpc for UpdatePart<IS_BULK> {
+    const NAME: &'static str = "node.update_read_part";
+    const CLASS: TrafficClass = if IS_BULK {
+        TrafficClass::Bulk
+    } else {
+        TrafficClass::Query
+    };
+    /// `None` if the coordinator no longer waits for the part.
+    type Response = Option<Result<()>>;
+}
+
+/// The coordinator's state of one call.
+pub(super) struct RemotePart {
+    scope: Option<Arc<RequestScope>>,
+    has_progress: AtomicBool,
+    reserved_bytes: AtomicUsize,
+    encoded_output: Mutex<Vec<u8>>,
+}
+
+pub(crate) struct RemoteParts {
+    /// Starts at a random value, so that no update for an earlier process finds a part.
+    next_part_id: AtomicU64,
+    parts: Mutex<BTreeMap<u64, Arc<RemotePart>>>,
+}
+
+impl RemoteParts {
+    pub(crate) fn new(runtime: &Runtime) -> Self {
+        Self {
+            next_part_id: runtime.generate_random_u64().into(),
+            parts: Mutex::default(),
+        }
+    }
+}
+
+impl RemotePart {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self {
+            scope: RequestScope::find_current(),
+            has_progress: AtomicBool::default(),
+            reserved_bytes: AtomicUsize::default(),
+            encoded_output: Mutex::default(),
+        })
+    }
+
+    /// Returns whether the serving node has reported progress since the previous call.
+    pub fn take_progress(&self) -> bool {
+        self.has_progress.swap(false, Relaxed)
+    }
+
+    /// On success, the caller's scope holds the memory of the output.
+    pub async fn read_shards<O: ReadOperation>(
+        self: &Arc<Self>,
+        context: &Context,
+        node_id: NodeId,
+        request: ReadShards<O>,
+    ) -> Result<O::Output, ReadRefusal> {
+        let result = match context.runtime.get_cluster_version() >= ClusterVersion::V2 {
+            true => self.call_node(context, node_id, request).await,
+            false => context.transport.call(node_id, &request).await?,
+        };
+        let (size, reserved_bytes) = (ResultSize::default(), self.reserved_bytes.load(Relaxed));
+        if let Ok(output) = &result {
+            O::measure_output(output, &size)?;
+        }
+        release_memory(reserved_bytes.saturating_sub(size.get_memory_bytes()));
+        charge_memory(size.get_memory_bytes().saturating_sub(reserved_bytes)).await?;
+        result
+    }
+
+    async fn call_node<O: ReadOperation>(
+        self: &Arc<Self>,
+        context: &Context,
+        node_id: NodeId,
+        request: ReadShards<O>,
+    ) -> Result<O::Output, ReadRefusal> {
+        let (
+            RemoteParts {
+                next_part_id,
+                parts,
+            },
+            transport,
+        ) = (&context.remote_parts, &context.transport);
+        let part_id = next_part_id.fetch_add(1, Relaxed);
+        parts.lock().insert(part_id, self.clone());
+        scopeguard::defer! { parts.lock().remove(&part_id); }
+        let response = if self
+            .scope
+            .as_ref()
+            .is_some_and(|scope| scope.is_expensive())
+        {
+            let _frame = reserve_temporary_memory(measure_encoding(&request)?).await?;
+            transport
+                .call(node_id, &ReadPart::<O, true>::new(part_id, request))
+                .await
+        } else {
+            transport
+                .call(node_id, &ReadPart::<O, false>::new(part_id, request))
+                .await
+        };
+        if let Some(output) = response?? {
+            return Ok(output);
+        }
+        let encoded_output = std::mem::take(&mut *self.encoded_output.lock());
+        Ok(postcard::from_bytes(&encoded_output).map_err(RpcError::from)?)
+    }
+
+    async fn apply_update(&self, update: PartUpdate) -> Result<()> {
+        self.has_progress.store(true, Relaxed);
+        match (update, &self.scope) {
+            (PartUpdate::Chunk(chunk), _) => {
+                let mut output = self.encoded_output.lock();
+                // Growing a large buffer would copy it.
+                if output.is_empty() {
+                    output.reserve(self.reserved_bytes.load(Relaxed));
+                }
+                output.extend_from_slice(&chunk);
+            }
+            (PartUpdate::Reservation(byte_count), Some(scope)) => {
+                let added_bytes = byte_count.saturating_sub(self.reserved_bytes.load(Relaxed));
+                scope.reserve_large_memory(added_bytes).await?;
+                self.reserved_bytes.fetch_add(added_bytes, Relaxed);
+            }
+            (PartUpdate::Progress, Some(scope)) => scope.set_expensive(),
+            (_, None) => {}
+        }
+        Ok(())
+    }
+}
+
+fn measure_encoding(value: &impl Serialize) -> Result<usize, RpcError> {
+    Ok(postcard::serialize_with_flavor(
+        value,
+        postcard::ser_flavors::Size::default(),
+    )?)
+}
+
+pub(super) fn register_update_handler(context: &Arc<Context>) {
+    context.register_handler(|context, UpdatePart::<false>(part_id, update)| async move {
+        let part = context.remote_parts.parts.lock().get(&part_id)?.clone();
+        Some(part.apply_update(update).await)
+    });
+}
+
+/// Serves `O` to coordinators of any cluster version.
+pub(crate) fn register_operation<O: ReadOperation>(context: &Arc<Context>) {
+    context.register_handler(serve_read::<O>);
+    let (transport, context) = (&context.transport, context.clone());
+    transport.register_handler(move |node_id, part: ReadPart<O, false>| {
+        let coordinator = Coordinator {
+            context: context.clone(),
+            node_id,
+            part_id: part.part_id,
+            reserved_bytes: AtomicUsize::default(),
+        };
+        Arc::new(coordinator).serve_part(part)
+    });
+}
+
+/// The serving node's handle to the caller of one part.
+struct Coordinator {
+    context: Arc<Context>,
+    node_id: NodeId,
+    part_id: u64,
+    reserved_bytes: AtomicUsize,
+}
+
+impl Coordinator {
+    async fn serve_part<O: ReadOperation>(
+        self: Arc<Self>,
+        part: ReadPart<O, false>,
+    ) -> Result<Option<O::Output>, ReadRefusal> {
+        let coordinator = self.clone();
+        let scope = RequestScope::with_admission(
+            &self.context.runtime,
+            part.request.operation.count_clients(),
+            Box::new(move |byte_count| coordinator.clone().reserve_memory(byte_count).boxed()),
+        );
+        if part.is_expensive {
+            scope.set_expensive();
+        }
+        tokio::select! {
+            biased;
+            result = scope.run_request(self.clone().execute_part(part, scope.clone())) => result,
+            error = self.report_progress(&scope) => Err(error.into()),
+        }
+    }
+
+    async fn execute_part<O: ReadOperation>(
+        self: Arc<Self>,
+        part: ReadPart<O, false>,
+        scope: Arc<RequestScope>,
+    ) -> Result<Option<O::Output>, ReadRefusal> {
+        if part.is_expensive {
+            reserve_memory(DECODED_REQUEST_FACTOR * measure_encoding(&part.request)?).await?;
+        }
+        let output = read_local_shards(&self.context, &part.request).await?;
+        if scope.get_reserved_bytes() <= CHUNK_BYTES * part.request.operation.count_clients() {
+            return Ok(Some(output));
+        }
+        let byte_count = measure_encoding(&output)?;
+        reserve_memory(byte_count).await?;
+        let encoded_output = postcard::to_io(&output, Vec::with_capacity(byte_count));
+        let encoded_output = Bytes::from(encoded_output.map_err(RpcError::from)?);
+        drop(output);
+        scope.finish_reservation(byte_count);
+        for chunk in encoded_output.chunks(CHUNK_BYTES) {
+            self.send_update::<true>(PartUpdate::Chunk(encoded_output.slice_ref(chunk)))
+                .await?;
+        }
+        Ok(None)
+    }
+
+    async fn reserve_memory(self: Arc<Self>, byte_count: usize) -> Result<()> {
+        let reserved_bytes = self.reserved_bytes.load(Relaxed);
+        if byte_count > reserved_bytes {
+            // The surplus bounds the round trips of a part that grows in small steps.
+            let byte_count = byte_count.max(reserved_bytes + reserved_bytes / 8);
+            self.send_update::<true>(PartUpdate::Reservation(byte_count))
+                .await?;
+            self.reserved_bytes.fetch_max(byte_count, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Returns once the coordinator is lost, since it can then cancel nothing.
+    async fn report_progress(&self, scope: &Arc<RequestScope>) -> Error {
+        loop {
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+            if scope.is_expensive()
+                && scope.take_progress()
+                && let Err(error) = self.send_update::<false>(PartUpdate::Progress).await
+            {
+                return error;
+            }
+        }
+    }
+
+    async fn send_update<const IS_BULK: bool>(&self, update: PartUpdate) -> Result<()> {
+        let (node_id, update) = (self.node_id, UpdatePart::<IS_BULK>(self.part_id, update));
+        // Boxed, so that this rare path does not enlarge the future of every read.
+        match Box::pin(self.context.transport.call(node_id, &update)).await {
+            Ok(Some(result)) => result,
+            Ok(None) => Err(Error::Unavailable(format!(
+                "peer {node_id} has abandoned the read"
+            ))),
+            Err(error) => Err(Error::Unavailable(format!(
+                "cannot call the coordinator, peer {node_id}: {error}"
+            ))),
+        }
+    }
+}
