@@ -23,6 +23,10 @@ The rest is for peers and for writable files, which stay open because only the d
 failed writeback. If the descriptors still run out, a disk operation closes half of the cached ones, and then waits for up to
 a minute. With the packaged limit of 1,048,576 nothing is closed, and a read costs one more pointer load.
 
+The first version reopened a file before it queued a read, and then asked for the descriptor a second time. A scroll over
+64 shards with a limit of 96 deadlocked: each read held one descriptor and waited for another. A foreground read now takes its
+descriptor on the I/O thread.
+
 ## The log
 
 `tracing-subscriber` reports a failed write with `eprintln!`, which panics on the same standard error. A pipe whose reader

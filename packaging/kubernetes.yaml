@@ -68,6 +68,7 @@ spec:
           readinessProbe:
             httpGet: { path: /readyz, port: http }
             periodSeconds: 2
+            failureThreshold: 2
           livenessProbe:
             httpGet: { path: /livez, port: http }
             timeoutSeconds: 5

@@ -44,13 +44,13 @@ class ManualPage:
         arguments = ["bash", "-c", f"exec {self.replace_examples(command)}"]
         return subprocess.Popen(arguments, env=self.environment, **defaults | options)
 
-    def run_command(self, prefix: str) -> str:
+    def run_command(self, prefix: str, expected_status: int = 0) -> str:
         with self.start_command(prefix) as process:
             try:
                 output, _ = process.communicate(timeout=TIMEOUT_SECONDS)
             finally:
                 process.kill()
-        assert process.returncode == 0, f"{prefix}: {output}"
+        assert process.returncode == expected_status, f"{prefix}: {output}"
         assert not prefix.startswith("curl") or '"status":"ok"' in output, f"{prefix}: {output}"
         return output
 

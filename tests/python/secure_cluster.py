@@ -37,6 +37,7 @@ class SecureCluster:
             "tls_key": str(directory / "key.pem"),
             "backup_store": str(directory / "backups"),
             "data_dir": "data",
+            "shutdown_delay": "0s",
             "join": [self.get_address(index, "peer") for index in range(3)],
         }
         self.page.environment |= {

@@ -211,7 +211,7 @@ def test_recovery(tmp_path: Path, cluster: SecureCluster) -> None:
     upsert_products(http)
     cluster.stop_node(1)
     wait_until(lambda: sum(node["is_reachable"] for node in cluster.fetch_nodes()) == 1)
-    assert "Unavailable" in cluster.page.run_command("liveshard status")
+    assert "Unavailable" in cluster.page.run_command("liveshard status", expected_status=3)
     for group in ["metadata --url", "shard products"]:
         assert "Recovered from peer 1" in page.run_command(f"liveshard recover {group}")
     assert count_points(http, "products") == POINT_COUNT

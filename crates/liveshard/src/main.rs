@@ -17,6 +17,7 @@ mod rest_client;
 mod security;
 mod serve;
 mod settings;
+mod signals;
 mod terminal;
 
 use clap::Parser;

@@ -64,6 +64,7 @@ impl SecurityOptions {
         http_address: &str,
         grpc_address: &str,
         peer_address: &str,
+        max_open_files: usize,
     ) -> Result<ServerOptions> {
         for (flag, secret) in [
             ("--api-key", &self.api_key),
@@ -104,11 +105,25 @@ impl SecurityOptions {
             api_keys: self.collect_api_keys()?,
             tls: self.load_tls_identity()?,
             allowed_host_names: (!self.insecure).then(|| host_names.collect()),
-            max_connections: self.max_connections,
+            max_connections: self.limit_connections(max_open_files),
+            max_refused_connections: (max_open_files / 16)
+                .min(ServerOptions::default().max_refused_connections),
             max_inflight_body_bytes: self.max_inflight_body_bytes,
             header_timeout: self.header_timeout.into(),
             body_timeout: self.body_timeout.into(),
         })
+    }
+
+    /// Keeps clients from taking the descriptors that files and peers need.
+    fn limit_connections(&self, max_open_files: usize) -> NonZeroUsize {
+        let limit = NonZeroUsize::new(max_open_files / 8 * 3).unwrap_or(NonZeroUsize::MIN);
+        if limit < self.max_connections {
+            tracing::warn!(
+                "the limit of {max_open_files} open files reduces --max-connections to {limit}; \
+                 raise it with `ulimit -Hn`, or LimitNOFILE= in systemd"
+            );
+        }
+        limit.min(self.max_connections)
     }
 
     fn collect_api_keys(&self) -> Result<ApiKeys> {
@@ -127,7 +142,7 @@ impl SecurityOptions {
         Ok(keys)
     }
 
-    fn load_tls_identity(&self) -> Result<Option<TlsIdentity>> {
+    pub fn load_tls_identity(&self) -> Result<Option<TlsIdentity>> {
         let (Some(certificate_path), Some(key_path)) = (&self.tls_cert, &self.tls_key) else {
             return Ok(None);
         };

@@ -1,6 +1,7 @@
 //! `liveshard serve`: one node.
 
 use std::{
+    io::Write,
     net::{SocketAddr, ToSocketAddrs},
     num::{NonZeroU64, NonZeroUsize},
     os::unix::process::CommandExt,
@@ -15,10 +16,7 @@ use liveshard_model::{ClusterVersion, Service};
 use liveshard_node::{BackupOptions, BackupStore, ClusterOptions, Exit, Node, NodeOptions};
 use liveshard_runtime::{Pool, Runtime};
 use liveshard_shard_map::{ControllerPolicy, NodeLocation};
-use tokio::{
-    net::TcpListener,
-    signal::unix::{SignalKind, signal},
-};
+use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -27,11 +25,12 @@ use crate::{
     cpu_monitor::monitor_cpu,
     logging::{LogFormat, install_logger},
     security::SecurityOptions,
+    signals::Signals,
 };
 
 /// Tells a service manager that a restart is useless.
 const REMOVED_EXIT_STATUS: i32 = 3;
-/// How long requests in flight may take after SIGTERM.
+/// How long requests in flight may take after the listeners have closed.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 pub const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -92,6 +91,9 @@ pub struct ServeOptions {
     #[arg(long, value_name = "VERSION", default_value_t = ClusterVersion::LATEST.0,
         value_parser = clap::value_parser!(u32).range(1..=i64::from(ClusterVersion::LATEST.0)))]
     max_cluster_version: u32,
+    /// How long the node keeps serving after SIGTERM, while /readyz tells load balancers to stop
+    #[arg(long, value_name = "DURATION", default_value = "5s")]
+    shutdown_delay: humantime::Duration,
     /// Format of the log on standard error
     #[arg(long, value_name = "FORMAT", default_value = "text")]
     log_format: LogFormat,
@@ -166,22 +168,23 @@ pub fn resolve_address(flag: &str, address: &str) -> Result<impl Iterator<Item =
 }
 
 pub fn run_server(options: ServeOptions) -> Result<()> {
+    install_logger(options.log_format)?;
+    let max_open_files =
+        rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     let server_options = options.security.to_server_options(
         &options.http_addr,
         &options.grpc_addr,
         &options.peer_addr,
+        max_open_files as usize,
     )?;
     options.validate_advertised_address()?;
-    install_logger(options.log_format)?;
-    // Each replica keeps its vector and payload files open.
-    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
     // Acknowledged writes are durable and startup always recovers from the log, so the node's tasks
     // need no orderly end. They run until the process exits.
     let executor = Box::leak(Box::new(tokio::runtime::Runtime::new()?));
     match executor.block_on(serve_until_exit(&options, server_options))? {
         None => Ok(()),
         Some(Exit::Removed(message)) => {
-            eprintln!("Error: {message}");
+            drop(writeln!(std::io::stderr(), "Error: {message}"));
             std::process::exit(REMOVED_EXIT_STATUS)
         }
         Some(Exit::Rejoin) => {
@@ -198,10 +201,7 @@ async fn serve_until_exit(
     options: &ServeOptions,
     server_options: ServerOptions,
 ) -> Result<Option<Exit>> {
-    let (mut terminate, mut interrupt) = (
-        signal(SignalKind::terminate())?,
-        signal(SignalKind::interrupt())?,
-    );
+    let signals = Signals::install_handlers()?;
     let runtime = Runtime::from_host(&options.data_dir)
         .with_context(|| format!("cannot open --data-dir {}", options.data_dir.display()))?;
     let runtime = options.security.secure_network(runtime)?;
@@ -226,17 +226,18 @@ async fn serve_until_exit(
         shutdown
             .run_until_cancelled(close_connections_until_ready(&grpc_listener, &node))
             .await;
-        let serve =
-            liveshard_api::serve_grpc(grpc_listener, node.clone(), server, shutdown.clone());
+        let serve = liveshard_api::serve_grpc(
+            grpc_listener,
+            node.clone(),
+            server.clone(),
+            shutdown.clone(),
+        );
         runtime.spawn_task(serve).await
     };
     let stop_on_signal = async {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-        tracing::info!("handing over leaderships and finishing requests");
-        node.prepare_shutdown().await;
+        signals
+            .handle_signals(&node, &server, &options.security, *options.shutdown_delay)
+            .await;
         shutdown.cancel();
         tokio::time::sleep(DRAIN_TIMEOUT).await;
         tracing::warn!("requests are still running after {DRAIN_TIMEOUT:?}");

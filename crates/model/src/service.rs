@@ -10,8 +10,12 @@ use crate::*;
 /// returns once it is durable on a majority, and every read is linearizable.
 #[async_trait]
 pub trait Service: OperatorService + SnapshotService + Send + Sync + 'static {
-    /// Whether the node can answer requests.
-    fn is_ready(&self) -> bool;
+    /// Fails unless the node should receive requests. Clients without a key may read the reason.
+    fn check_readiness(&self) -> Result<(), &'static str>;
+
+    fn is_ready(&self) -> bool {
+        self.check_readiness().is_ok()
+    }
 
     async fn list_collections(&self) -> Result<Vec<String>>;
     async fn create_collection(&self, name: &str, request: CreateCollection) -> Result<()>;

@@ -24,10 +24,13 @@ const MAX_CONCURRENT_REQUESTS: usize = 16_384;
 /// Half of the 10 s after which `docker stop` sends SIGKILL.
 const SHUTDOWN_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+const JOINING_REASON: readiness::Reason =
+    "it is joining its cluster, reading its log or waiting for `liveshard init`";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Phase {
-    Starting,
-    Ready,
+    Starting(readiness::Reason),
+    Started,
     Stopping,
 }
 
@@ -47,7 +50,7 @@ impl Node {
         Arc::new(Self {
             context: SetOnce::new(),
             init_sender: SetOnce::new(),
-            phase: Mutex::new(Phase::Starting),
+            phase: Mutex::new(Phase::Starting(JOINING_REASON)),
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS)),
             read_admission: ReadAdmission::default(),
             write_admission: AdmissionController::default(),
@@ -67,8 +70,9 @@ impl Node {
             "a node runs only once"
         );
         let announce_readiness = async {
-            readiness::wait_until_ready(&context).await;
-            self.advance_phase(Phase::Ready);
+            let report_reason = |reason| self.advance_phase(Phase::Starting(reason));
+            readiness::wait_until_started(&context, report_reason).await;
+            self.advance_phase(Phase::Started);
             tracing::info!(node_id = %context.cluster.get_node_id(), "ready");
             std::future::pending().await
         };
@@ -77,6 +81,11 @@ impl Node {
             exit = context.cluster.wait_for_exit() => Ok(exit),
             never = announce_readiness => never,
         }
+    }
+
+    /// Whether the node has been ready, and is not stopping.
+    pub fn has_started(&self) -> bool {
+        *self.phase.lock() == Phase::Started
     }
 
     pub(crate) async fn found_cluster(&self) -> Result<()> {
@@ -133,13 +142,10 @@ impl Node {
 
     /// The request holds the permit until it ends.
     pub(crate) fn admit_request(&self) -> Result<(&Arc<Context>, OwnedSemaphorePermit)> {
-        let context = self.context.get().ok_or_else(|| {
-            Error::Unavailable(
-                "The peer is starting: it is joining its cluster, reading its log or waiting for \
-                 `liveshard init`"
-                    .into(),
-            )
-        })?;
+        let context = self
+            .context
+            .get()
+            .ok_or_else(|| Error::Unavailable(format!("The peer is starting: {JOINING_REASON}")))?;
         if let Some(message) = context
             .cluster
             .find_conflict(ConflictEffect::RefusesRequests)
@@ -199,6 +205,8 @@ impl Node {
 
     fn advance_phase(&self, next_phase: Phase) {
         let mut phase = self.phase.lock();
-        *phase = next_phase.max(*phase);
+        if *phase != Phase::Stopping {
+            *phase = next_phase;
+        }
     }
 }

@@ -1,26 +1,54 @@
-//! Decides when a started node reports itself as ready.
+//! Decides whether a node reports itself as ready. See `journal/readiness.md`.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
+use liveshard_cluster::{Cluster, ConflictEffect};
+use liveshard_model::{ShardHealth, ShardKey};
+use liveshard_shard_map::Planner;
 use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// A replica that needs a transfer, or whose shard has no quorum, delays readiness only this long.
-/// The node coordinates requests through other replicas in the meantime.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
+/// Each check requests a report from every node.
+const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// After this many consecutive checks, an outage is no election and no reconnection.
+const MIN_OUTAGE_CHECK_COUNT: usize = 10;
 /// Requests succeed without codebooks and peer statuses, but are slower and cost the peers more.
 const WARMUP_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A rolling restart waits for readiness, so readiness waits for the local replicas to catch up.
-pub(crate) async fn wait_until_ready(context: &Context) {
-    let catch_up_deadline = Instant::now() + CATCH_UP_TIMEOUT;
+/// Why a node is not ready. `/readyz` needs no key, so the text contains no name or address.
+pub(crate) type Reason = &'static str;
+
+/// The conditions that apply during the whole life of the process, for load balancers.
+pub(crate) fn check_serving(cluster: &Cluster) -> Result<(), Reason> {
+    if !cluster.has_node_majority() {
+        return Err("it cannot reach a majority of the cluster's nodes");
+    }
+    match cluster.find_conflict(ConflictEffect::NotReady) {
+        Some(_) => Err("another cluster lists its address"),
+        None => Ok(()),
+    }
+}
+
+/// Returns once a rolling restart may stop the next node: each local replica has caught up, or
+/// belongs to a group that is unavailable although this node has done its part.
+pub(crate) async fn wait_until_started(context: &Context, report_reason: impl Fn(Reason)) {
     let warmup_deadline = Instant::now() + WARMUP_TIMEOUT;
-    while !(context.cluster.has_node_majority()
-        && (is_warm(context) || Instant::now() >= warmup_deadline)
-        && (have_replicas_caught_up(context) || Instant::now() >= catch_up_deadline))
-    {
+    let mut outage = OutageDetector::default();
+    loop {
+        let check_startup = async {
+            check_serving(&context.cluster)?;
+            if !is_warm(context) && Instant::now() < warmup_deadline {
+                return Err("it is connecting to its peers and loading codebooks");
+            }
+            check_metadata(context).await?;
+            check_replicas(context, &mut outage).await
+        };
+        match check_startup.await {
+            Ok(()) => return,
+            Err(reason) => report_reason(reason),
+        }
         sleep(POLL_INTERVAL).await;
     }
 }
@@ -36,13 +64,103 @@ fn is_warm(context: &Context) -> bool {
         })
 }
 
-fn have_replicas_caught_up(context: &Context) -> bool {
+const UNCONFIRMED_DISK: Reason = "its peers have not confirmed that its disk is current";
+
+/// A cached map may lack local replicas, so it suffices only while there is no metadata quorum.
+async fn check_metadata(context: &Context) -> Result<(), Reason> {
+    let cluster = &context.cluster;
+    let has_quorum = cluster.read_linearizable_map().await.is_ok();
+    let map = cluster.load_map();
+    let mut voters = map.metadata_group.voters.iter();
+    let voter = voters.find(|voter| voter.node_id == cluster.get_node_id());
+    let group = voter.and_then(|voter| context.replication.find_group(voter.replica_id));
+    match group.map(|group| group.get_status()) {
+        _ if cluster.may_have_rolled_back_map() => Err(UNCONFIRMED_DISK),
+        Some(status) if status.is_recovering => Err(UNCONFIRMED_DISK),
+        Some(status) if status.has_caught_up => Ok(()),
+        _ if voter.is_some() && has_quorum => Err("its metadata replica is catching up"),
+        _ => Ok(()),
+    }
+}
+
+async fn check_replicas(context: &Context, outage: &mut OutageDetector) -> Result<(), Reason> {
     let (map, node_id) = (context.cluster.load_map(), context.cluster.get_node_id());
-    map.iter_shards()
-        .filter(|shard| shard.find_replica(node_id).is_some())
-        .all(|shard| {
-            context
-                .get_local_replica(shard.key)
-                .is_some_and(|replica| replica.has_caught_up())
+    let (mut lagging_keys, mut is_recovering, mut has_serving_replica) = (Vec::new(), false, false);
+    for shard in map.iter_shards() {
+        let Some(member) = shard.find_replica(node_id) else {
+            continue;
+        };
+        let replica = context.get_local_replica(shard.key);
+        match replica.map(|replica| replica.get_group().get_status()) {
+            None if !context.reconciler.has_failed_to_open(member.replica_id) => {
+                return Err("it is loading its replicas");
+            }
+            Some(status) if status.is_recovering => {
+                is_recovering = true;
+                lagging_keys.push(shard.key);
+            }
+            Some(status) if status.has_caught_up => has_serving_replica = true,
+            _ => lagging_keys.push(shard.key),
+        }
+    }
+    if lagging_keys.is_empty() {
+        return Ok(());
+    }
+    let is_outage = move |planner: Planner| {
+        are_shards_unavailable(planner, &lagging_keys)
+            && (!is_recovering || (has_serving_replica && is_every_node_impaired(planner)))
+    };
+    match outage.has_lasted(context, is_outage).await {
+        true => Ok(()),
+        false if is_recovering => Err(UNCONFIRMED_DISK),
+        false => Err("its replicas are catching up"),
+    }
+}
+
+fn are_shards_unavailable(planner: Planner, shard_keys: &[ShardKey]) -> bool {
+    (shard_keys
+        .iter()
+        .filter_map(|&key| planner.map.get_shard(key)))
+    .all(|shard| planner.get_shard_health(shard) == ShardHealth::Unavailable)
+}
+
+/// Whether each reachable node has a replica that cannot vote, so that none might be ready.
+fn is_every_node_impaired(planner: Planner) -> bool {
+    let is_impaired = |(&node_id, operational_keys): (_, &BTreeSet<ShardKey>)| {
+        (planner.map.iter_shards()).any(|shard| {
+            shard.find_replica(node_id).is_some() && !operational_keys.contains(&shard.key)
         })
+    };
+    planner
+        .observations
+        .operational_shards
+        .iter()
+        .all(is_impaired)
+}
+
+#[derive(Default)]
+struct OutageDetector {
+    check_time: Option<Instant>,
+    consecutive_count: usize,
+}
+
+impl OutageDetector {
+    async fn has_lasted(
+        &mut self,
+        context: &Context,
+        is_outage: impl FnOnce(Planner) -> bool + Send + 'static,
+    ) -> bool {
+        if self.check_time.get_or_insert_with(Instant::now).elapsed() >= OUTAGE_CHECK_INTERVAL {
+            let cluster = &context.cluster;
+            match cluster
+                .observe_and_plan(cluster.load_map(), is_outage)
+                .await
+            {
+                true => self.consecutive_count += 1,
+                false => self.consecutive_count = 0,
+            }
+            self.check_time = Some(Instant::now());
+        }
+        self.consecutive_count >= MIN_OUTAGE_CHECK_COUNT
+    }
 }

@@ -1,17 +1,23 @@
 //! Admits client requests and dispatches them.
 
 use async_trait::async_trait;
-use liveshard_cluster::ConflictEffect;
 use liveshard_model::*;
 
-use crate::{Node, catalog, node::Phase, read, status, target::require_collection, write};
+use crate::{
+    Node, catalog, node::Phase, read, readiness, status, target::require_collection, write,
+};
 
 #[async_trait]
 impl Service for Node {
-    fn is_ready(&self) -> bool {
-        *self.phase.lock() == Phase::Ready
-            && (self.get_cluster())
-                .is_some_and(|cluster| cluster.find_conflict(ConflictEffect::NotReady).is_none())
+    fn check_readiness(&self) -> Result<(), readiness::Reason> {
+        let phase = *self.phase.lock();
+        match phase {
+            Phase::Starting(reason) => Err(reason),
+            Phase::Started => {
+                readiness::check_serving(self.get_cluster().expect("the node has started"))
+            }
+            Phase::Stopping => Err("it is stopping"),
+        }
     }
 
     async fn list_collections(&self) -> Result<Vec<String>> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use rustix::process::Signal;
 
 use crate::node::wait_until_nodes_ready;
 use crate::ports::PortReservation;
@@ -184,9 +185,14 @@ impl LocalCluster {
             .try_for_each(LocalNode::check_process)
     }
 
-    /// Sends SIGTERM to all running nodes at once and waits until they have exited.
+    /// Stops all running nodes at once and waits until they have exited. SIGINT skips the shutdown
+    /// delay, because no node remains to take over their clients.
     pub async fn terminate_processes(&mut self) -> Result<()> {
-        try_join_all(self.iter_running_nodes().map(LocalNode::terminate_process)).await?;
+        try_join_all(
+            self.iter_running_nodes()
+                .map(|node| node.stop_process(Signal::INT)),
+        )
+        .await?;
         Ok(())
     }
 

@@ -113,9 +113,13 @@ impl LocalNode {
 
     /// Sends SIGTERM, resumes the process if it is paused, and waits for the exit.
     pub async fn terminate_process(&mut self) -> Result<ExitStatus> {
-        let description = format!("node {} to exit after SIGTERM", self.config.index);
+        self.stop_process(Signal::TERM).await
+    }
+
+    pub(crate) async fn stop_process(&mut self, signal: Signal) -> Result<ExitStatus> {
+        let description = format!("node {} to exit after {signal:?}", self.config.index);
         let process = self.require_process()?;
-        process.send_signal(Signal::TERM)?;
+        process.send_signal(signal)?;
         process.send_signal(Signal::CONT)?;
         let mut exit_status = None;
         wait_until(&description, EXIT_TIMEOUT, POLL_INTERVAL, async || {

@@ -31,6 +31,8 @@ pub(crate) struct Context {
     pub stagings: Mutex<BTreeMap<ReplicaId, Arc<Staging>>>,
     /// The founders of running restores whose installs are durable.
     pub restored_replica_ids: Mutex<BTreeSet<ReplicaId>>,
+    /// The supervised replicas whose latest attempt to open has ended with an error.
+    pub failed_replica_ids: Mutex<BTreeSet<ReplicaId>>,
     /// Limits the installs of voters. The controller limits those of transfer targets.
     pub reinstall_permits: Semaphore,
     /// One permit: a codebook is buffered whole, and concurrent installs need the same one.

@@ -61,6 +61,7 @@ impl Reconciler {
             snapshot_sources,
             table: ArcSwap::default(),
             restored_replica_ids: Mutex::default(),
+            failed_replica_ids: Mutex::default(),
             stagings: Mutex::default(),
             reinstall_permits: Semaphore::new(MAX_CONCURRENT_REINSTALLS),
             codebook_permit: Semaphore::new(1),
@@ -112,6 +113,11 @@ impl Reconciler {
     /// Returns all running replicas, including learners. Drop the guard before any `.await`.
     pub fn load_table(&self) -> Guard<Arc<ShardTable>> {
         self.0.table.load()
+    }
+
+    /// Whether the latest attempt to open `replica_id` has ended with an error.
+    pub fn has_failed_to_open(&self, replica_id: ReplicaId) -> bool {
+        self.0.failed_replica_ids.lock().contains(&replica_id)
     }
 
     /// Returns the progress of the transfers whose target is this node.

@@ -72,13 +72,20 @@ impl Supervisor {
             never = self.maintain_replica() => match never {},
         }
         self.stop_replica().await;
+        (self.context.failed_replica_ids.lock()).remove(&member.replica_id);
     }
 
     async fn maintain_replica(&mut self) -> Infallible {
         // The files of an earlier process may have left the page cache.
         let is_cache_cold = self.staging.has_directory().await.unwrap_or(true);
         loop {
-            let result = match self.start_replica(is_cache_cold).await {
+            let replica_id = self.member.replica_id;
+            self.context.failed_replica_ids.lock().remove(&replica_id);
+            let start_result = self.start_replica(is_cache_cold).await;
+            if start_result.is_err() {
+                self.context.failed_replica_ids.lock().insert(replica_id);
+            }
+            let result = match start_result {
                 Ok(replica) => self.run_until_reinstall(&replica).await,
                 Err(Error::NotFound(_)) => self.install_checkpoint().await,
                 Err(error) => {

@@ -170,10 +170,12 @@ async fn get_version() -> Json<Value> {
     }))
 }
 
-async fn check_readiness(State(service): State<Arc<dyn Service>>) -> (StatusCode, &'static str) {
-    if service.is_ready() {
-        (StatusCode::OK, "all shards are ready")
-    } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "the node is not ready")
+async fn check_readiness(State(service): State<Arc<dyn Service>>) -> (StatusCode, String) {
+    match service.check_readiness() {
+        Ok(()) => (StatusCode::OK, "all shards are ready".into()),
+        Err(reason) => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            format!("the node is not ready: {reason}"),
+        ),
     }
 }

@@ -11,7 +11,13 @@ use std::{
     time::Duration,
 };
 
-use axum::{Router, extract::Request, serve::Listener};
+use axum::{
+    Router,
+    extract::Request,
+    http::{HeaderValue, Version, header::CONNECTION},
+    serve::Listener,
+};
+use futures::TryFutureExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
@@ -27,9 +33,6 @@ use tokio_util::{either::Either, sync::CancellationToken, task::TaskTracker};
 
 use super::{Protocol, Server, corking::CorkedStream, guard::Refusal};
 
-/// This many connections above the limit stay open briefly, to receive an error that names the
-/// limit. Further ones are closed at once.
-const MAX_REFUSED_CONNECTIONS: usize = 256;
 const REFUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
@@ -51,7 +54,7 @@ pub(crate) async fn serve_connections(
     // This builds the service of each route once, instead of per request.
     let router = router.with_state(());
     let tasks = TaskTracker::new();
-    let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS));
+    let refusal_permits = Arc::new(Semaphore::new(server.options.max_refused_connections));
     while let Some((socket, _)) = shutdown
         .run_until_cancelled(Listener::accept(&mut listener))
         .await
@@ -78,7 +81,7 @@ pub(crate) async fn serve_connections(
 async fn refuse_connection(
     socket: TcpStream,
     protocol: Protocol,
-    server: &Server,
+    server: &Arc<Server>,
     close: CancellationToken,
 ) {
     let refusal = Refusal::Connections(server.options.max_connections.get());
@@ -97,7 +100,7 @@ async fn refuse_connection(
 async fn serve_connection(
     socket: TcpStream,
     router: Router,
-    server: &Server,
+    server: &Arc<Server>,
     close: CancellationToken,
 ) {
     let header_timeout = server.options.header_timeout;
@@ -110,7 +113,8 @@ async fn serve_connection(
         .as_millis()
         .min(i32::MAX as u128);
     let _ = rustix::net::sockopt::set_tcp_user_timeout(&socket, write_timeout_ms as u32);
-    let stream = match &server.options.tls {
+    let tls_identity = server.tls_identity.borrow().clone();
+    let stream = match tls_identity {
         None => Either::Left(socket),
         Some(tls) => {
             let handshake = timeout(header_timeout, tls.0.accept(socket));
@@ -137,9 +141,15 @@ async fn serve_connection(
         // This would count the late frames of expired calls over the connection's lifetime.
         .max_local_error_reset_streams(None);
     let (router, has_request) = (TowerToHyperService::new(router), AtomicBool::new(false));
-    let service = service_fn(|request| {
+    let service = service_fn(|request: Request<_>| {
         has_request.store(true, Relaxed);
-        router.call(request)
+        let (server, is_http1) = (server.clone(), request.version() < Version::HTTP_2);
+        router.call(request).map_ok(move |mut response| {
+            if is_http1 && !server.is_keep_alive_enabled.load(Relaxed) {
+                (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        })
     });
     let stream = CorkedStream::new(stream);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream.clone()), service));

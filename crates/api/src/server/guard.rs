@@ -47,7 +47,9 @@ pub(super) enum Refusal {
         "Forbidden: without --api-key or --insecure, the Host header must be localhost or an IP address"
     )]
     UnknownHost,
-    #[error("the number of client connections is at its limit of {0} (--max-connections)")]
+    #[error(
+        "the number of client connections is at its limit of {0} (--max-connections, or 3/8 of the limit on open files)"
+    )]
     Connections(usize),
     #[error(
         "the request bodies in flight exceed the limit of {0} bytes (--max-inflight-body-bytes)"

@@ -10,10 +10,17 @@ mod guard;
 mod response_body;
 mod tls;
 
-use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{
+    num::NonZeroUsize,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use liveshard_runtime::Runtime;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 pub use self::{
     access::ApiKeys,
@@ -33,6 +40,9 @@ pub struct ServerOptions {
     /// `None` allows every name.
     pub allowed_host_names: Option<Vec<String>>,
     pub max_connections: NonZeroUsize,
+    /// On each listener, this many connections above `max_connections` stay open briefly, to receive
+    /// an error that names the limit. Further ones are closed at once.
+    pub max_refused_connections: usize,
     /// The limit on the sum of the body sizes of all unanswered requests.
     pub max_inflight_body_bytes: NonZeroUsize,
     /// Applies to the TLS handshake and to request headers, so it also closes idle HTTP/1
@@ -49,6 +59,7 @@ impl Default for ServerOptions {
             tls: None,
             allowed_host_names: Some(Vec::new()),
             max_connections: const { NonZeroUsize::new(10_000).unwrap() },
+            max_refused_connections: 256,
             max_inflight_body_bytes: const { NonZeroUsize::new(1 << 30).unwrap() },
             // Longer than the idle timeouts of common connection pools and load balancers, whose
             // requests would otherwise race with the close.
@@ -64,21 +75,36 @@ pub struct Server {
     pub events: EventLog,
     runtime: Runtime,
     options: ServerOptions,
+    tls_identity: watch::Sender<Option<TlsIdentity>>,
+    is_keep_alive_enabled: AtomicBool,
     connection_permits: Arc<Semaphore>,
     body_byte_permits: Semaphore,
 }
 
 impl Server {
-    pub fn new(runtime: Runtime, options: ServerOptions) -> Arc<Self> {
+    pub fn new(runtime: Runtime, mut options: ServerOptions) -> Arc<Self> {
         let create_semaphore = |limit| Semaphore::new(compute_permit_count(limit));
         Arc::new(Self {
             connection_permits: Arc::new(create_semaphore(options.max_connections)),
             body_byte_permits: create_semaphore(options.max_inflight_body_bytes),
+            tls_identity: watch::Sender::new(options.tls.take()),
+            is_keep_alive_enabled: AtomicBool::new(true),
             metrics: NodeMetrics::new(),
             events: EventLog::default(),
             runtime,
             options,
         })
+    }
+
+    /// Applies to new connections.
+    pub fn set_tls_identity(&self, identity: TlsIdentity) {
+        self.tls_identity.send_replace(Some(identity));
+    }
+
+    /// Ends each HTTP/1 connection with its next response. Closing an idle connection instead would
+    /// race with the client's next request. HTTP/2 has `GOAWAY` for that.
+    pub fn disable_keep_alive(&self) {
+        self.is_keep_alive_enabled.store(false, Ordering::Relaxed);
     }
 
     pub(crate) fn encode_metrics(&self, is_ready: bool) -> String {

@@ -95,8 +95,8 @@ fn apply_merge_patch(target: &mut JsonObject, patch: JsonObject) {
 
 #[async_trait]
 impl Service for RecordingService {
-    fn is_ready(&self) -> bool {
-        *self.is_ready.lock()
+    fn check_readiness(&self) -> Result<(), &'static str> {
+        self.is_ready.lock().then_some(()).ok_or("it is starting")
     }
 
     async fn list_collections(&self) -> Result<Vec<String>> {

@@ -37,7 +37,8 @@ impl Cluster {
         Ok(plan)
     }
 
-    async fn observe_and_plan<T: Send + 'static>(
+    /// Runs `plan` with fresh reports of all reachable nodes.
+    pub async fn observe_and_plan<T: Send + 'static>(
         &self,
         map: Arc<ShardMap>,
         plan: impl FnOnce(Planner) -> T + Send + 'static,

@@ -234,7 +234,9 @@ impl Workload {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let (node, was_ready, start_time) = (host.get_node(), host.is_ready(), Instant::now());
+        let (node, start_time) = (host.get_node(), Instant::now());
+        // A node that has ceased to be ready, as in a partition, still counts.
+        let had_started = host.machine.is_running() && node.has_started();
         let (interval, result) = self
             .cluster
             .measure_interval(timeout(REQUEST_TIMEOUT, host.run_request(request)))
@@ -244,7 +246,7 @@ impl Workload {
                 "no response within {REQUEST_TIMEOUT:?}"
             )))
         });
-        if was_ready && host.machine.is_running() && Arc::ptr_eq(&node, &host.get_node()) {
+        if had_started && host.machine.is_running() && Arc::ptr_eq(&node, &host.get_node()) {
             let statistics = &mut self.state.lock().statistics;
             let (count, max_latency) = match kind {
                 RequestKind::Read => (&mut statistics.read_count, &mut statistics.max_read_latency),

@@ -185,7 +185,9 @@ fn concurrent_inits_found_one_cluster() {
             let cluster = start_uninitialized_nodes(&simulation).await;
             let hosts = cluster.list_hosts();
             let results = join_all(hosts.iter().map(async |host| {
-                sleep(Duration::from_millis(100 * seed * host.index as u64)).await;
+                // Lengthens the time between a founder's decision and its membership.
+                host.machine.get_disk().set_sync_latency_ms(500..=500);
+                sleep(Duration::from_millis(200 * seed * host.index as u64)).await;
                 init_cluster(host).await
             }));
             match results.await.iter().flatten().count() {

@@ -7,6 +7,7 @@ mod full_disk;
 mod majority_loss;
 mod old_disk;
 mod operations;
+mod readiness;
 
 use std::ops::Range;
 

@@ -15,11 +15,14 @@ use crate::{
     terminal::OutputOptions,
 };
 
+/// Differs from that of a failed request (1) and that of invalid arguments (2).
+const UNAVAILABLE_EXIT_STATUS: i32 = 3;
+
 #[derive(clap::Subcommand)]
 pub enum OperatorCommand {
     /// Found a new cluster on a running node that has none; needed once per cluster
     Init(WithSession<NoArguments>),
-    /// Show the health of a cluster, and why replicas cannot be placed
+    /// Show the health of a cluster; exits with status 3 if a shard or the metadata group is unavailable
     Status(WithSession<NoArguments>),
     /// List the nodes of a cluster
     Nodes(WithSession<NoArguments>),
@@ -125,7 +128,11 @@ async fn init_cluster(session: &Session, _: NoArguments) -> Result<()> {
 
 async fn show_status(session: &Session, _: NoArguments) -> Result<()> {
     let status = tables::ClusterStatus::from_overview(session.fetch_overview().await?);
-    session.output.print_result(&status, status.to_string())
+    session.output.print_result(&status, status.to_string())?;
+    if !status.is_available() {
+        std::process::exit(UNAVAILABLE_EXIT_STATUS);
+    }
+    Ok(())
 }
 
 async fn list_nodes(session: &Session, _: NoArguments) -> Result<()> {

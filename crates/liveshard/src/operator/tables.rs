@@ -34,6 +34,10 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    pub fn is_available(&self) -> bool {
+        self.health != ShardHealth::Unavailable && self.metadata_leader_id.is_some()
+    }
+
     pub fn from_overview(overview: ClusterOverview) -> Self {
         let count_nodes =
             |is_match: fn(&&NodeOverview) -> bool| overview.nodes.iter().filter(is_match).count();

@@ -1,14 +1,9 @@
 //! `liveshard init`, and founders that restart with an empty data directory.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use liveshard_testkit::{Launcher, LocalNode, NodeConfig, wait_until};
 
 use super::*;
-
-const TIMEOUT: Duration = Duration::from_secs(120);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Starts a node with `--bootstrap` and without `--join` that accepts peers on all interfaces.
 struct NetworkLauncher;
@@ -49,10 +44,7 @@ async fn assert_waits_for_init(node: &LocalNode) -> Result<()> {
 
 #[tokio::test]
 async fn node_with_a_network_address_founds_a_cluster_only_on_init() -> Result<()> {
-    let directory = tempfile::tempdir()?;
-    let options = ClusterOptions::new(directory.path(), 1);
-    let cluster = LocalCluster::spawn_nodes(Arc::new(NetworkLauncher), options).await?;
-    let mut harness = Harness { cluster, directory };
+    let mut harness = Harness::spawn_nodes(NetworkLauncher, 1).await?;
     assert_waits_for_init(&harness.cluster.get_nodes()[0]).await?;
     (harness.assert_command_fails("init --api-key read-only", "403")).await;
     assert!(harness.run_command("init").await.contains("Founded"));
@@ -63,9 +55,7 @@ async fn node_with_a_network_address_founds_a_cluster_only_on_init() -> Result<(
     node.start_process()?;
     node.wait_until_ready().await?;
     (harness.assert_command_fails("init", "already belongs to a cluster")).await;
-    harness
-        .fetch_result("GET /collections/products", Value::Null)
-        .await;
+    assert!(harness.run_command("shards").await.contains("products"));
 
     let node = &mut harness.cluster.get_nodes_mut()[0];
     restart_with_empty_directory(node)?;
@@ -87,20 +77,9 @@ impl Launcher for SingleSeedLauncher {
 
 #[tokio::test]
 async fn founder_of_a_second_cluster_returns_to_the_first() -> Result<()> {
-    let directory = tempfile::tempdir()?;
-    let options = ClusterOptions::new(directory.path(), 3);
-    let cluster = LocalCluster::start_nodes(Arc::new(SingleSeedLauncher), options).await?;
-    let mut harness = Harness { cluster, directory };
-    wait_until(
-        "three metadata voters",
-        TIMEOUT,
-        POLL_INTERVAL,
-        async || {
-            let nodes = harness.run_json_command("nodes").await;
-            Ok((0..3).all(|index| nodes[index]["is_metadata_voter"] == true))
-        },
-    )
-    .await?;
+    let mut harness = Harness::spawn_nodes(SingleSeedLauncher, 3).await?;
+    harness.cluster.wait_until_ready().await?;
+    harness.wait_for_metadata_voters(3).await?;
     harness.create_products().await;
 
     let (founder, peers) = harness.cluster.get_nodes_mut().split_first_mut().unwrap();

@@ -5,16 +5,19 @@
 mod cluster;
 mod founding;
 mod migration;
+mod process;
 
-use std::{process::Output, sync::Arc};
+use std::{process::Output, sync::Arc, time::Duration};
 
-use liveshard_testkit::{ClusterOptions, LiveshardLauncher, LocalCluster};
+use liveshard_testkit::{ClusterOptions, Launcher, LiveshardLauncher, LocalCluster, wait_until};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::process::Command;
 
 const BINARY_PATH: &str = env!("CARGO_BIN_EXE_liveshard");
 const API_KEY: &str = "operator-test-key";
+const TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 struct Harness {
     cluster: LocalCluster,
@@ -43,6 +46,25 @@ impl Harness {
             .await
             .unwrap();
         Self { cluster, directory }
+    }
+
+    /// Does not wait for readiness.
+    async fn spawn_nodes(
+        launcher: impl Launcher + 'static,
+        node_count: usize,
+    ) -> anyhow::Result<Self> {
+        let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+        let options = ClusterOptions::new(directory.path(), node_count);
+        let cluster = LocalCluster::spawn_nodes(Arc::new(launcher), options).await?;
+        Ok(Self { cluster, directory })
+    }
+
+    async fn wait_for_metadata_voters(&self, voter_count: usize) -> anyhow::Result<()> {
+        wait_until("metadata voters", TIMEOUT, POLL_INTERVAL, async || {
+            let nodes = self.run_json_command("nodes").await;
+            Ok((0..voter_count).all(|index| nodes[index]["is_metadata_voter"] == true))
+        })
+        .await
     }
 
     fn get_url(&self) -> String {

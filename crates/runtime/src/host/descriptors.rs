@@ -148,8 +148,9 @@ impl Descriptor {
     }
 
     /// Blocks the calling thread.
-    pub fn reopen_file(self: &Arc<Self>) -> io::Result<Arc<fs::File>> {
-        self.open_path(&self.get_link_path())
+    pub fn get_or_reopen_file(self: &Arc<Self>) -> io::Result<Arc<fs::File>> {
+        let file = self.load_file().clone();
+        file.map_or_else(|| self.open_path(&self.get_link_path()), Ok)
     }
 
     fn open_path(self: &Arc<Self>, path: &Path) -> io::Result<Arc<fs::File>> {

@@ -121,6 +121,7 @@ impl HostFile {
         self.descriptor.as_ref().expect("it exists until the drop")
     }
 
+    /// A caller that holds the result during another call can deadlock at the limit on open files.
     async fn get_file(&self) -> io::Result<Arc<fs::File>> {
         if let Some(file) = &*self.get_descriptor().load_file() {
             return Ok(file.clone());
@@ -129,7 +130,7 @@ impl HostFile {
         // Boxed, so that this rare path does not enlarge the future of every read.
         Box::pin(
             self.context
-                .run_opening_job(move || descriptor.reopen_file()),
+                .run_opening_job(move || descriptor.get_or_reopen_file()),
         )
         .await
     }
@@ -157,7 +158,6 @@ impl HostFile {
     }
 
     async fn read_uncached(&self, offset: u64, length: usize) -> io::Result<Bytes> {
-        let read = BlockRead::new(self.get_file().await?, offset, length);
         let range = offset..offset + length as u64;
         let read = match self.options.priority {
             // The pacer would charge the read to the disk, and mistake its speed for the disk's.
@@ -166,6 +166,7 @@ impl HostFile {
                     BulkClass::Transfer => &self.context.transfer_copy_pool,
                     _ => &self.context.copy_pool,
                 };
+                let read = BlockRead::new(self.get_file().await?, offset, length);
                 pool.run_job(|| read.read_blocks()).await?
             }
             IoPriority::Bulk(class) => {
@@ -174,6 +175,7 @@ impl HostFile {
                 } else {
                     BulkOperation::BufferedRead
                 };
+                let read = BlockRead::new(self.get_file().await?, offset, length);
                 self.context
                     .bulk_scheduler
                     .run_job(
@@ -186,10 +188,16 @@ impl HostFile {
                     .await?
             }
             IoPriority::Foreground => {
-                self.run_measured(&self.context.read_pool, ForegroundOperation::Read, |_| {
-                    read.read_blocks()
-                })
-                .await?
+                // A queued read holds no descriptor, because one request can queue thousands.
+                let (context, descriptor) = (self.context.clone(), self.get_descriptor().clone());
+                let read_blocks = move || {
+                    let read = BlockRead::new(descriptor.get_or_reopen_file()?, offset, length);
+                    (context.bulk_scheduler)
+                        .run_foreground(ForegroundOperation::Read, || read.read_blocks())
+                };
+                (self.context.descriptors)
+                    .run_job(&self.context.read_pool, read_blocks)
+                    .await?
             }
         };
         Ok(read.buffer.into_blocks().slice(read.requested_range))
@@ -215,23 +223,6 @@ impl HostFile {
             .general_pool
             .run_job(move || operation(&file))
             .await
-    }
-
-    /// Reports the latency of `action` to the bulk scheduler. It is measured on the I/O thread,
-    /// so that it excludes executor delays.
-    async fn run_measured<T: Send + 'static>(
-        &self,
-        pool: &ThreadPool,
-        operation: ForegroundOperation,
-        action: impl FnOnce(&fs::File) -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        let (context, file) = (self.context.clone(), self.get_file().await?);
-        pool.run_job(move || {
-            context
-                .bulk_scheduler
-                .run_foreground(operation, || action(&file))
-        })
-        .await
     }
 }
 
@@ -306,12 +297,13 @@ impl File for HostFile {
             }
             Ok(())
         };
-        self.run_measured(
-            &self.context.commit_pool,
-            ForegroundOperation::Commit,
-            write_data,
-        )
-        .await
+        let (context, file) = (self.context.clone(), self.get_file().await?);
+        // The latency is measured on the I/O thread, so that it excludes executor delays.
+        let commit = move || {
+            (context.bulk_scheduler)
+                .run_foreground(ForegroundOperation::Commit, || write_data(&file))
+        };
+        self.context.commit_pool.run_job(commit).await
     }
 
     async fn set_len(&self, length: u64) -> io::Result<()> {
