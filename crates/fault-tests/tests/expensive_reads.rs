@@ -71,7 +71,7 @@ fn set_disk_latency(hosts: &[Host], latency_ms: u64) {
 
 #[test]
 fn large_reads_through_all_nodes_queue_within_the_memory_budget() {
-    const BUDGET_BYTES: usize = 100 << 20;
+    const BUDGET_BYTES: usize = 128 << 20;
     run_simulation(1, async |simulation| {
         let (_, hosts) = start_loaded_cluster(&simulation).await;
         set_disk_latency(&hosts, 1);

@@ -3,7 +3,7 @@
 //! The budget is half of the available memory, in two pools. Small reservations share a quarter and
 //! never wait. Large ones share the rest, and wait for it. Requests that grew side by side could
 //! fill that pool and wait for each other, so they share only a quarter of it. The others queue,
-//! and only the first in the queue may use the remainder.
+//! and only the first in the queue may use the remainder, which is the limit for one request.
 
 use std::{
     collections::BTreeMap,
@@ -33,8 +33,6 @@ const HEADROOM_FACTOR: usize = 256;
 pub(crate) struct MemoryBudget {
     platform: Arc<dyn Platform>,
     budget_bytes: AtomicUsize,
-    /// The allocator returns freed memory with a delay, so the budget can rise to this again.
-    max_budget_bytes: AtomicUsize,
     sample_time: Mutex<Option<Instant>>,
     small_pool_bytes: AtomicUsize,
     large_pool: Mutex<LargePool>,
@@ -79,20 +77,11 @@ impl Reservation {
     }
 }
 
-fn get_small_pool_size(budget_bytes: &AtomicUsize) -> usize {
-    budget_bytes.load(Relaxed) / 4
-}
-
-fn get_large_pool_size(budget_bytes: &AtomicUsize) -> usize {
-    3 * get_small_pool_size(budget_bytes)
-}
-
 impl MemoryBudget {
     pub fn new(platform: Arc<dyn Platform>) -> Self {
         Self {
             platform,
             budget_bytes: MIN_BUDGET_BYTES.into(),
-            max_budget_bytes: MIN_BUDGET_BYTES.into(),
             sample_time: Mutex::default(),
             small_pool_bytes: AtomicUsize::default(),
             large_pool: Mutex::default(),
@@ -109,6 +98,14 @@ impl MemoryBudget {
         self.waiter_count.load(Relaxed) > 0
     }
 
+    fn get_small_pool_size(&self) -> usize {
+        self.budget_bytes.load(Relaxed) / 4
+    }
+
+    fn get_large_pool_size(&self) -> usize {
+        3 * self.get_small_pool_size()
+    }
+
     /// Reserved memory may or may not be allocated, so the budget changes only if it is wrong in
     /// both cases.
     fn update_budget(&self) {
@@ -122,7 +119,6 @@ impl MemoryBudget {
             let max_bytes = min_bytes + self.get_reserved_bytes();
             let budget_bytes = self.budget_bytes.load(Relaxed).clamp(min_bytes, max_bytes);
             self.budget_bytes.store(budget_bytes, Relaxed);
-            self.max_budget_bytes.fetch_max(budget_bytes, Relaxed);
         }
     }
 
@@ -136,7 +132,7 @@ impl MemoryBudget {
         let total_bytes = reservation.byte_count + byte_count;
         if reservation.is_large() {
             let mut pool = self.large_pool.lock();
-            let pool_size = get_large_pool_size(&self.budget_bytes);
+            let pool_size = self.get_large_pool_size();
             if pool.byte_count + byte_count > pool_size {
                 return Err(build_overload_error(total_bytes, pool_size));
             }
@@ -146,7 +142,7 @@ impl MemoryBudget {
         if self.small_pool_bytes.load(Relaxed) + byte_count > MIN_BUDGET_BYTES / 8 {
             self.update_budget();
         }
-        let pool_size = get_small_pool_size(&self.budget_bytes);
+        let pool_size = self.get_small_pool_size();
         let headroom_bytes = (pool_size / 4).min(total_bytes / client_count * HEADROOM_FACTOR);
         let limit_bytes = pool_size - headroom_bytes;
         let add_bytes = |sum| Some(sum + byte_count).filter(|&sum| sum <= limit_bytes);
@@ -170,21 +166,18 @@ impl MemoryBudget {
         loop {
             let released = self.released.notified();
             self.update_budget();
-            if self.try_add_large_bytes(&mut reservation.lock(), byte_count, is_admitted) {
-                return Ok(());
-            }
-            let is_expired = start_time.elapsed() >= MAX_WAIT_DURATION;
             let total_bytes = reservation.lock().byte_count + byte_count;
-            let pool_size = get_large_pool_size(match is_expired {
-                true => &self.budget_bytes,
-                false => &self.max_budget_bytes,
-            });
-            if total_bytes > pool_size {
+            let pool_size = self.get_large_pool_size();
+            let limit_bytes = pool_size - pool_size / 4;
+            if total_bytes > limit_bytes {
                 return Err(Error::OutOfRange(format!(
                     "the request needs at least {total_bytes} bytes of memory, but the peer's \
-                     memory budget has a limit of {pool_size} bytes; send or request fewer points"
+                     memory budget has a limit of {limit_bytes} bytes per request; send or \
+                     request fewer points"
                 )));
-            } else if is_expired {
+            } else if self.try_add_large_bytes(&mut reservation.lock(), byte_count, is_admitted) {
+                return Ok(());
+            } else if start_time.elapsed() >= MAX_WAIT_DURATION {
                 return Err(build_overload_error(total_bytes, pool_size));
             }
             waiter.get_or_insert_with(|| {
@@ -207,7 +200,7 @@ impl MemoryBudget {
             _ => byte_count,
         };
         let pool = &mut *self.large_pool.lock();
-        let pool_size = get_large_pool_size(&self.budget_bytes);
+        let pool_size = self.get_large_pool_size();
         let first_bytes = pool.queue.values().next().unwrap_or(&0);
         if !is_admitted && pool.growing_byte_count - first_bytes + added_bytes > pool_size / 4 {
             let sequence_number = reservation.sequence_number.get_or_insert_with(|| {

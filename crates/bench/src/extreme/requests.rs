@@ -135,11 +135,11 @@ impl RequestKind {
     fn build_read(self, scale_size: impl Fn(usize) -> usize) -> (Dataset, Message) {
         let list_ids = |count| Vec::from_iter(0..scale_size(count));
         let build_query = |body| build_post("/points/query", body);
-        let build_scroll = |body| build_post("/points/scroll", body);
+        let build_scroll = |body| build_post("/points/scroll?timeout=10", body);
         let build_batch = |path, count, query: Value| {
             build_post(path, json!({"searches": vec![query; scale_size(count)]}))
         };
-        let long_batch_path = "/points/query/batch?timeout=20";
+        let long_batch_path = "/points/query/batch?timeout=10";
         let build_recommendation = |strategy| json!({"query": {"recommend": {"positive": Vec::from_iter(0..1_000), "strategy": strategy}}});
         let build_count = |condition: Value, count| {
             build_post(

@@ -36,15 +36,17 @@ fn growing_requests_that_exceed_the_budget_together_all_complete() {
 fn full_budget_refuses_the_larger_requests_and_names_its_limit() {
     run_simulation(0, async |simulation| {
         let (runtime, start_time) = (simulation.add_node("a").get_runtime(), Instant::now());
-        let error = run_request(&runtime, &[1537]).await.unwrap_err();
+        let error = run_request(&runtime, &[1153]).await.unwrap_err();
         assert!(
-            error.starts_with("OutOfRange") && error.contains("1610612736"),
+            error.starts_with("OutOfRange") && error.contains("1207959552"),
             "{error}"
         );
         assert!(start_time.elapsed().is_zero());
 
-        let large_scope = RequestScope::new(&runtime);
-        large_scope.reserve_large_memory(1536 << 20).await.unwrap();
+        let large_scopes = [384, 1152].map(|size_mib| (RequestScope::new(&runtime), size_mib));
+        for (scope, size_mib) in &large_scopes {
+            scope.reserve_large_memory(size_mib << 20).await.unwrap();
+        }
         let scopes = std::iter::repeat_with(|| RequestScope::new(&runtime));
         let _scopes =
             Vec::from_iter(scopes.take_while(|scope| scope.charge_memory(1 << 20).is_ok()));
@@ -59,7 +61,7 @@ fn full_budget_refuses_the_larger_requests_and_names_its_limit() {
             .await
             .unwrap();
 
-        drop(large_scope);
-        run_request(&runtime, &[1536]).await.unwrap();
+        drop(large_scopes);
+        run_request(&runtime, &[1152]).await.unwrap();
     });
 }
