@@ -18,6 +18,7 @@ mod formula;
 mod geo;
 mod ids;
 mod json_path;
+mod json_text;
 pub mod limits;
 mod operator;
 mod payload;

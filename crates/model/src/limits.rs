@@ -57,11 +57,18 @@ pub const BATCH_FILTER_COUNT: Limit = Limit::new(
     0,
     1_000_000,
 );
-/// A change of one vector rewrites the point's other vectors, which must fit in memory.
+/// A change of one vector rewrites the point's other vectors.
 pub const REWRITTEN_VECTOR_BYTE_COUNT: Limit = Limit::new(
     "the size in bytes of the other vectors of the points whose vectors change in one shard",
     0,
     512 << 20,
+);
+/// Reads of a shard wait while it applies a write.
+pub const COPIED_PAYLOAD_BYTE_COUNT: Limit = Limit::new(
+    "the product of the size of a payload in bytes and the number of listed points in one shard \
+     that receive it",
+    0,
+    256 << 20,
 );
 pub const PREFETCH_COUNT: Limit = Limit::new("the number of prefetches in a query", 0, 64);
 pub const BATCH_PREFETCH_COUNT: Limit =
@@ -128,6 +135,12 @@ pub const MERGED_PAYLOAD_BYTE_COUNT: Limit = Limit::new(
     "the combined size in bytes of a stored payload and the values set in it",
     0,
     64 << 20,
+);
+/// Bounds the memory in which a filter or an index parses a payload that updates have enlarged.
+pub const MERGED_PAYLOAD_VALUE_COUNT: Limit = Limit::new(
+    "the number of values in a payload after an update that adds values",
+    0,
+    1 << 20,
 );
 
 // An update writes a request payload at the end of a path and never moves stored values, so this

@@ -1,14 +1,12 @@
 //! Payloads, their updates and their projections.
 
-use std::{borrow::Cow, fmt};
-
 use bytes::Bytes;
-use serde::{
-    Deserialize, Deserializer, Serialize,
-    de::{DeserializeOwned, IgnoredAny, MapAccess, Visitor},
-};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::JsonPath;
+use crate::{
+    JsonPath,
+    json_text::{Position, visit_children},
+};
 
 pub type JsonObject = serde_json::Map<String, serde_json::Value>;
 
@@ -44,6 +42,25 @@ impl Payload {
         &self.0
     }
 
+    pub(crate) fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("a payload holds JSON text")
+    }
+
+    /// Returns the number of members and elements at all depths. An empty container counts as one.
+    pub fn count_values(&self) -> usize {
+        let (mut value_count, mut is_in_string) = (0, false);
+        let mut bytes = self.0.iter();
+        while let Some(byte) = bytes.next() {
+            match byte {
+                b'\\' => _ = bytes.next(),
+                b'"' => is_in_string = !is_in_string,
+                b',' | b'[' | b'{' if !is_in_string => value_count += 1,
+                _ => {}
+            }
+        }
+        value_count
+    }
+
     /// Whether deserialized bytes are a JSON object without [`RESERVED_KEY`], which the other
     /// methods require.
     pub fn is_valid(&self) -> bool {
@@ -69,34 +86,29 @@ impl Payload {
 
     /// Returns the top-level keys for which `is_selected` is true. The others cost no allocation.
     pub fn parse_selected_keys(&self, is_selected: impl Fn(&str) -> bool) -> JsonObject {
-        serde_json::Deserializer::from_slice(&self.0)
-            .deserialize_map(KeySelection(is_selected))
-            .expect("a payload holds a JSON object")
-    }
-}
-
-struct KeySelection<F>(F);
-
-impl<'de, F: Fn(&str) -> bool> Visitor<'de> for KeySelection<F> {
-    type Value = JsonObject;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("a JSON object")
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<JsonObject, A::Error> {
-        #[derive(Deserialize)]
-        struct Key<'a>(#[serde(borrow)] Cow<'a, str>);
-
         let mut object = JsonObject::new();
-        while let Some(Key(key)) = entries.next_key()? {
-            if self.0(&key) {
-                object.insert(key.into_owned(), entries.next_value()?);
-            } else {
-                entries.next_value::<IgnoredAny>()?;
+        visit_children(self.as_str(), |position, text| {
+            if let Position::Key(key) = position
+                && is_selected(&key)
+            {
+                let value = text.parse().expect("a payload holds valid JSON");
+                object.insert(key.into_owned(), value);
             }
-        }
-        Ok(object)
+        });
+        object
+    }
+
+    /// Returns the JSON text of the value of each of the sorted top-level `keys`.
+    pub fn find_value_texts(&self, keys: &[&str]) -> Vec<Option<&str>> {
+        let mut texts = vec![None; keys.len()];
+        visit_children(self.as_str(), |position, text| {
+            if let Position::Key(key) = position
+                && let Ok(index) = keys.binary_search(&&*key)
+            {
+                texts[index] = Some(text);
+            }
+        });
+        texts
     }
 }
 

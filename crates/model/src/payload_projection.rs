@@ -10,10 +10,12 @@ impl PayloadSelector {
         match self {
             Self::None => None,
             Self::All => Some(payload.clone()),
-            Self::Include(paths) | Self::Exclude(paths) => Some(payload.edit_value(|root| {
+            Self::Include(paths) | Self::Exclude(paths) => {
+                let mut root = Value::Object(payload.to_object());
                 let paths: Vec<_> = paths.iter().map(|path| path.steps.as_slice()).collect();
-                project_value(root, &paths, matches!(self, Self::Include(_)));
-            })),
+                project_value(&mut root, &paths, matches!(self, Self::Include(_)));
+                root.as_object().map(Payload::from_object)
+            }
         }
     }
 }

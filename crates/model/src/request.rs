@@ -57,6 +57,16 @@ pub enum PointChange {
     DeleteVectors(Vec<VectorName>),
 }
 
+impl PointChange {
+    /// Returns the size of the payload values that the change sets in each point.
+    pub fn get_value_bytes(&self) -> usize {
+        match self {
+            Self::UpdatePayload(update) => update.get_value_bytes(),
+            Self::Delete | Self::DeleteVectors(_) => 0,
+        }
+    }
+}
+
 /// The parts of a point that a read returns.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Projection {

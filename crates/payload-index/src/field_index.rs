@@ -62,6 +62,11 @@ impl FieldIndex {
         self.populated_rows.len()
     }
 
+    /// The number of postings of `row`.
+    pub fn get_key_count(&self, row: Row) -> usize {
+        self.get_keys(row).len()
+    }
+
     /// The rows whose terms may differ from those that `rules` give.
     pub(crate) fn get_incompatible_rows(&self, rules: ValueRules) -> &RowSet {
         match rules {

@@ -1,7 +1,7 @@
 //! The entries of a shard's log.
 
 use bytes::Bytes;
-use liveshard_model::{Error, MapVersion, PointChange, PointId, RestoreId};
+use liveshard_model::{Error, MapVersion, PointId, RestoreId};
 use liveshard_storage::ShardWrite;
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,7 @@ pub enum ShardCommand {
 impl ShardCommand {
     /// Whether the command stores new records, which every write but a deletion of points does.
     pub fn is_growth(&self) -> bool {
-        matches!(self, Self::Write { write, .. } if !matches!(write, ShardWrite::Change { change: PointChange::Delete, .. }))
+        matches!(self, Self::Write { write, .. } if !write.is_deletion())
     }
 
     pub fn to_bytes(&self) -> Bytes {
@@ -48,4 +48,6 @@ pub enum ShardResponse {
     StaleMap {
         minimum_version: MapVersion,
     },
+    /// Applied, except to these points; see `WriteOutcome::Skipped`.
+    Skipped(Vec<PointId>),
 }

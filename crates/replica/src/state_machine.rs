@@ -25,6 +25,9 @@ pub(crate) const CHECKPOINT_STATE_FORMAT: FileFormat = FileFormat {
     version: 1,
 };
 
+/// Vectors take less, and filters more.
+const DECODING_COST_NS_PER_BYTE: usize = 1;
+
 /// The replicated state other than points. The store keeps it in its manifest.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct CheckpointState {
@@ -53,7 +56,12 @@ pub(crate) struct ShardStateMachine(pub Arc<ShardState>);
 impl StateMachine for ShardStateMachine {
     async fn apply_command(&mut self, index: u64, command: Bytes) -> io::Result<Bytes> {
         let minimum_version = self.0.get_minimum_map_version();
-        let response = match postcard::from_bytes(&command).map_err(io::Error::other)? {
+        let cost_ns = command.len() * DECODING_COST_NS_PER_BYTE;
+        let decode_command = move || postcard::from_bytes(&command);
+        let command = (self.0.store.get_runtime())
+            .run_apply_job(cost_ns, decode_command)
+            .await;
+        let response = match command.map_err(io::Error::other)? {
             ShardCommand::Write { map_version, .. } if map_version < minimum_version => {
                 ShardResponse::StaleMap { minimum_version }
             }
@@ -67,6 +75,7 @@ impl StateMachine for ShardStateMachine {
                 match outcome.map_err(io::Error::other)? {
                     WriteOutcome::Applied => ShardResponse::Applied,
                     WriteOutcome::PointNotFound(id) => ShardResponse::PointNotFound(id),
+                    WriteOutcome::Skipped(ids) => ShardResponse::Skipped(ids),
                     WriteOutcome::Rejected(error) => ShardResponse::Rejected(error),
                 }
             }

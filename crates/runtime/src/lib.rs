@@ -28,6 +28,6 @@ pub use file_format::FileFormat;
 pub use network::{Connection, Listener, Network, ReadHalf, WriteHalf};
 pub use reclaimer::Reclaimer;
 pub use request_scope::RequestScope;
-pub use runtime::{Executor, Platform, Pool, Runtime};
+pub use runtime::{Executor, MAX_INLINE_COST_NS, Platform, Pool, Runtime};
 pub use task::Task;
 pub use volatile_file::VolatileFile;

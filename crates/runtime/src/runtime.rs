@@ -18,6 +18,9 @@ use crate::{
     memory_budget::MemoryBudget, task::run_job,
 };
 
+/// The longest step of a log entry that runs on an executor thread.
+pub const MAX_INLINE_COST_NS: usize = 500_000;
+
 /// The threads that poll a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Executor {
@@ -38,6 +41,8 @@ pub enum Executor {
 pub enum Pool {
     /// Work that a client waits for.
     Query,
+    /// Long steps of log entries. Reads wait for them, so they must not queue behind other reads.
+    Apply,
     /// Low-priority threads, which replace `Query` in the [`RequestScope`] of an expensive request.
     Expensive,
     /// Low-priority threads for index builds, merges and training.
@@ -141,6 +146,22 @@ impl Runtime {
             Some(scope) if pool == Pool::Query => scope.run_job(job).await,
             _ => self.run_on_pool(pool, job).await,
         }
+    }
+
+    /// Runs `job`, which takes about `cost_ns`, on [`Pool::Apply`], or on this thread if it is short.
+    pub async fn run_apply_job<T: Send + 'static>(
+        &self,
+        cost_ns: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if cost_ns > MAX_INLINE_COST_NS {
+            return self.run_on_pool(Pool::Apply, job).await;
+        }
+        // A sequence of short jobs must not monopolize the thread either.
+        if cost_ns > MAX_INLINE_COST_NS / 10 {
+            tokio::task::yield_now().await;
+        }
+        job()
     }
 
     pub(crate) async fn run_on_pool<T: Send + 'static>(

@@ -32,7 +32,9 @@ impl StorageContext {
     pub async fn open(runtime: Runtime, options: StorageOptions) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
             codebook_store: CodebookStore::open(&runtime, &options).await?,
-            memtable_budget: Arc::new(MemtableBudget::new(options.memtable_budget_bytes)),
+            memtable_budget: Arc::new(MemtableBudget::new(
+                (options.memtable_budget_bytes).min(runtime.get_available_memory_bytes() / 8),
+            )),
             merge_permits: Semaphore::new(options.max_background_jobs),
             indexing_permits: Semaphore::new(options.max_background_jobs),
             compaction_permits: Semaphore::new(options.max_background_jobs),

@@ -12,6 +12,7 @@
 mod checkpoint;
 mod codebook_store;
 mod context;
+mod field_updates;
 mod files;
 mod maintenance;
 mod memtable_budget;
@@ -25,6 +26,7 @@ mod row_allocator;
 mod state;
 mod store;
 mod store_files;
+mod store_writes;
 mod transaction;
 mod vector_column;
 mod view;

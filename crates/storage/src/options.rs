@@ -13,7 +13,7 @@ pub struct StorageOptions {
     pub max_record_file_bytes: u64,
     /// Unflushed vectors and payloads of all replicas of the node. Above half of this, replicas
     /// flush early; above all of it, `apply` waits. The total stays under 1.5 times this value,
-    /// plus one write per replica.
+    /// plus one step of a write per replica. It is reduced to an eighth of the available memory.
     pub memtable_budget_bytes: u64,
     /// The volume of writes after which a checkpoint is due. At most four times as much is
     /// replayed from the WAL after a crash, unless checkpoints lag.
@@ -24,8 +24,10 @@ pub struct StorageOptions {
     pub posting_buffer_rows: usize,
     /// Bounds the extra memory and the duration of one merge.
     pub max_segment_rows: usize,
-    /// The number of rows in one background read or computation.
+    /// The number of rows in one background read or computation, or in one step of a write.
     pub batch_rows: usize,
+    /// The size of the records at which a step of a write ends.
+    pub write_step_bytes: usize,
     /// The number of concurrent jobs per node, for each of merging, indexing and compaction.
     pub max_background_jobs: usize,
     /// Background work starts after a random delay of up to this duration, so that the replicas
@@ -50,6 +52,7 @@ impl Default for StorageOptions {
             posting_buffer_rows: 512,
             max_segment_rows: 1 << 21,
             batch_rows: 512,
+            write_step_bytes: 1 << 20,
             max_background_jobs: 4,
             stagger_delay: Duration::from_millis(200),
             idle_delay: Duration::from_secs(1),
@@ -71,6 +74,7 @@ impl StorageOptions {
             posting_buffer_rows: 16,
             max_segment_rows: 1 << 10,
             batch_rows: 32,
+            write_step_bytes: 1 << 9,
             max_background_jobs: 2,
             stagger_delay: Duration::from_millis(20),
             idle_delay: Duration::from_millis(200),

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use arc_swap::ArcSwap;
 use liveshard_runtime::{Pool, Runtime};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::{Checkpoint, StorageContext, StorageOptions, View, files::FileDirectory, state::State};
 
@@ -14,6 +14,8 @@ pub(crate) struct Replica {
     pub directory: FileDirectory,
     /// Held only for in-memory changes. Readers never take it.
     pub state: Mutex<State>,
+    /// A write can update the field indexes outside the lock. Adding or changing one needs this permit.
+    pub field_index_permit: Semaphore,
     /// Stored while `state` is locked, so that it never moves backwards.
     pub published_view: ArcSwap<View>,
     /// The checkpoint of the manifest on disk. Its references keep that manifest's files.
@@ -33,6 +35,7 @@ impl Replica {
             directory,
             published_view: ArcSwap::new(state.view.clone()),
             state: Mutex::new(state),
+            field_index_permit: Semaphore::new(1),
             checkpoint: ArcSwap::from_pointee(checkpoint),
             flush_events: watch::Sender::new(()),
             work_signal: Notify::new(),
@@ -48,12 +51,13 @@ impl Replica {
         &self.context.options
     }
 
-    /// Runs `update` and publishes the resulting view.
+    /// Runs `update` and publishes the resulting view, unless it has a part of a write.
     pub fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let output = update(&mut state);
         state.update_memtable_usage();
-        let previous_view = self.published_view.swap(state.view.clone());
+        let previous_view =
+            (!state.has_partial_write).then(|| self.published_view.swap(state.view.clone()));
         drop(state);
         drop(previous_view);
         self.work_signal.notify_one();
@@ -70,6 +74,25 @@ impl Replica {
         self.get_runtime()
             .spawn_task(async move { replica.update_state(update) })
             .await
+    }
+
+    /// `submit_update` under `field_index_permit`.
+    pub async fn submit_field_update<T: Send + 'static>(
+        self: &Arc<Self>,
+        update: impl FnOnce(&mut State) -> T + Send + 'static,
+    ) -> T {
+        let replica = self.clone();
+        let task = async move {
+            let _permit = replica.field_index_permit.acquire().await;
+            replica.update_state(update)
+        };
+        self.get_runtime().spawn_task(task).await
+    }
+
+    /// Returns the newest view. During a long write, the published one can have rows that have
+    /// since been reused.
+    pub async fn fetch_applied_view(self: &Arc<Self>) -> Arc<View> {
+        self.submit_update(|state| state.view.clone()).await
     }
 
     pub fn make_checkpoint_due(&self) {

@@ -3,14 +3,15 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_index::EncodedVector;
-use liveshard_model::{ContentHash, PathStep, Payload, PointId};
-use liveshard_payload_index::extract_values;
+use liveshard_model::{ContentHash, Payload, PointId};
 use liveshard_rows::Row;
+use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
 use crate::{
-    PointWrite, StorageContext, View, checkpoint::CheckpointQueue, memtable_budget::MemtableUsage,
-    records::Layout, row_allocator::RowAllocator, transaction::Mutation, view::FieldIndexes,
+    PointWrite, StorageContext, View, checkpoint::CheckpointQueue, field_updates::FieldUpdate,
+    memtable_budget::MemtableUsage, records::Layout, row_allocator::RowAllocator,
+    transaction::Mutation,
 };
 
 const PAYLOAD_LOG_NUMBER: usize = 0;
@@ -22,14 +23,17 @@ pub(crate) struct State {
     pub context: Arc<StorageContext>,
     /// Shared with readers once published; `get_view_mut` then copies its top level.
     pub view: Arc<View>,
+    /// Whether `view` has only a part of a write, and so must not be published or checkpointed.
+    pub has_partial_write: bool,
+    /// The changes that the field indexes of `view` lack. Empty outside `apply_mutations`.
+    field_updates: Vec<FieldUpdate>,
     /// Indexed by log number.
     pub layouts: Vec<Layout>,
     pub row_allocator: RowAllocator,
     pub checkpoints: CheckpointQueue,
     pub memtable_usage: MemtableUsage,
-    /// While field indexes are being built: the changes that they have not seen yet. A removed
-    /// row has an empty payload.
-    pub payload_changes: Option<BTreeMap<Row, Payload>>,
+    /// While field indexes are being built: the rows whose changes they have not seen yet.
+    pub payload_changes: Option<RoaringBitmap>,
     /// Whether the files may differ from the layouts.
     pub is_compaction_due: bool,
     pub last_write_time: Instant,
@@ -46,6 +50,8 @@ impl State {
             row_allocator: RowAllocator::new(view.get_live_rows()),
             checkpoints: CheckpointQueue::new(&context),
             memtable_usage: MemtableUsage::new(context.memtable_budget.clone()),
+            has_partial_write: false,
+            field_updates: Vec::new(),
             payload_changes: None,
             is_compaction_due: true,
             last_write_time: now,
@@ -59,8 +65,9 @@ impl State {
         Arc::make_mut(&mut self.view)
     }
 
-    /// `version` is the log index of the write that `mutations` result from.
-    pub fn apply_mutations(&mut self, mutations: impl IntoIterator<Item = Mutation>, version: u64) {
+    /// `version` is the log index of the write that `mutations` result from. The caller must apply
+    /// the result to the field indexes.
+    pub fn apply_mutations(&mut self, mutations: Vec<Mutation>, version: u64) -> Vec<FieldUpdate> {
         let mut postings = NewPostings::new();
         for mutation in mutations {
             match mutation {
@@ -70,8 +77,20 @@ impl State {
                         self.retire_row(row);
                     }
                 }
-                Mutation::ReplacePayload(row, payload) => {
-                    self.replace_payload(row, payload, version)
+                Mutation::ReplacePayload {
+                    row,
+                    previous_payload,
+                    payload,
+                } => {
+                    let previous_payload = Some(previous_payload);
+                    self.replace_payload(
+                        FieldUpdate {
+                            row,
+                            payload,
+                            previous_payload,
+                        },
+                        version,
+                    )
                 }
             }
         }
@@ -86,6 +105,7 @@ impl State {
         self.checkpoints.has_new_writes = true;
         self.last_write_time = Instant::now();
         self.update_memtable_usage();
+        std::mem::take(&mut self.field_updates)
     }
 
     fn upsert_point(&mut self, point: PointWrite, version: u64, postings: &mut NewPostings) {
@@ -94,7 +114,7 @@ impl State {
         if let Some(previous_row) = points.insert_point(row, point.id, version) {
             self.retire_row(previous_row);
         }
-        self.append_payload(row, point.payload);
+        self.append_payload(FieldUpdate::new(row, point.payload));
         self.checkpoints.changes.vector_rows.insert(row);
         for (name, write) in point.vectors {
             let column_index = self.view.columns.iter().position(|column| {
@@ -116,7 +136,7 @@ impl State {
     /// `row` has just left the point table.
     fn retire_row(&mut self, row: Row) {
         self.remove_record(PAYLOAD_LOG_NUMBER, row);
-        self.index_payload(row, &Payload::default());
+        self.index_payload(FieldUpdate::new(row, Payload::default()));
         for column_index in 0..self.view.columns.len() {
             let column = self.get_view_mut().get_column_mut(column_index);
             if column.rows.remove(row) {
@@ -131,10 +151,10 @@ impl State {
     }
 
     /// Keeps the row, and so its vectors and postings.
-    fn replace_payload(&mut self, row: Row, payload: Payload, version: u64) {
-        self.get_view_mut().points.set_version(row, version);
-        self.remove_record(PAYLOAD_LOG_NUMBER, row);
-        self.append_payload(row, payload);
+    fn replace_payload(&mut self, update: FieldUpdate, version: u64) {
+        self.get_view_mut().points.set_version(update.row, version);
+        self.remove_record(PAYLOAD_LOG_NUMBER, update.row);
+        self.append_payload(update);
     }
 
     pub fn seal_buffers(&mut self) {
@@ -161,17 +181,17 @@ impl State {
             .set_used_bytes(self.view.get_buffered_bytes());
     }
 
-    fn append_payload(&mut self, row: Row, payload: Payload) {
-        self.index_payload(row, &payload);
-        self.append_record(PAYLOAD_LOG_NUMBER, row, payload.as_bytes());
+    fn append_payload(&mut self, update: FieldUpdate) {
+        self.append_record(PAYLOAD_LOG_NUMBER, update.row, update.payload.as_bytes());
+        self.index_payload(update);
     }
 
-    fn index_payload(&mut self, row: Row, payload: &Payload) {
-        update_field_indexes(&mut self.get_view_mut().field_indexes, row, payload);
-        self.checkpoints.changes.point_rows.insert(row);
+    fn index_payload(&mut self, update: FieldUpdate) {
+        self.checkpoints.changes.point_rows.insert(update.row);
         if let Some(payload_changes) = &mut self.payload_changes {
-            payload_changes.insert(row, payload.clone());
+            payload_changes.insert(update.row);
         }
+        self.field_updates.push(update);
     }
 
     fn append_record(&mut self, log_number: usize, row: Row, record: &[u8]) {
@@ -190,18 +210,5 @@ impl State {
             .get_sequence(row);
         self.is_compaction_due |=
             self.layouts[log_number].remove_record(sequence, &self.context.options);
-    }
-}
-
-pub(crate) fn update_field_indexes(field_indexes: &mut FieldIndexes, row: Row, payload: &Payload) {
-    if field_indexes.is_empty() {
-        return;
-    }
-    let object = payload.parse_selected_keys(|key| {
-        let mut first_steps = field_indexes.iter().map(|(path, _)| path.steps.first());
-        first_steps.any(|step| matches!(step, Some(PathStep::Key(name)) if name == key))
-    });
-    for (path, index) in field_indexes {
-        index.set_row_values(row, &extract_values(path, index.get_field_type(), &object));
     }
 }

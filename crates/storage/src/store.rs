@@ -3,24 +3,19 @@
 use std::{path::Path, sync::Arc};
 
 use bytes::Bytes;
-use liveshard_model::{Error, PointChange, Result, VectorSchema};
-use liveshard_runtime::{BulkClass, Executor};
+use liveshard_model::{Error, Result, VectorSchema};
+use liveshard_runtime::{BulkClass, Executor, Runtime};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Checkpoint, IndexTargets, MANIFEST_FILE_NAME, Manifest, ShardWrite, StorageContext, StoredFile,
-    View, WriteOutcome,
-    checkpoint::load_replica,
-    maintenance::run_scheduler,
-    memtable_budget::MemoryPressure,
-    replica::Replica,
-    transaction::{Mutation, Transaction, find_input_rows},
+    Checkpoint, IndexTargets, MANIFEST_FILE_NAME, Manifest, StorageContext, StoredFile, View,
+    checkpoint::load_replica, maintenance::run_scheduler, replica::Replica,
 };
 
 /// One replica in one directory. Dropping it cancels its background work and keeps its files.
 pub struct ReplicaStore {
     pub(crate) replica: Arc<Replica>,
-    cancellation: CancellationToken,
+    pub(crate) cancellation: CancellationToken,
 }
 
 impl ReplicaStore {
@@ -77,32 +72,13 @@ impl ReplicaStore {
         })
     }
 
-    /// Applies the committed entry at `log_index`. Calls must not overlap. The call waits while
-    /// flushes lag, as they do on a full disk, and while a record that it needs awaits repair.
-    ///
-    /// An error (the store is closed) or a cancellation changes nothing. The caller must not skip
-    /// the entry.
-    pub async fn apply_write(&self, log_index: u64, write: ShardWrite) -> Result<WriteOutcome> {
-        match write {
-            ShardWrite::Upsert(points) => {
-                self.wait_for_memory().await?;
-                self.apply_mutations(points.into_iter().map(Mutation::Upsert), log_index);
-            }
-            ShardWrite::Change {
-                ids,
-                filter: None,
-                change: PointChange::Delete,
-            } => {
-                self.apply_mutations(ids.into_iter().map(Mutation::Delete), log_index);
-            }
-            write => return self.apply_transaction(log_index, write).await,
-        }
-        Ok(WriteOutcome::Applied)
-    }
-
     /// Makes all applied writes visible to `load_view`. They may become visible earlier.
     pub fn publish_view(&self) {
         self.replica.update_state(|_| ());
+    }
+
+    pub fn get_runtime(&self) -> &Runtime {
+        self.replica.get_runtime()
     }
 
     pub fn load_view(&self) -> Arc<View> {
@@ -196,103 +172,11 @@ impl ReplicaStore {
         self.cancellation.cancel();
     }
 
-    fn get_applied_view(&self) -> Arc<View> {
-        self.replica.state.lock().view.clone()
-    }
-
-    /// Applies all `mutations` under one lock, so that no view has a part of them.
-    fn apply_mutations(&self, mutations: impl IntoIterator<Item = Mutation>, log_index: u64) {
-        self.replica
-            .state
-            .lock()
-            .apply_mutations(mutations, log_index);
-    }
-
-    async fn wait_for_memory(&self) -> Result<()> {
-        loop {
-            let mut flush_events = {
-                let mut state = self.replica.state.lock();
-                let pressure = state.memtable_usage.get_pressure();
-                if pressure != MemoryPressure::None
-                    && state
-                        .view
-                        .iterate_logs()
-                        .all(|log| log.sealed_buffers.is_empty())
-                {
-                    state.seal_buffers();
-                    self.replica.urgent_work_signal.notify_one();
-                }
-                if pressure != MemoryPressure::Stall {
-                    return Ok(());
-                }
-                self.replica.flush_events.subscribe()
-            };
-            self.replica.urgent_work_signal.notify_one();
-            if self
-                .cancellation
-                .run_until_cancelled(flush_events.changed())
-                .await
-                .is_none()
-            {
-                return Err(self.create_closed_error());
-            }
-        }
-    }
-
-    fn create_closed_error(&self) -> Error {
+    pub(crate) fn create_closed_error(&self) -> Error {
         Error::Unavailable(format!(
             "{} is closed",
             self.replica.directory.path.display()
         ))
-    }
-
-    /// Applies a write that depends on stored points.
-    async fn apply_transaction(&self, log_index: u64, write: ShardWrite) -> Result<WriteOutcome> {
-        // A deletion needs no memory, and must proceed on a full disk.
-        if !matches!(
-            write,
-            ShardWrite::Change {
-                change: PointChange::Delete,
-                ..
-            }
-        ) {
-            self.wait_for_memory().await?;
-        }
-        let view = self.get_applied_view();
-        let rows = find_input_rows(&view, &write);
-        let payloads = self.retry_read(|| view.read_payloads(&rows)).await?;
-        let mut transaction = Transaction::new(&view, rows, payloads);
-        if let Err(outcome) = transaction.stage_write(write) {
-            return Ok(outcome);
-        }
-        let copies = match transaction.plan_vector_copies() {
-            Ok(copies) => copies,
-            Err(error) => return Ok(WriteOutcome::Rejected(error)),
-        };
-        for (column, rows) in copies {
-            let vectors = self.retry_read(|| column.read_vectors(&rows)).await?;
-            transaction.copy_vectors(column.get_name(), &rows, &vectors);
-        }
-        let mutations = transaction.into_mutations();
-        // A second reference would make the mutations copy unpublished memory.
-        drop(view);
-        self.apply_mutations(mutations, log_index);
-        Ok(WriteOutcome::Applied)
-    }
-
-    async fn retry_read<T, F: Future<Output = Result<T>>>(
-        &self,
-        read: impl Fn() -> F,
-    ) -> Result<T> {
-        loop {
-            // A failure makes the file a suspect, which the store's owner reports and repairs.
-            if let Ok(records) = read().await {
-                return Ok(records);
-            }
-            let delay = tokio::time::sleep(self.replica.get_options().retry_delay / 10);
-            (self.cancellation.run_until_cancelled(delay).await)
-                .ok_or_else(|| self.create_closed_error())?;
-        }
     }
 }
 

@@ -1,18 +1,80 @@
-//! Evaluates a write on a private copy of the points that it names, so that it takes effect
-//! completely or not at all.
+//! Evaluates a write for one point at a time. The effect on a point depends on no other point, so
+//! a write of any size needs the memory of only a few.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeMap, mem};
 
-use liveshard_model::{Filter, Payload, PointChange, PointId, Result, VectorName, limits};
+use liveshard_model::{Filter, Payload, PayloadUpdate, PointChange, PointId, VectorName, limits};
 use liveshard_rows::Row;
 
-use crate::{PointWrite, ShardWrite, StoredVector, VectorColumn, VectorWrite, View, WriteOutcome};
+use crate::{PointWrite, ShardWrite, VectorColumn, VectorWrite, View, WriteOutcome};
+
+/// The approximate costs of one operation on one point, and of scanning JSON text.
+const ITEM_COST_NS: usize = 500;
+const PAYLOAD_BYTE_COST_NS: usize = 5;
 
 /// The net effect of a transaction on one point.
 pub(crate) enum Mutation {
     Delete(PointId),
     Upsert(PointWrite),
-    ReplacePayload(Row, Payload),
+    ReplacePayload {
+        row: Row,
+        previous_payload: Payload,
+        payload: Payload,
+    },
+}
+
+impl Mutation {
+    /// The size of the records that the mutation holds.
+    pub fn count_bytes(&self) -> usize {
+        match self {
+            Self::Delete(_) => 0,
+            Self::Upsert(point) => {
+                let vectors = point.vectors.values();
+                let vector_sizes = vectors.map(|write| size_of_val(&write.vector[..]));
+                point.payload.as_bytes().len() + vector_sizes.sum::<usize>()
+            }
+            Self::ReplacePayload {
+                previous_payload,
+                payload,
+                ..
+            } => previous_payload.as_bytes().len() + payload.as_bytes().len(),
+        }
+    }
+}
+
+/// A point whose vectors change takes a new row, so its upsert needs the other vectors too.
+pub(crate) struct StagedMutation {
+    pub mutation: Mutation,
+    /// The column index and the row of each stored vector that `mutation` lacks.
+    pub missing_vectors: Vec<(usize, Row)>,
+    pub missing_bytes: usize,
+}
+
+/// One mention of a point in a write.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Item {
+    pub id: PointId,
+    /// The index of the operation, and that of the point in it. The first failure in this order is
+    /// the outcome of the write.
+    pub position: (usize, usize),
+}
+
+pub(crate) type Failure = (Item, WriteOutcome);
+
+struct Operation {
+    write: ShardWrite,
+    /// The number of passes over a point's payload.
+    pass_count: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Transaction {
+    operations: Vec<Operation>,
+    /// Sorted, so that all replicas change the points in the same order.
+    items: Vec<Item>,
+    has_value_limit: bool,
+    /// The ids of a `ShardWrite::ChangeVersions` that have another version.
+    pub skipped_ids: Vec<PointId>,
 }
 
 struct StagedPoint {
@@ -23,6 +85,220 @@ struct StagedPoint {
     payload: Payload,
 }
 
+impl Transaction {
+    pub fn new(view: &View, write: ShardWrite) -> Self {
+        let mut transaction = Self::default();
+        transaction.add_write(view, write);
+        transaction.items.sort_unstable();
+        transaction
+    }
+
+    fn add_write(&mut self, view: &View, mut write: ShardWrite) {
+        let list_ids = |points: &[PointWrite]| points.iter().map(|point| point.id).collect();
+        let (ids, filter): (Vec<_>, _) = match write {
+            ShardWrite::Upsert(ref points) => (list_ids(points), &None),
+            ShardWrite::Change {
+                ref mut ids,
+                ref filter,
+                ..
+            } => (mem::take(ids), filter),
+            ShardWrite::ConditionalUpsert {
+                ref points,
+                ref condition,
+            } => (list_ids(points), &condition.update_filter),
+            ShardWrite::UpdateVectors {
+                ref points,
+                ref filter,
+            } => (list_ids(points), filter),
+            ShardWrite::Batch(writes) => {
+                return (writes.into_iter()).for_each(|write| self.add_write(view, write));
+            }
+            ShardWrite::WithValueLimit(write) => {
+                self.has_value_limit = true;
+                return self.add_write(view, *write);
+            }
+            ShardWrite::ChangeVersions { points, change } => {
+                let (mut ids, filter) = (Vec::new(), None);
+                for (id, version) in points {
+                    match view.find_row(id) {
+                        Some(row) if view.get_version(row) == version => ids.push(id),
+                        Some(_) => self.skipped_ids.push(id),
+                        None => {}
+                    }
+                }
+                return self.add_write(
+                    view,
+                    ShardWrite::Change {
+                        ids,
+                        filter,
+                        change,
+                    },
+                );
+            }
+        };
+        let operation_index = self.operations.len();
+        (self.items).extend(ids.into_iter().enumerate().map(|(index, id)| Item {
+            id,
+            position: (operation_index, index),
+        }));
+        let pass_count = 1 + filter.as_ref().map_or(0, Filter::count_terms);
+        self.operations.push(Operation { write, pass_count });
+    }
+
+    pub fn get_item_count(&self) -> usize {
+        self.items.len()
+    }
+
+    /// Returns the items of each point, from `start_index` on.
+    pub fn iterate_points(&self, start_index: usize) -> impl Iterator<Item = &[Item]> {
+        self.items[start_index..].chunk_by(|left, right| left.id == right.id)
+    }
+
+    /// Returns the stored row on which the effect of one point's `items` depends.
+    pub fn find_input_row(&self, view: &View, items: &[Item]) -> Option<Row> {
+        match self.operations[items[0].position.0].write {
+            ShardWrite::Upsert(_)
+            | ShardWrite::Change {
+                filter: None,
+                change: PointChange::Delete,
+                ..
+            } => None,
+            _ => view.find_row(items[0].id),
+        }
+    }
+
+    /// Estimates the duration of `stage_point` for a stored payload of `payload_bytes`.
+    pub fn estimate_cost_ns(&self, items: &[Item], mut payload_bytes: usize) -> usize {
+        items.iter().fold(0, |cost_ns, item| {
+            let Operation { write, pass_count } = &self.operations[item.position.0];
+            let mut pass_count = *pass_count;
+            match write {
+                ShardWrite::Change {
+                    change: PointChange::UpdatePayload(PayloadUpdate::DeleteKeys(keys)),
+                    ..
+                } => pass_count += keys.len(),
+                ShardWrite::Change {
+                    change: PointChange::UpdatePayload(update),
+                    ..
+                } => {
+                    let copy_count = match update.is_repeated_per_element() {
+                        true => payload_bytes,
+                        false => 1,
+                    };
+                    payload_bytes = (payload_bytes + copy_count * update.get_value_bytes())
+                        .min(limits::MERGED_PAYLOAD_BYTE_COUNT.max);
+                }
+                ShardWrite::Upsert(points) | ShardWrite::ConditionalUpsert { points, .. } => {
+                    payload_bytes += points[item.position.1].payload.as_bytes().len();
+                }
+                _ => {}
+            }
+            cost_ns
+                .saturating_add(pass_count * (ITEM_COST_NS + payload_bytes * PAYLOAD_BYTE_COST_NS))
+        })
+    }
+
+    /// Returns the effect of one point's `items`, if they have any. `stored` is the row from
+    /// `find_input_row`, with its payload.
+    pub fn stage_point(
+        &self,
+        view: &View,
+        items: &[Item],
+        stored: Option<(Row, Payload)>,
+    ) -> Result<Option<StagedMutation>, Failure> {
+        let mut point = (stored.clone()).map(|(row, payload)| StagedPoint::new(Some(row), payload));
+        let mut is_changed = false;
+        for items in items.chunk_by(|left, right| left.position.0 == right.position.0) {
+            is_changed |= (self.stage_operation(view, items, &mut point))
+                .map_err(|outcome| (items[0], outcome))?;
+        }
+        Ok(is_changed.then(|| create_mutation(view, items[0].id, stored, point)))
+    }
+
+    /// `items` are the mentions of `point` in one operation. Returns whether it applies to the point.
+    fn stage_operation(
+        &self,
+        view: &View,
+        items: &[Item],
+        point: &mut Option<StagedPoint>,
+    ) -> Result<bool, WriteOutcome> {
+        let Item { id, position } = items[items.len() - 1];
+        let is_match =
+            |filter| (point.as_ref()).is_some_and(|point| point.is_match(view, id, filter));
+        let write = &self.operations[position.0].write;
+        let is_selected = match write {
+            ShardWrite::ConditionalUpsert { condition, .. } => match point {
+                None => condition.allows_insert,
+                Some(_) => condition.update_filter.as_ref().is_some_and(is_match),
+            },
+            ShardWrite::Change { filter, .. } | ShardWrite::UpdateVectors { filter, .. } => {
+                filter.as_ref().is_none_or(is_match)
+            }
+            _ => true,
+        };
+        match (write, &mut *point) {
+            _ if !is_selected => {}
+            (ShardWrite::Upsert(points) | ShardWrite::ConditionalUpsert { points, .. }, _) => {
+                let write = &points[position.1];
+                (point.insert(StagedPoint::new(None, write.payload.clone()))).set_vectors(write);
+            }
+            (
+                ShardWrite::Change {
+                    change: PointChange::Delete,
+                    ..
+                },
+                _,
+            ) => *point = None,
+            (_, None) => return Err(WriteOutcome::PointNotFound(id)),
+            (ShardWrite::UpdateVectors { points, .. }, Some(point)) => {
+                (items.iter()).for_each(|item| point.set_vectors(&points[item.position.1]));
+            }
+            (
+                ShardWrite::Change {
+                    change: PointChange::DeleteVectors(names),
+                    ..
+                },
+                Some(point),
+            ) => {
+                (point.vector_changes).extend(names.iter().map(|name| (name.clone(), None)));
+            }
+            (
+                ShardWrite::Change {
+                    change: PointChange::UpdatePayload(update),
+                    ..
+                },
+                Some(point),
+            ) => {
+                point.payload = (self.update_payload(update, &point.payload))
+                    .map_err(WriteOutcome::Rejected)?;
+            }
+            _ => unreachable!("`add_write` unwraps all other writes"),
+        }
+        Ok(is_selected)
+    }
+
+    fn update_payload(
+        &self,
+        update: &PayloadUpdate,
+        stored: &Payload,
+    ) -> liveshard_model::Result<Payload> {
+        update.check_result_size(stored)?;
+        let (payload, limit) = (
+            update.apply_to_payload(stored),
+            limits::MERGED_PAYLOAD_VALUE_COUNT,
+        );
+        if self.has_value_limit
+            && matches!(update, PayloadUpdate::Merge { .. })
+            && payload.as_bytes().len() > limit.max
+            && let value_count = payload.count_values()
+            && value_count > stored.count_values()
+        {
+            limit.check_value(value_count)?;
+        }
+        Ok(payload)
+    }
+}
+
 impl StagedPoint {
     fn new(stored_row: Option<Row>, payload: Payload) -> Self {
         Self {
@@ -31,199 +307,67 @@ impl StagedPoint {
             payload,
         }
     }
-}
 
-pub(crate) struct Transaction<'a> {
-    view: &'a View,
-    /// The points that exist after the writes staged so far, among those that the write names.
-    points: BTreeMap<PointId, StagedPoint>,
-    changed_ids: BTreeSet<PointId>,
-}
-
-/// Returns the rows of the stored points on which the effect of `write` depends.
-pub(crate) fn find_input_rows(view: &View, write: &ShardWrite) -> Vec<Row> {
-    let mut rows: Vec<_> = match write {
-        ShardWrite::Upsert(_) => Vec::new(),
-        ShardWrite::Change { ids, .. } => ids.iter().filter_map(|&id| view.find_row(id)).collect(),
-        ShardWrite::ConditionalUpsert { points, .. } | ShardWrite::UpdateVectors { points, .. } => {
-            points
-                .iter()
-                .filter_map(|point| view.find_row(point.id))
-                .collect()
-        }
-        ShardWrite::Batch(writes) => writes
-            .iter()
-            .flat_map(|write| find_input_rows(view, write))
-            .collect(),
-    };
-    rows.sort_unstable();
-    rows.dedup();
-    rows
-}
-
-impl<'a> Transaction<'a> {
-    /// `rows` is the result of `find_input_rows`, and `payloads` has one element per row.
-    pub fn new(view: &'a View, rows: Vec<Row>, payloads: Vec<Payload>) -> Self {
-        let points = rows
-            .into_iter()
-            .zip(payloads)
-            .map(|(row, payload)| (view.get_id(row), StagedPoint::new(Some(row), payload)));
-        Self {
-            view,
-            points: points.collect(),
-            changed_ids: BTreeSet::new(),
-        }
+    fn set_vectors(&mut self, point: &PointWrite) {
+        let vectors = point.vectors.iter();
+        (self.vector_changes)
+            .extend(vectors.map(|(name, write)| (name.clone(), Some(write.clone()))));
     }
 
-    /// After a failure, the transaction must be dropped.
-    pub fn stage_write(&mut self, write: ShardWrite) -> Result<(), WriteOutcome> {
-        match write {
-            ShardWrite::Upsert(points) => {
-                for point in points {
-                    self.points
-                        .insert(point.id, StagedPoint::new(None, point.payload));
-                    self.set_vectors(point.id, point.vectors)?;
+    /// Returns the row of the point's vector in `column`, unless it is absent or has been changed.
+    fn find_stored_vector(&self, column: &VectorColumn) -> Option<Row> {
+        self.stored_row.filter(|&row| {
+            column.get_rows().contains(row) && !self.vector_changes.contains_key(column.get_name())
+        })
+    }
+
+    fn is_match(&self, view: &View, id: PointId, filter: &Filter) -> bool {
+        let has_vector = |name: &str| {
+            matches!(self.vector_changes.get(name), Some(Some(_)))
+                || (view.get_vector_column(name))
+                    .is_some_and(|column| self.find_stored_vector(column).is_some())
+        };
+        filter.matches_point(id, &self.payload.to_object(), &has_vector)
+    }
+}
+
+fn create_mutation(
+    view: &View,
+    id: PointId,
+    stored: Option<(Row, Payload)>,
+    point: Option<StagedPoint>,
+) -> StagedMutation {
+    let (mut missing_vectors, mut missing_bytes) = (Vec::new(), 0);
+    let mutation = match (point, stored) {
+        (None, _) => Mutation::Delete(id),
+        (Some(point), Some((row, previous_payload)))
+            if point.stored_row.is_some() && point.vector_changes.is_empty() =>
+        {
+            Mutation::ReplacePayload {
+                row,
+                previous_payload,
+                payload: point.payload,
+            }
+        }
+        (Some(point), _) => {
+            for (column_index, column) in view.iterate_vector_columns().enumerate() {
+                if let Some(row) = point.find_stored_vector(column) {
+                    missing_vectors.push((column_index, row));
+                    missing_bytes += column.get_params().dimension * size_of::<f32>();
                 }
-                Ok(())
             }
-            ShardWrite::ConditionalUpsert {
-                mut points,
-                condition,
-            } => {
-                points.retain(|point| match &condition.update_filter {
-                    _ if !self.points.contains_key(&point.id) => condition.allows_insert,
-                    Some(filter) => self.is_match(point.id, filter),
-                    None => false,
-                });
-                self.stage_write(ShardWrite::Upsert(points))
-            }
-            ShardWrite::UpdateVectors { mut points, filter } => {
-                if let Some(filter) = filter {
-                    points.retain(|point| self.is_match(point.id, &filter));
-                }
-                points
-                    .into_iter()
-                    .try_for_each(|point| self.set_vectors(point.id, point.vectors))
-            }
-            ShardWrite::Change {
-                mut ids,
-                filter,
-                change,
-            } => {
-                let mut seen_ids = BTreeSet::new();
-                ids.retain(|&id| {
-                    seen_ids.insert(id)
-                        && filter
-                            .as_ref()
-                            .is_none_or(|filter| self.is_match(id, filter))
-                });
-                ids.into_iter()
-                    .try_for_each(|id| self.change_point(id, &change))
-            }
-            ShardWrite::Batch(writes) => writes
-                .into_iter()
-                .try_for_each(|write| self.stage_write(write)),
-        }
-    }
-
-    /// A point whose vectors change takes a new row. Returns the stored vectors that such points
-    /// keep, which the caller must read and pass to `copy_vectors`.
-    pub fn plan_vector_copies(&self) -> Result<Vec<(&'a VectorColumn, Vec<Row>)>> {
-        let (mut copies, mut byte_count) = (Vec::new(), 0);
-        for column in self.view.iterate_vector_columns() {
-            let rows: Vec<_> = (self.points.values())
-                .filter(|point| !point.vector_changes.is_empty())
-                .filter(|point| !point.vector_changes.contains_key(column.get_name()))
-                .filter_map(|point| point.stored_row)
-                .filter(|&row| column.get_rows().contains(row))
-                .collect();
-            byte_count += rows.len() * column.get_params().dimension * size_of::<f32>();
-            if !rows.is_empty() {
-                copies.push((column, rows));
-            }
-        }
-        limits::REWRITTEN_VECTOR_BYTE_COUNT.check_value(byte_count)?;
-        Ok(copies)
-    }
-
-    /// The copies have no encoding, so background work indexes them again.
-    pub fn copy_vectors(&mut self, name: &str, rows: &[Row], vectors: &[StoredVector]) {
-        for (&row, vector) in rows.iter().zip(vectors) {
-            let write = VectorWrite {
-                vector: vector[..].into(),
-                encoding: None,
-            };
-            self.set_vectors(self.view.get_id(row), [(name.to_owned(), write)])
-                .expect("a planned row belongs to a staged point");
-        }
-    }
-
-    /// Returns one mutation per changed point, in id order, which is the same on every replica.
-    pub fn into_mutations(mut self) -> Vec<Mutation> {
-        let create_mutation = |id| match self.points.remove(&id) {
-            None => Mutation::Delete(id),
-            Some(StagedPoint {
-                stored_row: Some(row),
-                vector_changes,
-                payload,
-            }) if vector_changes.is_empty() => Mutation::ReplacePayload(row, payload),
-            Some(point) => Mutation::Upsert(PointWrite {
+            Mutation::Upsert(PointWrite {
                 id,
                 vectors: (point.vector_changes.into_iter())
                     .filter_map(|(name, write)| Some((name, write?)))
                     .collect(),
                 payload: point.payload,
-            }),
-        };
-        self.changed_ids.into_iter().map(create_mutation).collect()
-    }
-
-    fn is_match(&self, id: PointId, filter: &Filter) -> bool {
-        self.points.get(&id).is_some_and(|point| {
-            let has_vector = |name: &str| match point.vector_changes.get(name) {
-                Some(write) => write.is_some(),
-                None => (point.stored_row.zip(self.view.get_vector_column(name)))
-                    .is_some_and(|(row, column)| column.get_rows().contains(row)),
-            };
-            filter.matches_point(id, &point.payload.to_object(), &has_vector)
-        })
-    }
-
-    fn edit_point(&mut self, id: PointId) -> Result<&mut StagedPoint, WriteOutcome> {
-        self.changed_ids.insert(id);
-        self.points
-            .get_mut(&id)
-            .ok_or(WriteOutcome::PointNotFound(id))
-    }
-
-    fn set_vectors(
-        &mut self,
-        id: PointId,
-        vectors: impl IntoIterator<Item = (VectorName, VectorWrite)>,
-    ) -> Result<(), WriteOutcome> {
-        let changes = vectors.into_iter().map(|(name, write)| (name, Some(write)));
-        self.edit_point(id)?.vector_changes.extend(changes);
-        Ok(())
-    }
-
-    fn change_point(&mut self, id: PointId, change: &PointChange) -> Result<(), WriteOutcome> {
-        match change {
-            PointChange::Delete => {
-                self.points.remove(&id);
-                self.changed_ids.insert(id);
-            }
-            PointChange::UpdatePayload(update) => {
-                let payload = &mut self.edit_point(id)?.payload;
-                update
-                    .check_result_size(payload)
-                    .map_err(WriteOutcome::Rejected)?;
-                *payload = update.apply_to_payload(payload);
-            }
-            PointChange::DeleteVectors(names) => {
-                let changes = names.iter().map(|name| (name.clone(), None));
-                self.edit_point(id)?.vector_changes.extend(changes);
-            }
+            })
         }
-        Ok(())
+    };
+    StagedMutation {
+        mutation,
+        missing_vectors,
+        missing_bytes,
     }
 }

@@ -34,6 +34,40 @@ pub enum ShardWrite {
     },
     /// Each write sees the effects of the preceding ones. If one is not applied, none is.
     Batch(Vec<ShardWrite>),
+    /// Since cluster version 2. Changes each point that still has the given version.
+    ChangeVersions {
+        points: Vec<(PointId, u64)>,
+        change: PointChange,
+    },
+    /// Since cluster version 2. Also enforces `limits::MERGED_PAYLOAD_VALUE_COUNT`.
+    WithValueLimit(Box<ShardWrite>),
+}
+
+impl ShardWrite {
+    /// Counts a point once per mention.
+    pub fn count_points(&self) -> usize {
+        match self {
+            Self::Upsert(points)
+            | Self::ConditionalUpsert { points, .. }
+            | Self::UpdateVectors { points, .. } => points.len(),
+            Self::Change { ids, .. } => ids.len(),
+            Self::ChangeVersions { points, .. } => points.len(),
+            Self::Batch(writes) => writes.iter().map(Self::count_points).sum(),
+            Self::WithValueLimit(write) => write.count_points(),
+        }
+    }
+
+    /// Whether the write only deletes points, and so stores no new records.
+    pub fn is_deletion(&self) -> bool {
+        match self {
+            Self::Change { change, .. } | Self::ChangeVersions { change, .. } => {
+                *change == PointChange::Delete
+            }
+            Self::Batch(writes) => writes.iter().all(Self::is_deletion),
+            Self::WithValueLimit(write) => write.is_deletion(),
+            Self::Upsert(_) | Self::ConditionalUpsert { .. } | Self::UpdateVectors { .. } => false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,4 +113,6 @@ pub enum WriteOutcome {
     PointNotFound(PointId),
     /// The write would exceed a size limit. Nothing changed.
     Rejected(Error),
+    /// A `ShardWrite::ChangeVersions` was applied, except to these points with another version.
+    Skipped(Vec<PointId>),
 }

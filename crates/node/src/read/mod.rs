@@ -22,7 +22,7 @@ pub(crate) use coalescing::SearchCoalescer;
 pub(crate) use delegation::{DelegatePermits, SearchLoad};
 pub(crate) use fan_out::{read_all_shards, read_shards};
 pub(crate) use groups::query_groups;
-pub(crate) use operations::{CollectStatistics, FindIds, ReadOperation};
+pub(crate) use operations::{CollectStatistics, FindIds, FindVersions, ReadOperation};
 pub(crate) use queries::query_points;
 pub(crate) use remote_part::{RemoteParts, register_operation};
 pub(crate) use requests::{count_facets, count_points, retrieve_points, scroll_points};
@@ -44,5 +44,6 @@ pub(crate) fn register_handlers(context: &Arc<Context>) {
     register_operation::<operations::Sample>(context);
     register_operation::<operations::SearchByExamples>(context);
     register_operation::<FindIds>(context);
+    register_operation::<FindVersions>(context);
     register_operation::<CollectStatistics>(context);
 }

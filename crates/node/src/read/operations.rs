@@ -217,6 +217,22 @@ impl ReadOperation for FindIds {
     }
 }
 
+/// Also returns the version of each match. Since cluster version 2.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindVersions(pub FindIds);
+
+impl ReadOperation for FindVersions {
+    const NAME: &'static str = "node.find_versions";
+    type Output = Vec<(PointId, u64)>;
+
+    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
+        let ids = self.0.read_views(runtime, views).await?;
+        let find_version =
+            |id| (views.iter()).find_map(|view| Some((id, view.get_version(view.find_row(id)?))));
+        Ok(ids.into_iter().filter_map(find_version).collect())
+    }
+}
+
 /// Holds the keys of the collection's payload indexes.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CollectStatistics(pub Vec<JsonPath>);

@@ -1,5 +1,6 @@
 //! Writes that take effect exactly once, across retries and failovers (G1).
 
+mod filtered;
 mod planning;
 mod proposal;
 mod requests;

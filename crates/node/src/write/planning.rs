@@ -2,16 +2,18 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    ops::Bound,
     sync::Arc,
 };
 
 use liveshard_model::{
     Error, Filter, Point, PointChange, PointId, PointSelector, Projection, Result, ShardId,
-    WriteRequest,
+    WriteRequest, limits,
 };
+use liveshard_runtime::request_scope::reserve_memory;
 use liveshard_storage::{PointWrite, ShardWrite};
+use serde::Serialize;
 
+use super::filtered::{FilteredChange, FilteredWrite};
 use crate::{
     codebook::encode_points,
     context::Context,
@@ -19,22 +21,28 @@ use crate::{
     target::{Target, TargetResult},
 };
 
+const MAX_CONCURRENT_SHARDS: usize = 256;
+/// Fewer shards run at once if their copies of a filtered operation would exceed this size.
+const MAX_CONCURRENT_COPY_BYTES: usize = 64 << 20;
+/// The memory of a filter's term, besides its text.
+const TERM_BYTES: usize = 96;
+/// A shard's entry is held as a plan, as a command, serialized and in a send queue.
+const COPIES_PER_SHARD: usize = 4;
+
 pub(super) enum Step {
     Write(ShardWrite),
-    /// Advances through the matching ids in batches.
-    Filtered {
-        filter: Arc<Filter>,
-        change: PointChange,
-        start: Bound<PointId>,
-    },
+    Filtered(FilteredWrite),
 }
 
-/// The steps that each shard has not applied yet, in order.
-pub(super) type PendingWork = BTreeMap<ShardId, VecDeque<Step>>;
+pub(super) struct PendingWork {
+    /// The steps that each shard has not applied yet, in order.
+    pub steps: BTreeMap<ShardId, VecDeque<Step>>,
+    pub concurrent_shard_count: usize,
+}
 
 /// Whether `work` is a single log entry.
 pub(super) fn is_atomic(work: &PendingWork) -> bool {
-    let mut steps = work.values().flatten();
+    let mut steps = work.steps.values().flatten();
     matches!((steps.next(), steps.next()), (Some(Step::Write(_)), None))
 }
 
@@ -55,10 +63,14 @@ pub(super) async fn plan_write(
     let mut planner = Planner {
         context,
         target,
-        work: PendingWork::new(),
+        work: PendingWork {
+            steps: BTreeMap::new(),
+            concurrent_shard_count: MAX_CONCURRENT_SHARDS,
+        },
+        copied_payload_bytes: BTreeMap::new(),
     };
     for operation in operations {
-        planner.add_operation(operation).await;
+        planner.add_operation(operation).await?;
         tokio::task::coop::consume_budget().await;
     }
     // One entry rejects an unknown id atomically; several must agree before any applies.
@@ -72,25 +84,27 @@ struct Planner<'a> {
     context: &'a Context,
     target: &'a Target,
     work: PendingWork,
+    copied_payload_bytes: BTreeMap<ShardId, usize>,
 }
 
 impl Planner<'_> {
-    async fn add_operation(&mut self, operation: WriteRequest) {
+    async fn add_operation(&mut self, operation: WriteRequest) -> Result<()> {
         match operation {
-            WriteRequest::Upsert(points) => self.add_points(points, ShardWrite::Upsert).await,
+            WriteRequest::Upsert(points) => self.add_points(points, None, ShardWrite::Upsert).await,
             WriteRequest::ConditionalUpsert { points, condition } => {
                 let create_write = |points| ShardWrite::ConditionalUpsert {
                     points,
                     condition: condition.clone(),
                 };
-                self.add_points(points, create_write).await;
+                self.add_points(points, condition.update_filter.as_ref(), create_write)
+                    .await
             }
             WriteRequest::UpdateVectors { points, filter } => {
                 let create_write = |points| ShardWrite::UpdateVectors {
                     points,
                     filter: filter.clone(),
                 };
-                self.add_points(points, create_write).await;
+                self.add_points(points, filter.as_ref(), create_write).await
             }
             WriteRequest::Change {
                 selector: PointSelector::Ids(ids),
@@ -101,52 +115,71 @@ impl Planner<'_> {
                     filter: None,
                     change: change.clone(),
                 };
-                self.add_writes(ids, |id| *id, create_write);
+                let shared_bytes = count_serialized_bytes(&change);
+                self.add_writes(ids, |id| *id, shared_bytes, create_write)
+                    .await
             }
             WriteRequest::Change {
                 selector: PointSelector::Filter(filter),
                 change,
-            } => {
-                let filter = Arc::new(filter);
-                for shard in &self.target.collection.shards {
-                    self.work
-                        .entry(shard.key.shard_id)
-                        .or_default()
-                        .push_back(Step::Filtered {
-                            filter: filter.clone(),
-                            change: change.clone(),
-                            start: Bound::Unbounded,
-                        });
-                }
-            }
+            } => self.add_filtered_change(filter, change).await,
             WriteRequest::Batch(_) => unreachable!("a batch contains no batch"),
         }
+    }
+
+    async fn add_filtered_change(&mut self, filter: Filter, change: PointChange) -> Result<()> {
+        let (shards, work) = (&self.target.collection.shards, &mut self.work);
+        reserve_memory(shards.len() * size_of::<Step>()).await?;
+        let shared_bytes = estimate_filter_bytes(&filter) + count_serialized_bytes(&change);
+        let shard_count = MAX_CONCURRENT_COPY_BYTES / (COPIES_PER_SHARD * shared_bytes);
+        work.concurrent_shard_count = shard_count.clamp(1, work.concurrent_shard_count);
+        let request = Arc::new(FilteredChange {
+            filter_bytes: count_serialized_bytes(&filter),
+            filter,
+            change,
+        });
+        for shard in shards {
+            let steps = work.steps.entry(shard.key.shard_id).or_default();
+            steps.push_back(Step::Filtered(FilteredWrite::new(request.clone())));
+        }
+        Ok(())
     }
 
     async fn add_points(
         &mut self,
         points: Vec<Point>,
+        filter: Option<&Filter>,
         create_write: impl Fn(Vec<PointWrite>) -> ShardWrite,
-    ) {
+    ) -> Result<()> {
         let points = encode_points(self.context, &self.target.collection, points).await;
-        self.add_writes(points, |point| point.id, create_write);
+        let shared_bytes = filter.map_or(0, estimate_filter_bytes);
+        self.add_writes(points, |point| point.id, shared_bytes, create_write)
+            .await
     }
 
     /// Keeps the order of `items` within each shard, and joins consecutive writes into one entry.
-    fn add_writes<T>(
+    /// `create_write` copies `shared_bytes` for each shard.
+    async fn add_writes<T>(
         &mut self,
         items: Vec<T>,
         get_id: impl Fn(&T) -> PointId,
+        shared_bytes: usize,
         create_write: impl Fn(Vec<T>) -> ShardWrite,
-    ) {
+    ) -> Result<()> {
         let mut groups = BTreeMap::<_, Vec<T>>::new();
         for item in items {
             let shard = self.target.collection.route_point(get_id(&item));
             groups.entry(shard.key.shard_id).or_default().push(item);
         }
+        reserve_memory(groups.len() * COPIES_PER_SHARD * shared_bytes).await?;
         for (shard_id, items) in groups {
-            let steps = self.work.entry(shard_id).or_default();
+            let steps = self.work.steps.entry(shard_id).or_default();
             let write = create_write(items);
+            if let ShardWrite::Change { ids, change, .. } = &write {
+                let byte_count = self.copied_payload_bytes.entry(shard_id).or_default();
+                *byte_count += ids.len() * change.get_value_bytes();
+                limits::COPIED_PAYLOAD_BYTE_COUNT.check_value(*byte_count)?;
+            }
             match steps.back_mut() {
                 Some(Step::Write(ShardWrite::Batch(writes))) => writes.push(write),
                 Some(Step::Write(previous)) => {
@@ -155,7 +188,16 @@ impl Planner<'_> {
                 _ => steps.push_back(Step::Write(write)),
             }
         }
+        Ok(())
     }
+}
+
+fn count_serialized_bytes(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("a request is serializable")
+}
+
+fn estimate_filter_bytes(filter: &Filter) -> usize {
+    count_serialized_bytes(filter) + filter.count_terms() * TERM_BYTES
 }
 
 /// Returns the ids that must exist before `operations`, by following each requirement back to the

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use liveshard_model::{Error, NodeId, ShardId, ShardKey};
+use liveshard_model::{Error, NodeId, PointId, ShardId, ShardKey};
 use liveshard_replica::{ShardCommand, ShardResponse};
 use liveshard_replication::ProposeError;
 use liveshard_shard_map::Shard;
@@ -22,13 +22,13 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The node that last accepted a proposal for each shard.
 pub(crate) type LeaderHints = Mutex<BTreeMap<ShardKey, NodeId>>;
 
-/// Commits `command` at most once, and returns its log index.
+/// Commits `command` at most once, and returns its log index and the points that it skipped.
 pub(crate) async fn propose_to_shard(
     context: &Context,
     target: &Target,
     shard_id: ShardId,
     command: ShardCommand,
-) -> TargetResult<u64> {
+) -> TargetResult<(u64, Vec<PointId>)> {
     let request_lease = context.replication.allocate_request_id();
     let shard_key = ShardKey {
         collection_id: target.collection.id,
@@ -64,7 +64,8 @@ pub(crate) async fn propose_to_shard(
                     store_leader_hint(context, shard_key, node_id);
                 }
                 return match response {
-                    ShardResponse::Applied => Ok(index),
+                    ShardResponse::Applied => Ok((index, Vec::new())),
+                    ShardResponse::Skipped(ids) => Ok((index, ids)),
                     ShardResponse::PointNotFound(id) => Err(Error::from_unknown_point(id).into()),
                     ShardResponse::Rejected(error) => Err(error.into()),
                     ShardResponse::StaleMap { minimum_version } => {

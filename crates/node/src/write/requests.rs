@@ -2,12 +2,11 @@
 
 use std::{
     collections::VecDeque,
-    ops::Bound,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use futures::{StreamExt, stream};
-use liveshard_model::{Error, Result, ShardId, WriteRequest};
+use liveshard_model::{ClusterVersion, Error, PointId, Result, ShardId, WriteRequest};
 use liveshard_replica::ShardCommand;
 use liveshard_storage::ShardWrite;
 
@@ -17,13 +16,8 @@ use super::{
 };
 use crate::{
     context::Context,
-    read::{FindIds, read_shards},
     target::{Target, TargetError, TargetResult},
 };
-
-const MAX_CONCURRENT_SHARDS: usize = 256;
-/// Bounds the time for which one entry of a filtered write occupies the apply task.
-const FILTER_BATCH_POINT_COUNT: usize = 512;
 
 /// Returns the highest log index that the write received.
 pub(crate) async fn write_points(
@@ -78,22 +72,24 @@ async fn execute_work(
     max_index: &AtomicU64,
 ) -> TargetResult<()> {
     let is_atomic = is_atomic(pending_work) && max_index.load(Relaxed) == 0;
-    let mut outcomes = stream::iter(std::mem::take(pending_work))
+    let mut outcomes = stream::iter(std::mem::take(&mut pending_work.steps))
         .map(|(shard_id, mut work)| async move {
-            (
-                execute_steps(context, target, shard_id, &mut work, max_index).await,
+            let writer = ShardWriter {
+                context,
+                target,
                 shard_id,
-                work,
-            )
+                max_index,
+            };
+            (writer.execute_steps(&mut work).await, shard_id, work)
         })
-        .buffer_unordered(MAX_CONCURRENT_SHARDS);
+        .buffer_unordered(pending_work.concurrent_shard_count);
     let (mut stale_version, mut first_error) = (None, None);
     while let Some((result, shard_id, work)) = outcomes.next().await {
         match result {
             Ok(()) => {}
             Err(TargetError::StaleMap { minimum_version }) => {
                 stale_version = stale_version.max(Some(minimum_version));
-                pending_work.insert(shard_id, work);
+                pending_work.steps.insert(shard_id, work);
             }
             Err(TargetError::Failed(error)) => first_error = first_error.or(Some(error)),
         }
@@ -116,66 +112,42 @@ fn mark_as_partial(error: Error) -> Error {
     }
 }
 
-/// Removes each step that has been applied.
-async fn execute_steps(
-    context: &Context,
-    target: &Target,
-    shard_id: ShardId,
-    steps: &mut VecDeque<Step>,
-    max_index: &AtomicU64,
-) -> TargetResult<()> {
-    while let Some(step) = steps.front_mut() {
-        execute_step(context, target, shard_id, step, max_index).await?;
-        steps.pop_front();
-    }
-    Ok(())
+/// Proposes the entries of one request to one shard.
+pub(super) struct ShardWriter<'a> {
+    pub context: &'a Context,
+    pub target: &'a Target,
+    pub shard_id: ShardId,
+    max_index: &'a AtomicU64,
 }
 
-async fn execute_step(
-    context: &Context,
-    target: &Target,
-    shard_id: ShardId,
-    step: &mut Step,
-    max_index: &AtomicU64,
-) -> TargetResult<()> {
-    let propose_write = |write| async move {
+impl ShardWriter<'_> {
+    /// Removes each step that has been applied.
+    async fn execute_steps(&self, steps: &mut VecDeque<Step>) -> TargetResult<()> {
+        while let Some(step) = steps.front_mut() {
+            match step {
+                Step::Write(write) => drop(self.propose_write(write.clone()).await?),
+                Step::Filtered(write) => write.change_matches(self).await?,
+            }
+            steps.pop_front();
+        }
+        Ok(())
+    }
+
+    /// Returns the points that `write` skipped.
+    pub async fn propose_write(&self, mut write: ShardWrite) -> TargetResult<Vec<PointId>> {
+        if !matches!(write, ShardWrite::Upsert(_))
+            && !write.is_deletion()
+            && self.context.runtime.get_cluster_version() >= ClusterVersion::V2
+        {
+            write = ShardWrite::WithValueLimit(Box::new(write));
+        }
         let command = ShardCommand::Write {
-            map_version: target.map_version,
+            map_version: self.target.map_version,
             write,
         };
-        let index = propose_to_shard(context, target, shard_id, command).await?;
-        max_index.fetch_max(index, Relaxed);
-        TargetResult::Ok(())
-    };
-    let (filter, change, start) = match step {
-        Step::Write(write) => return propose_write(write.clone()).await,
-        Step::Filtered {
-            filter,
-            change,
-            start,
-        } => (&**filter, change, start),
-    };
-    loop {
-        let operation = FindIds {
-            filter: filter.clone(),
-            start: *start,
-            limit: FILTER_BATCH_POINT_COUNT,
-        };
-        let ids = read_shards(context, target, &[shard_id], operation)
-            .await?
-            .concat();
-        let is_last_batch = ids.len() < FILTER_BATCH_POINT_COUNT;
-        if let Some(&last_id) = ids.last() {
-            propose_write(ShardWrite::Change {
-                ids,
-                filter: Some(filter.clone()),
-                change: change.clone(),
-            })
-            .await?;
-            *start = Bound::Excluded(last_id);
-        }
-        if is_last_batch {
-            return Ok(());
-        }
+        let (index, skipped_ids) =
+            propose_to_shard(self.context, self.target, self.shard_id, command).await?;
+        self.max_index.fetch_max(index, Relaxed);
+        Ok(skipped_ids)
     }
 }

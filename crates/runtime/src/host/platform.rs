@@ -33,6 +33,7 @@ pub(super) struct HostPlatform {
     transfer_cpu_limit: Arc<Mutex<CpuLimit>>,
     owned_executors: Vec<tokio::runtime::Runtime>,
     query_pool: ThreadPool,
+    apply_pool: ThreadPool,
     expensive_pool: ThreadPool,
     background_pool: ThreadPool,
     core_count: usize,
@@ -52,6 +53,7 @@ impl HostPlatform {
         )?;
 
         let query_pool = ThreadPool::new("query", core_count, ThreadPriority::Compute)?;
+        let apply_pool = ThreadPool::new("apply", core_count, ThreadPriority::Compute)?;
         let expensive_pool = ThreadPool::new("expensive-job", core_count, ThreadPriority::Low)?;
         let background_pool = ThreadPool::new("background", core_count, ThreadPriority::Low)?;
         let control = build_executor("control", 1, ThreadPriority::Responsive)?;
@@ -70,6 +72,7 @@ impl HostPlatform {
             )?)),
             owned_executors: vec![control, expensive, bulk, transfer],
             query_pool,
+            apply_pool,
             expensive_pool,
             background_pool,
             core_count,
@@ -133,6 +136,7 @@ impl Platform for HostPlatform {
     fn submit_job(&self, pool: Pool, job: Job) {
         match pool {
             Pool::Query => self.query_pool.submit_job(job),
+            Pool::Apply => self.apply_pool.submit_job(job),
             Pool::Expensive => self.expensive_pool.submit_job(job),
             Pool::Background => self.background_pool.submit_job(job),
         }

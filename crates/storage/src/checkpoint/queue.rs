@@ -160,6 +160,10 @@ impl State {
         log_index: u64,
         replication_state: Bytes,
     ) -> oneshot::Receiver<Arc<Checkpoint>> {
+        assert!(
+            !self.has_partial_write,
+            "a checkpoint must have whole writes"
+        );
         self.seal_buffers();
         self.update_v1_fields();
         let queue = &mut self.checkpoints;

@@ -14,7 +14,7 @@ type ConvertedFields = Vec<(Arc<JsonPath>, Vec<(Row, FieldValues)>)>;
 
 pub(super) async fn convert_fields(replica: &Arc<Replica>) -> Result<()> {
     let _permit = replica.context.indexing_permits.acquire().await;
-    let view = replica.published_view.load_full();
+    let view = replica.fetch_applied_view().await;
     let paths = (view
         .iterate_outdated_fields()
         .map(|(path, _)| JsonPath::clone(path)))
@@ -31,13 +31,13 @@ pub(super) async fn convert_fields(replica: &Arc<Replica>) -> Result<()> {
         let records = log.read_rows(batch, ReadPriority::Bulk).await?;
         let payloads = records.into_iter().map(Payload::from_stored_bytes);
         let payloads = batch.iter().copied().zip(payloads).collect_vec();
-        let view = replica.published_view.load_full();
+        let view = replica.fetch_applied_view().await;
         let fields = (replica.run_in_background(move || extract_fields(&view, &payloads))).await;
         (replica
             .get_runtime()
             .pass_failpoint("storage.convert_fields"))
         .await;
-        (replica.submit_update(|state| store_fields(state, fields))).await;
+        (replica.submit_field_update(|state| store_fields(state, fields))).await;
     }
     (replica.submit_update(|state| state.checkpoints.v1_fields.extend(paths))).await;
     Ok(())

@@ -1,110 +1,122 @@
 //! Builds missing field indexes off to the side, and publishes them once they cover every row.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use liveshard_model::{Payload, Result};
 use liveshard_payload_index::FieldIndex;
-use liveshard_rows::Row;
+use liveshard_runtime::Pool;
 use roaring::RoaringBitmap;
 
 use crate::{
-    records::{ReadPriority, RecordLog},
+    View,
+    field_updates::{FieldUpdate, apply_field_updates},
+    records::ReadPriority,
     replica::Replica,
-    state::{State, update_field_indexes},
+    state::State,
     view::FieldIndexes,
 };
 
-struct FieldBuild {
-    field_indexes: FieldIndexes,
-    /// Rows whose payload in the scanned log is outdated.
-    changed_rows: RoaringBitmap,
-}
+/// While writes outpace the indexing, the last pass can instead have a few batches.
+const MAX_FINAL_ROW_COUNT: u64 = 32;
 
-impl FieldBuild {
-    fn apply_changes(&mut self, changes: Option<BTreeMap<Row, Payload>>) {
-        for (row, payload) in changes.expect("changes are recorded during a build") {
-            self.changed_rows.insert(row);
-            update_field_indexes(&mut self.field_indexes, row, &payload);
-        }
-    }
+#[derive(Clone, Copy, PartialEq)]
+enum Pass {
+    Scan,
+    CatchUp,
+    /// Indexes two batches for each step of a write, so that the backlog shrinks.
+    ThrottlingCatchUp,
 }
 
 pub(super) async fn index_fields(replica: &Arc<Replica>) -> Result<()> {
     let _permit = replica.context.indexing_permits.acquire().await;
-    let (build, log, live_rows) = replica
-        .submit_update(|state| {
-            state.payload_changes = Some(BTreeMap::new());
-            let fields = state.view.iterate_missing_fields();
-            let field_indexes = fields
-                .map(|(path, field_type)| (Arc::new(path.clone()), FieldIndex::new(field_type)))
-                .collect();
-            let build = FieldBuild {
-                field_indexes,
-                changed_rows: RoaringBitmap::new(),
-            };
-            (
-                build,
-                state.view.payloads.clone(),
-                state.view.get_live_rows().clone(),
-            )
-        })
-        .await;
-    let (rows, log) = replica
-        .run_in_background(move || (log.sort_rows(live_rows.iter()), log))
-        .await;
-    let result = scan_payloads(replica, build, &log, &rows).await;
-    replica
-        .submit_update(|state| finish_build(state, result))
-        .await
+    let result = build_indexes(replica).await;
+    (replica.submit_update(|state| state.payload_changes = None)).await;
+    result
 }
 
-async fn scan_payloads(
-    replica: &Arc<Replica>,
-    mut build: FieldBuild,
-    log: &RecordLog,
-    rows: &[Row],
-) -> Result<FieldBuild> {
-    for batch in log.split_batches(rows, replica.get_options().batch_rows, |row| {
-        log.get_sequence(row)
-    }) {
-        let records = log.read_rows(batch, ReadPriority::Bulk).await?;
-        let changes = replica
-            .submit_update(|state| state.payload_changes.replace(BTreeMap::new()))
-            .await;
-        replica
-            .get_runtime()
-            .pass_failpoint("storage.index_fields")
-            .await;
-        let batch = batch.to_vec();
-        let job = move || {
-            build.apply_changes(changes);
-            for (row, record) in batch.into_iter().zip(records) {
-                if !build.changed_rows.contains(row) {
-                    update_field_indexes(
-                        &mut build.field_indexes,
-                        row,
-                        &Payload::from_stored_bytes(record),
-                    );
-                }
-            }
-            build
-        };
-        build = replica.run_in_background(job).await;
+/// Each pass indexes the rows that changed during the previous one. Writes wait for the last pass.
+async fn build_indexes(replica: &Arc<Replica>) -> Result<()> {
+    let (view, _) = replica.submit_update(take_changes).await;
+    let indexes = (view.iterate_missing_fields())
+        .map(|(path, field_type)| (Arc::new(path.clone()), FieldIndex::new(field_type)))
+        .collect();
+    let live_rows = view.get_live_rows().clone();
+    let rows = (replica.run_in_background(move || live_rows.iter().collect())).await;
+    let mut indexes = index_rows(replica, indexes, view, rows, Pass::Scan).await?;
+    let count_changes = |state: &mut State| state.payload_changes.as_ref().map(RoaringBitmap::len);
+    for pass in [Pass::CatchUp, Pass::ThrottlingCatchUp] {
+        let mut previous_count = u64::MAX;
+        while let Some(count) = replica.submit_update(count_changes).await
+            && (MAX_FINAL_ROW_COUNT + 1..previous_count).contains(&count)
+        {
+            previous_count = count;
+            let (view, rows) = replica.submit_update(take_changes).await;
+            indexes = index_rows(replica, indexes, view, rows, pass).await?;
+        }
     }
-    Ok(build)
+    let finish = finish_build(replica.clone(), indexes);
+    replica.get_runtime().spawn_task(finish).await
 }
 
-/// Only the changes made during the last batch remain to be applied under the lock.
-fn finish_build(state: &mut State, result: Result<FieldBuild>) -> Result<()> {
-    let changes = state.payload_changes.take();
-    let mut build = result?;
-    build.apply_changes(changes);
-    let paths = build.field_indexes.iter().map(|(path, _)| (**path).clone());
-    state.checkpoints.changes.built_fields.extend(paths);
-    state
-        .get_view_mut()
-        .field_indexes
-        .extend(build.field_indexes);
-    state.drop_obsolete_field_indexes();
+fn take_changes(state: &mut State) -> (Arc<View>, RoaringBitmap) {
+    let rows = state.payload_changes.replace(RoaringBitmap::new());
+    (state.view.clone(), rows.unwrap_or_default())
+}
+
+async fn finish_build(replica: Arc<Replica>, indexes: FieldIndexes) -> Result<()> {
+    let _permit = replica.field_index_permit.acquire().await;
+    let (view, rows) = replica.update_state(take_changes);
+    let indexes = index_rows(&replica, indexes, view, rows, Pass::CatchUp).await?;
+    replica.update_state(|state| {
+        let paths = indexes.iter().map(|(path, _)| (**path).clone());
+        state.checkpoints.changes.built_fields.extend(paths);
+        state.get_view_mut().field_indexes.extend(indexes);
+        state.drop_obsolete_field_indexes();
+    });
     Ok(())
+}
+
+/// Gives `rows` the values that they have in `view`, or none if they are not live.
+async fn index_rows(
+    replica: &Replica,
+    mut indexes: FieldIndexes,
+    view: Arc<View>,
+    rows: RoaringBitmap,
+    pass: Pass,
+) -> Result<FieldIndexes> {
+    let (runtime, log) = (replica.get_runtime(), view.payloads.clone());
+    let (priority, pool) = match pass {
+        Pass::Scan => (ReadPriority::Bulk, Pool::Background),
+        Pass::CatchUp | Pass::ThrottlingCatchUp => (ReadPriority::Foreground, Pool::Apply),
+    };
+    let remove_rows = move || {
+        let (live_rows, removed_rows): (Vec<_>, Vec<_>) =
+            (rows.iter()).partition(|&row| view.get_live_rows().contains(row));
+        let updates = removed_rows
+            .into_iter()
+            .map(|row| FieldUpdate::new(row, Payload::default()));
+        apply_field_updates(&mut indexes, updates);
+        (indexes, view.payloads.sort_rows(live_rows))
+    };
+    let (mut indexes, rows) = runtime.run_blocking(pool, remove_rows).await;
+    let batch_rows =
+        replica.get_options().batch_rows << usize::from(pass == Pass::ThrottlingCatchUp);
+    for batch in log.split_batches(&rows, batch_rows, |row| log.get_sequence(row)) {
+        let records = log.read_rows(batch, priority).await?;
+        let mut _permit = None;
+        match pass {
+            Pass::Scan => runtime.pass_failpoint("storage.index_fields").await,
+            Pass::CatchUp => {}
+            Pass::ThrottlingCatchUp => _permit = Some(replica.field_index_permit.acquire().await),
+        }
+        let updates: Vec<_> = (batch.iter().zip(records))
+            .map(|(&row, record)| FieldUpdate::new(row, Payload::from_stored_bytes(record)))
+            .collect();
+        let job = move || {
+            apply_field_updates(&mut indexes, updates);
+            indexes
+        };
+        indexes = runtime.run_blocking(pool, job).await;
+    }
+    Ok(indexes)
 }

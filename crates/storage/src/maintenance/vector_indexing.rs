@@ -40,7 +40,7 @@ fn find_indexable_columns(
 
 pub(super) async fn index_vectors(replica: &Arc<Replica>) -> Result<()> {
     free_retired_rows(replica).await;
-    let columns = find_indexable_columns(&replica.published_view.load(), &replica.context);
+    let columns = find_indexable_columns(&*replica.fetch_applied_view().await, &replica.context);
     for (column_index, codebook) in columns {
         index_column(replica, column_index, codebook).await?;
     }
@@ -79,7 +79,7 @@ async fn index_column(
     codebook: Arc<StoredCodebook>,
 ) -> Result<()> {
     let _permit = replica.context.indexing_permits.acquire().await;
-    let column = replica.published_view.load().columns[column_index].clone();
+    let column = replica.fetch_applied_view().await.columns[column_index].clone();
     let (hash, sorted_column) = (codebook.get_hash(), column.clone());
     let job = move || {
         sorted_column.log.sort_rows(

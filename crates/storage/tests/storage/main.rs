@@ -4,6 +4,7 @@ mod field_conversion;
 mod files;
 mod harness;
 mod increments;
+mod large_writes;
 mod maintenance;
 mod recovery;
 mod reference;

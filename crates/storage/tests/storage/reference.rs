@@ -51,6 +51,27 @@ impl Reference {
                 self.0.extend(updated_points);
                 return WriteOutcome::Applied;
             }
+            ShardWrite::WithValueLimit(write) => return self.apply_write(log_index, write),
+            ShardWrite::ChangeVersions { points, change } => {
+                let (ids, skipped_ids): (Vec<_>, Vec<_>) = (points.iter())
+                    .filter_map(|&(id, version)| {
+                        Some((self.0.get(&id)?.1 == version).then_some(id).ok_or(id))
+                    })
+                    .partition_result();
+                let (filter, change) = (None, change.clone());
+                self.apply_write(
+                    log_index,
+                    &ShardWrite::Change {
+                        ids,
+                        filter,
+                        change,
+                    },
+                );
+                return match skipped_ids.is_empty() {
+                    true => WriteOutcome::Applied,
+                    false => WriteOutcome::Skipped(skipped_ids),
+                };
+            }
             ShardWrite::Batch(writes) => {
                 let mut updated = self.clone();
                 for write in writes {

@@ -1,0 +1,130 @@
+//! Changes the points of one shard that match a filter, in entries of bounded cost.
+
+use std::{collections::VecDeque, ops::Bound, sync::Arc, time::Duration};
+
+use liveshard_model::{ClusterVersion, Filter, PointChange, PointId};
+use liveshard_storage::ShardWrite;
+use tokio::time::Instant;
+
+use super::requests::ShardWriter;
+use crate::{
+    read::{FindIds, FindVersions, read_shards},
+    target::TargetResult,
+};
+
+const MIN_BATCH_POINT_COUNT: usize = 16;
+const INITIAL_BATCH_POINT_COUNT: usize = 64;
+const MAX_BATCH_POINT_COUNT: usize = 512;
+/// Bounds the payload values that one entry sets.
+const MAX_BATCH_VALUE_BYTES: usize = 1 << 20;
+/// Reads of a shard wait while it applies an entry.
+const TARGET_APPLY_DURATION: Duration = Duration::from_millis(10);
+/// Entries name the versions of the points that matched a larger filter, instead of repeating it.
+const MAX_REPEATED_FILTER_BYTES: usize = 4 << 10;
+/// Each search for matches prepares the filter again, so it returns one id per this many of its bytes.
+const FILTER_BYTES_PER_MATCH: usize = 16;
+
+/// The parts of the request that all shards share.
+pub(super) struct FilteredChange {
+    pub filter: Filter,
+    /// The serialized size of `filter`.
+    pub filter_bytes: usize,
+    pub change: PointChange,
+}
+
+/// The progress of one shard, from which a write continues after a stale map.
+pub(super) struct FilteredWrite {
+    request: Arc<FilteredChange>,
+    /// The matches below this bound are in `matches` or have been proposed.
+    start: Option<Bound<PointId>>,
+    /// Each with the version that matched, or `None` if its entry must evaluate the filter.
+    matches: VecDeque<(PointId, Option<u64>)>,
+}
+
+impl FilteredWrite {
+    pub fn new(request: Arc<FilteredChange>) -> Self {
+        Self {
+            request,
+            start: Some(Bound::Unbounded),
+            matches: VecDeque::new(),
+        }
+    }
+
+    pub async fn change_matches(&mut self, writer: &ShardWriter<'_>) -> TargetResult<()> {
+        let max_point_count = MAX_BATCH_VALUE_BYTES / self.request.change.get_value_bytes().max(1);
+        let (mut point_count, mut min_latency) = (INITIAL_BATCH_POINT_COUNT, Duration::MAX);
+        loop {
+            if self.matches.is_empty() {
+                match self.start {
+                    Some(start) => self.find_matches(writer, start).await?,
+                    None => return Ok(()),
+                }
+                continue;
+            }
+            let start_time = Instant::now();
+            (self.propose_batch(writer, point_count.min(max_point_count).max(1))).await?;
+            // The lowest latency bounds that of the network and the disks.
+            let latency = start_time.elapsed();
+            min_latency = min_latency.min(latency);
+            point_count = match latency > TARGET_APPLY_DURATION.max(min_latency * 3 / 2) {
+                true => (point_count / 2).max(MIN_BATCH_POINT_COUNT),
+                false => (point_count * 5 / 4).min(MAX_BATCH_POINT_COUNT),
+            };
+        }
+    }
+
+    async fn find_matches(
+        &mut self,
+        writer: &ShardWriter<'_>,
+        start: Bound<PointId>,
+    ) -> TargetResult<()> {
+        let (context, target, shard_ids) = (writer.context, writer.target, [writer.shard_id]);
+        let filter_bytes = self.request.filter_bytes;
+        let limit = MAX_BATCH_POINT_COUNT.max(filter_bytes / FILTER_BYTES_PER_MATCH);
+        let filter = self.request.filter.clone();
+        let operation = FindIds {
+            filter,
+            start,
+            limit,
+        };
+        self.matches = if filter_bytes > MAX_REPEATED_FILTER_BYTES
+            && context.runtime.get_cluster_version() >= ClusterVersion::V2
+        {
+            let parts = read_shards(context, target, &shard_ids, FindVersions(operation)).await?;
+            let points = parts.into_iter().flatten();
+            points.map(|(id, version)| (id, Some(version))).collect()
+        } else {
+            let parts = read_shards(context, target, &shard_ids, operation).await?;
+            parts.into_iter().flatten().map(|id| (id, None)).collect()
+        };
+        self.start = (self.matches.get(limit - 1)).map(|&(id, _)| Bound::Excluded(id));
+        Ok(())
+    }
+
+    async fn propose_batch(
+        &mut self,
+        writer: &ShardWriter<'_>,
+        max_point_count: usize,
+    ) -> TargetResult<()> {
+        let batch = self.matches.iter().take(max_point_count);
+        let change = self.request.change.clone();
+        let write = match self.matches[0] {
+            (_, Some(_)) => ShardWrite::ChangeVersions {
+                points: batch
+                    .map_while(|&(id, version)| Some((id, version?)))
+                    .collect(),
+                change,
+            },
+            (_, None) => ShardWrite::Change {
+                ids: batch.map(|&(id, _)| id).collect(),
+                filter: Some(self.request.filter.clone()),
+                change,
+            },
+        };
+        let point_count = write.count_points();
+        let skipped_ids = writer.propose_write(write).await?;
+        self.matches.drain(..point_count);
+        (self.matches).extend(skipped_ids.into_iter().map(|id| (id, None)));
+        Ok(())
+    }
+}

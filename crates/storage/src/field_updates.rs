@@ -1,0 +1,122 @@
+//! Brings field indexes up to date with changed payloads.
+
+use std::collections::BTreeMap;
+
+use liveshard_model::{FieldType, JsonObject, JsonPath, PathStep, Payload};
+use liveshard_payload_index::{FieldIndex, extract_values};
+use liveshard_rows::Row;
+
+use crate::view::FieldIndexes;
+
+/// The approximate costs of adding or removing one posting, and of parsing one byte of a payload.
+const POSTING_COST_NS: usize = 300;
+const PAYLOAD_BYTE_COST_NS: usize = 20;
+
+pub(crate) struct FieldUpdate {
+    pub row: Row,
+    /// Empty for a removed row.
+    pub payload: Payload,
+    /// The payload that the indexes have for `row`, if it is known.
+    pub previous_payload: Option<Payload>,
+}
+
+impl FieldUpdate {
+    pub fn new(row: Row, payload: Payload) -> Self {
+        Self {
+            row,
+            payload,
+            previous_payload: None,
+        }
+    }
+}
+
+/// Skips each index whose top-level key has the same text in `FieldUpdate::previous_payload`.
+pub(crate) fn apply_field_updates(
+    field_indexes: &mut FieldIndexes,
+    updates: impl IntoIterator<Item = FieldUpdate>,
+) {
+    if field_indexes.is_empty() {
+        return;
+    }
+    let mut indexes_by_key = BTreeMap::<_, Vec<_>>::new();
+    for (path, index) in field_indexes {
+        let path: &JsonPath = path;
+        if let PathStep::Key(key) = &path.steps[0] {
+            (indexes_by_key.entry(key.as_str()).or_default()).push((path, index));
+        }
+    }
+    let keys: Vec<_> = indexes_by_key.keys().copied().collect();
+    for update in updates {
+        let texts = update.payload.find_value_texts(&keys);
+        let previous_texts =
+            (update.previous_payload.as_ref()).map(|payload| payload.find_value_texts(&keys));
+        for (key_index, (&key, indexes)) in indexes_by_key.iter_mut().enumerate() {
+            let text = texts[key_index];
+            if (previous_texts.as_ref()).is_some_and(|texts| texts[key_index] == text) {
+                continue;
+            }
+            let value = text.map(|text| text.parse().expect("a payload holds valid JSON"));
+            let object = JsonObject::from_iter(value.map(|value| (key.to_owned(), value)));
+            for (path, index) in indexes {
+                let values = extract_values(path, index.get_field_type(), &object);
+                index.set_row_values(update.row, &values);
+            }
+        }
+    }
+}
+
+/// A text index can have one posting per byte.
+pub(crate) fn estimate_indexing_cost_ns(
+    field_indexes: &FieldIndexes,
+    updates: &[FieldUpdate],
+) -> usize {
+    let payload_sizes = updates.iter().map(|update| update.payload.as_bytes().len());
+    let payload_bytes: usize = payload_sizes.sum();
+    let count_postings = |index: &FieldIndex| {
+        let old_counts = updates.iter().map(|update| index.get_key_count(update.row));
+        let new_count = match index.get_field_type() {
+            FieldType::Text(_) => payload_bytes,
+            _ => updates.len(),
+        };
+        old_counts.sum::<usize>() + new_count
+    };
+    match (field_indexes.iter())
+        .map(|(_, index)| count_postings(index))
+        .sum::<usize>()
+    {
+        0 => 0,
+        posting_count => posting_count * POSTING_COST_NS + payload_bytes * PAYLOAD_BYTE_COST_NS,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[test]
+    fn only_changed_fields_are_indexed() {
+        let create_index = |key: &str| {
+            (
+                Arc::new(key.parse().unwrap()),
+                FieldIndex::new(FieldType::Integer),
+            )
+        };
+        let mut indexes = vec![create_index("price"), create_index("stock")];
+        let update = FieldUpdate {
+            row: 0,
+            payload: Payload::from_stored_bytes(r#"{"price":2,"stock":1}"#.into()),
+            previous_payload: Some(Payload::from_stored_bytes(
+                r#"{"stock":1,"price":1}"#.into(),
+            )),
+        };
+        apply_field_updates(&mut indexes, [update]);
+        assert!(
+            indexes
+                .iter()
+                .map(|(_, index)| index.get_key_count(0))
+                .eq([1, 0])
+        );
+    }
+}
