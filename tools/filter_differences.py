@@ -154,10 +154,10 @@ def is_nested_text_in_several_strings(difference: Difference) -> bool:
     )
 
 
-def is_distance_to_several_points(difference: Difference) -> bool:
+def is_distance_to_array(difference: Difference) -> bool:
     return (
         "geo_distance" in difference.case.body.get("formula", {})
-        and difference.qdrant == "rejected"
+        and "rejected" in (difference.qdrant, difference.liveshard)
         and len(difference.list_values()) > 1
     )
 
@@ -277,7 +277,7 @@ RULES: dict[str, Callable[[Difference], bool]] = {
     "a start_from that Qdrant rounds": is_rounded_start,
     "order_by on consecutive values of one point": is_repeated_point,
     "match.text on several strings inside nested": is_nested_text_in_several_strings,
-    "geo_distance to several points": is_distance_to_several_points,
+    "geo_distance to an array": is_distance_to_array,
     "nanoseconds": has_nanoseconds,
     "a UUID that Qdrant compares as written despite its index": is_uuid_spelling,
     "behavior of Qdrant 1.21": is_changed_in_later_qdrant,
