@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use liveshard_index::compute_score;
 use liveshard_model::{
-    Condition, Distance, ExampleScoring, Examples, Filter, Projection, Result, ScoredRecord,
-    SearchEffort, Vector, VectorName, compute_norm, limits::MAX_VECTOR_NORM,
+    Condition, Distance, ExampleScoring, Examples, Filter, PointId, Projection, Result,
+    ScoredRecord, SearchEffort, Vector, VectorName, compute_norm, limits::MAX_VECTOR_NORM,
 };
 use liveshard_runtime::{Runtime, request_scope::announce_cost};
 use serde::{Deserialize, Serialize};
@@ -17,17 +17,17 @@ use crate::{
     compare_ranks,
     mmr::convert_to_similarity,
     retrieve::read_records,
-    search::rank_points,
+    search::{find_lowest_ids, rank_points},
     selection::Selection,
 };
 
 /// Up to this many matching points in the searched views are all scored.
 const MAX_SCANNED_POINT_COUNT: f64 = 4_096.0;
 
-/// `limit` is rounded up to a multiple of this, so that consecutive pages rank the same candidates.
-const LIMIT_GRANULARITY: usize = 100;
+/// How many of the lowest ids a context query scores, in successive rounds.
+const LOWEST_ID_COUNTS: [usize; 2] = [128, 1_024];
 
-/// The number of candidates per anchor beyond the rounded `limit`.
+/// The number of candidates per anchor beyond `limit`.
 const EXTRA_CANDIDATE_COUNT: usize = 256;
 
 /// With a target, the best points lie at the boundaries of the pairs, away from the anchors.
@@ -59,20 +59,43 @@ pub async fn search_by_examples(
     filter
         .must
         .push(Condition::HasVector(request.vector_name.clone()));
-    let mut selection = Selection::new(runtime, views, filter).await;
+    let selection = Selection::new(runtime, views, filter).await;
     if request.effort != SearchEffort::Exact
         && selection.estimate.possible_count > MAX_SCANNED_POINT_COUNT
         && let anchors = request.list_anchors()
         && !anchors.is_empty()
     {
         let mut ids = BTreeSet::new();
+        // All points that satisfy the pairs of a context query tie at the best score, 0.
+        if let (ExampleScoring::Pairs, None) = (request.examples.scoring, &request.examples.target)
+        {
+            for id_count in LOWEST_ID_COUNTS {
+                let filter = request.filter.clone();
+                ids =
+                    find_lowest_ids(runtime, views, filter, &request.vector_name, id_count).await?;
+                let hits = score_ids(runtime, views, ids.clone(), request).await?;
+                if hits.len() == request.limit && hits.iter().all(|hit| hit.score == 0.0) {
+                    return Ok(hits);
+                }
+            }
+        }
         for anchor in anchors {
             let hits = rank_points(runtime, views, request.build_search(anchor)).await?;
             ids.extend(hits.iter().map(|hit| hit.id));
             tokio::task::yield_now().await;
         }
-        selection = Selection::new(runtime, views, Condition::HasId(ids).into()).await;
+        return score_ids(runtime, views, ids, request).await;
     }
+    score_matches(&selection, request).await
+}
+
+async fn score_ids(
+    runtime: &Runtime,
+    views: &Views,
+    ids: BTreeSet<PointId>,
+    request: &ExampleRequest,
+) -> Result<Vec<ScoredRecord>> {
+    let selection = Selection::new(runtime, views, Condition::HasId(ids).into()).await;
     score_matches(&selection, request).await
 }
 
@@ -220,7 +243,7 @@ impl ExampleRequest {
             vector_name: self.vector_name.clone(),
             distance: self.distance,
             filter: self.filter.clone(),
-            limit: self.limit.next_multiple_of(LIMIT_GRANULARITY) + extra_count,
+            limit: self.limit + extra_count,
             score_threshold: None,
             effort: self.effort,
             probe_plan: None,

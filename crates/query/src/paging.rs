@@ -6,11 +6,11 @@
 
 use std::collections::BTreeSet;
 
-use liveshard_model::{ScoredRecord, SearchEffort};
+use liveshard_model::{Projection, ScoredRecord, SearchEffort};
 
 /// All pages that end between two of these share one search. More depths make a first page cheaper
 /// and a later page more expensive.
-const SEARCH_DEPTHS: [usize; 10] = [10, 25, 50, 100, 150, 200, 300, 500, 700, 1_000];
+const SEARCH_DEPTHS: [usize; 11] = [10, 25, 50, 75, 100, 150, 200, 300, 500, 700, 1_000];
 
 /// One of the searches of a page.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -23,9 +23,9 @@ pub struct PageSearch {
 
 pub struct PagePlan {
     offset: usize,
-    /// The shallower searches of the earlier pages, by ascending depth. Only their ids are used.
-    pub earlier_searches: Vec<PageSearch>,
-    pub search: PageSearch,
+    /// The shallower searches of the earlier pages, by ascending depth.
+    earlier_searches: Vec<PageSearch>,
+    search: PageSearch,
 }
 
 impl PagePlan {
@@ -57,8 +57,21 @@ impl PagePlan {
         }
     }
 
-    /// Takes the results of `earlier_searches` and `search` from `results`, and returns the page,
-    /// best first.
+    pub fn count_searches(&self) -> usize {
+        self.earlier_searches.len() + 1
+    }
+
+    /// Returns each search with its projection. The earlier pages need only ids.
+    pub fn iterate_searches(
+        &self,
+        projection: &Projection,
+    ) -> impl Iterator<Item = (PageSearch, Projection)> {
+        (self.earlier_searches.iter())
+            .map(|&search| (search, Projection::default()))
+            .chain([(self.search, projection.clone())])
+    }
+
+    /// Takes one result per search from `results`, and returns the page, best first.
     pub fn select_hits(
         &self,
         results: &mut impl Iterator<Item = Vec<ScoredRecord>>,
@@ -107,8 +120,9 @@ mod tests {
 
     fn read_page(offset: usize, limit: usize) -> Vec<PointId> {
         let plan = PagePlan::new(offset, limit, SearchEffort::Default);
-        let searches = plan.earlier_searches.iter().chain([&plan.search]);
-        let hits = plan.select_hits(&mut searches.map(search_approximately));
+        let projection = Projection::default();
+        let searches = plan.iterate_searches(&projection);
+        let hits = plan.select_hits(&mut searches.map(|(search, _)| search_approximately(&search)));
         hits.iter().map(|hit| hit.record.id).collect()
     }
 
@@ -133,7 +147,7 @@ mod tests {
             (1_000, 10, SearchEffort::Default, 1_010),
         ] {
             let plan = PagePlan::new(offset, limit, effort);
-            assert_eq!((plan.earlier_searches.len(), plan.search.depth), (0, depth));
+            assert_eq!((plan.count_searches(), plan.search.depth), (1, depth));
         }
     }
 }

@@ -1,11 +1,11 @@
 //! Nearest-neighbor search, and its plan for conditions that only payloads decide.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, ops::Bound, sync::Arc};
 
 use liveshard_index::{ProbePlan, SearchScope};
 use liveshard_model::{
-    ContentHash, Distance, Filter, Projection, Result, ScoredRecord, SearchEffort, Vector,
-    VectorName,
+    Condition, ContentHash, Distance, Filter, PointId, Projection, Result, ScoredRecord,
+    SearchEffort, Vector, VectorName,
 };
 use liveshard_runtime::{Runtime, request_scope::reserve_temporary_memory};
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Views,
     candidates::{collect_candidates, estimate_ranking_cost_ns},
+    find_matching_ids,
     rescoring::{ScoredCandidate, rescore_candidates},
     retrieve::read_records,
     selection::Selection,
@@ -65,6 +66,18 @@ pub(crate) async fn rank_points(
     views: &Views,
     mut request: SearchRequest,
 ) -> Result<Vec<ScoredCandidate>> {
+    // Every point has the score 0, which the index's estimates do not show.
+    if request.distance.is_similarity() && request.vector.iter().all(|&value| value == 0.0) {
+        let ids = find_lowest_ids(
+            runtime,
+            views,
+            request.filter,
+            &request.vector_name,
+            request.limit,
+        );
+        request.filter = Condition::HasId(ids.await?).into();
+        request.effort = SearchEffort::Exact;
+    }
     let selection = Selection::new(runtime, views, std::mem::take(&mut request.filter)).await;
     let _ranking =
         reserve_temporary_memory(request.limit.min(selection.row_count) * RANK_BYTES).await?;
@@ -73,6 +86,25 @@ pub(crate) async fn rank_points(
         Some(best) => Ok(best),
         None => verify_then_rank(&selection, &request).await,
     }
+}
+
+/// Returns the lowest `limit` ids of the matches of `filter` that have the vector `vector_name`.
+pub(crate) async fn find_lowest_ids(
+    runtime: &Runtime,
+    views: &Views,
+    mut filter: Filter,
+    vector_name: &str,
+    limit: usize,
+) -> Result<BTreeSet<PointId>> {
+    filter.must.push(Condition::HasVector(vector_name.into()));
+    let ids = Box::pin(find_matching_ids(
+        runtime,
+        views,
+        &filter,
+        Bound::Unbounded,
+        limit,
+    ));
+    Ok(ids.await?.into_iter().collect())
 }
 
 pub(crate) async fn read_hits(

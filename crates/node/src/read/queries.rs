@@ -143,25 +143,22 @@ pub(super) async fn execute_queries(
         let reranking = MmrReranking::plan_candidates(&mut request);
         let page = PagePlan::new(request.offset, request.limit, request.effort);
         release_memory_above(other_bytes + result_size.get_memory_bytes());
-        let search_count = page.earlier_searches.len() + 1;
+        let search_count = page.count_searches();
         reserve_memory(search_count * request.filter.count_terms() * TERM_BYTES).await?;
         let search = plan_search(context, target, vector, request)?;
         let shard_count = target.collection.shards.len();
-        let set_depth = |search, PageSearch { depth, limit }| SearchRequest {
-            limit,
-            scope: Some(SearchScope {
-                shard_count,
-                limit: depth,
-            }),
-            ..search
-        };
-        searches.extend(page.earlier_searches.iter().map(|&earlier| SearchRequest {
-            projection: Projection::default(),
-            ..set_depth(search.clone(), earlier)
-        }));
-        let distance = search.distance;
-        searches.push(set_depth(search, page.search));
-        merges.push((index, distance, page, reranking));
+        for (PageSearch { depth, limit }, projection) in page.iterate_searches(&search.projection) {
+            searches.push(SearchRequest {
+                limit,
+                scope: Some(SearchScope {
+                    shard_count,
+                    limit: depth,
+                }),
+                projection,
+                ..search.clone()
+            });
+        }
+        merges.push((index, search.distance, page, reranking));
         tokio::task::coop::consume_budget().await;
     }
     if searches.is_empty() {
@@ -243,7 +240,7 @@ async fn query_by_examples(
         .collection
         .config
         .get_vector_params(&request.vector_name)?;
-    let operation = SearchByExamples(ExampleRequest {
+    let create_request = |limit, projection| ExampleRequest {
         examples: Examples {
             scoring: examples.scoring,
             target: examples.target.as_ref().map(get_vector).cloned(),
@@ -253,18 +250,24 @@ async fn query_by_examples(
         vector_name: request.vector_name.clone(),
         distance: params.distance,
         filter: request.filter.clone(),
-        limit: request.offset + request.limit,
+        limit,
         score_threshold: request.score_threshold,
         effort: request.effort,
-        projection: request.projection.clone(),
-    });
-    let outputs = read_all_shards(context, target, operation).await?;
-    Ok(merge_search_results(
-        outputs,
-        Distance::Dot,
-        request.offset,
-        request.limit,
-    ))
+        projection,
+    };
+    let page = PagePlan::new(request.offset, request.limit, request.effort);
+    let mut results = Vec::new();
+    for (search, projection) in page.iterate_searches(&request.projection) {
+        let operation = SearchByExamples(create_request(search.depth, projection));
+        let outputs = read_all_shards(context, target, operation).await?;
+        results.push(merge_search_results(
+            outputs,
+            Distance::Dot,
+            0,
+            search.limit,
+        ));
+    }
+    Ok(page.select_hits(&mut results.into_iter()))
 }
 
 async fn query_without_vector(
