@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liveshard_raft::{Entry, LogId, Member};
+use liveshard_raft::{Entry, LogId, Member, ReadQuorum, Ticket};
 
 use crate::replica::{Replica, has_id};
 
@@ -14,9 +14,40 @@ pub struct Checker {
     leaders: BTreeMap<u64, Member>,
     /// The last id that was committed in each term.
     commit_ids: BTreeMap<u64, LogId>,
+    /// For each ticket from 1 on, the index of the last non-empty entry that had committed before it.
+    min_read_indexes: Vec<u64>,
 }
 
 impl Checker {
+    pub fn get_last_ticket(&self) -> Ticket {
+        self.min_read_indexes.len() as Ticket
+    }
+
+    pub fn draw_ticket(&mut self) -> Ticket {
+        let last_data = self
+            .committed_entries
+            .iter()
+            .rfind(|entry| !entry.payload.0.is_empty());
+        self.min_read_indexes
+            .push(last_data.map_or(0, |entry| entry.id.index));
+        self.get_last_ticket()
+    }
+
+    /// G2: no read with a later minimum than the confirmed index is confirmed.
+    fn check_reads(&mut self, member: Member, quorum: &ReadQuorum) {
+        if let Some(index) = quorum.get_read_index(1) {
+            let valid_count = self
+                .min_read_indexes
+                .partition_point(|min_index| *min_index <= index);
+            assert_eq!(
+                quorum.get_read_index(valid_count as Ticket + 1),
+                None,
+                "{member:?} confirms a stale read"
+            );
+            self.record_event("read confirmed");
+        }
+    }
+
     pub fn record_event(&mut self, event: impl Into<String>) {
         self.events.insert(event.into());
     }
@@ -33,6 +64,9 @@ impl Checker {
                 *entry, self.committed_entries[position],
                 "{member:?} commits a different entry"
             );
+        }
+        if let Some(quorum) = &replica.read_quorum {
+            self.check_reads(member, quorum);
         }
         if replica.raft.is_leader() {
             assert_eq!(

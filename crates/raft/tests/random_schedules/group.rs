@@ -1,19 +1,22 @@
 //! The replicas of one group, the network between them, and the random schedule.
 
+mod faults;
+
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use liveshard_model::NodeId;
 use liveshard_raft::{
-    Condition, Configuration, Decision, Effect, Entry, LogId, LoggedConfiguration, Member, Message,
-    Payload, Raft, Rejection, Stage,
+    Answer, Condition, Configuration, Decision, Effect, LogId, LoggedConfiguration, Member,
+    Message, Payload, Raft, ReadQuorum, Rejection, Stage,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
 use crate::{
     checker::Checker,
+    network::{Delivery, Network},
     replica::{Checkpoint, Disk, Replica},
     shard_map::{MAX_MEMBER_COUNT, ShardMap},
 };
@@ -23,11 +26,15 @@ const TICKS_PER_AUDIT: usize = 20;
 const NO_VOTE_FLOOR: Option<LogId> = Some(LogId { term: 0, index: 0 });
 /// Proposed only after the faults have ended.
 const FINAL_VALUE: u64 = 0;
+const MAJORITY_VALUE: u64 = 1;
 
-enum Delivery {
-    Message(Message),
-    /// The result of [`Effect::LoadEntries`], which returns to the sender.
-    LoadedEntries(Vec<Entry>),
+/// The faults of a run.
+#[derive(Clone, Copy, PartialEq)]
+pub enum FaultMix {
+    Crashes,
+    CrashesAndOldDisks,
+    /// No failure detector reports a stall, so replicas keep the responses that they have received.
+    Stalls,
 }
 
 pub struct Group {
@@ -35,8 +42,7 @@ pub struct Group {
     random: SmallRng,
     map: ShardMap,
     replicas: BTreeMap<Member, Replica>,
-    /// The sender, the receiver and the content.
-    network: VecDeque<(Member, Member, Delivery)>,
+    network: Network,
     all_nodes: Arc<BTreeSet<NodeId>>,
     /// Messages between these and the other replicas are lost.
     isolated_members: BTreeSet<Member>,
@@ -44,22 +50,29 @@ pub struct Group {
     disk_images: Option<BTreeMap<Member, Disk>>,
     /// The replica that has returned with an old disk and has not caught up.
     outdated_member: Option<Member>,
+    fault_mix: FaultMix,
     fault_probability: f64,
 }
 
 impl Group {
-    pub fn new(seed: u64, has_old_disks: bool) -> Self {
+    pub fn new(seed: u64, fault_mix: FaultMix) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
+        // With fewer voters, nobody is elected without the leader.
+        let min_voter_count = if fault_mix == FaultMix::Stalls { 3 } else { 1 };
         let mut group = Self {
             checker: Checker::default(),
-            map: ShardMap::new(&mut random),
+            map: ShardMap::new(min_voter_count, &mut random),
             replicas: BTreeMap::new(),
-            network: VecDeque::new(),
+            network: Network::default(),
             all_nodes: Arc::new((0..MAX_MEMBER_COUNT).map(NodeId).collect()),
             isolated_members: BTreeSet::new(),
-            disk_images: has_old_disks.then(BTreeMap::new),
+            disk_images: (fault_mix == FaultMix::CrashesAndOldDisks).then(BTreeMap::new),
             outdated_member: None,
-            fault_probability: random.random_range(0.005..0.06),
+            fault_mix,
+            fault_probability: random.random_range(match fault_mix {
+                FaultMix::Stalls => 0.03..0.2,
+                _ => 0.005..0.06,
+            }),
             random,
         };
         let (id, configuration) = (
@@ -80,7 +93,10 @@ impl Group {
     pub fn run_random_step(&mut self) {
         let member = self.choose_member();
         if self.random.random_bool(self.fault_probability) {
-            self.inject_fault(member);
+            match self.fault_mix {
+                FaultMix::Stalls => self.inject_stall(member),
+                _ => self.inject_fault(member),
+            }
         }
         let value: u64 = self.random.random();
         match self.random.random_range(0..100) {
@@ -91,16 +107,20 @@ impl Group {
             25..30 => self.propose_value(member, value),
             30..34 => self.propose_change(member),
             34..36 => self.advance_transfer(member),
-            36 => {
-                if let Some(decision) = choose_recent(&self.map.decisions, &mut self.random) {
-                    self.deliver_decision(member, decision);
-                }
-            }
-            37 => self.step_raft(member, Raft::audit_peers),
-            38..45 => self.deliver_message(value as usize % self.network.len().max(1)),
+            36 => self.deliver_recent_decision(member),
+            37 if self.fault_mix != FaultMix::Stalls => self.step_raft(member, Raft::audit_peers),
+            38..45 => self.deliver_message(value as usize % self.network.queue.len().max(1)),
             // A message can wait for many steps.
-            45 => self.network.rotate_left(self.network.len().min(1)),
+            45 => self
+                .network
+                .queue
+                .rotate_left(self.network.queue.len().min(1)),
+            46 => self.start_read(member),
             _ => self.deliver_message(0),
+        }
+        if self.fault_mix == FaultMix::Stalls {
+            let member = self.choose_member();
+            self.accelerate_transfer(member);
         }
         if self.disk_images.is_none() {
             self.checker
@@ -110,6 +130,7 @@ impl Group {
 
     /// Ends all faults, and expects a new entry to commit on every voter.
     pub fn check_convergence(&mut self) {
+        self.network.end_stall();
         self.isolated_members.clear();
         self.report_liveness();
         let members: Vec<Member> = self.replicas.keys().copied().collect();
@@ -121,17 +142,37 @@ impl Group {
         for member in members.iter().filter(|_| is_finishing) {
             self.deliver_decision(*member, self.map.decisions.last().unwrap().clone());
         }
+        let has_caught_up = |replica: &Replica| replica.raft.get_vote_floor() == NO_VOTE_FLOOR;
+        if is_finishing
+            && self.outdated_member.is_none()
+            && self.replicas.values().all(has_caught_up)
+        {
+            // G5: any majority of the decided voters suffices.
+            let voters = self.map.voters.iter().copied();
+            let majority = voters.choose_multiple(&mut self.random, self.map.voters.len() / 2 + 1);
+            self.isolated_members = majority.iter().copied().collect();
+            self.wait_for_commit(&majority, MAJORITY_VALUE);
+            self.checker
+                .record_event("finished by an isolated majority");
+            self.isolated_members.clear();
+            self.report_liveness();
+        }
+        self.wait_for_commit(&self.map.voters.clone(), FINAL_VALUE);
+    }
+
+    fn wait_for_commit(&mut self, voters: &[Member], value: u64) {
+        let members: Vec<Member> = self.replicas.keys().copied().collect();
         for tick_count in 0..MAX_CONVERGENCE_TICKS {
             for &member in &members {
                 self.step_raft(member, Raft::handle_tick);
                 if tick_count % TICKS_PER_AUDIT == 0 {
                     self.step_raft(member, Raft::audit_peers);
-                    self.propose_value(member, FINAL_VALUE);
+                    self.propose_value(member, value);
                 }
                 self.step_replica(member, |replica| replica.sync_writes(usize::MAX));
                 let is_drained = (0..100_000).any(|_| {
                     self.deliver_message(0);
-                    self.network.is_empty()
+                    self.network.queue.is_empty()
                 });
                 assert!(is_drained, "the replicas exchange messages without end");
             }
@@ -140,17 +181,14 @@ impl Group {
                 let entries = &self.checker.committed_entries[..commit_index as usize];
                 entries
                     .iter()
-                    .any(|entry| entry.payload == encode_value(FINAL_VALUE))
+                    .any(|entry| entry.payload == encode_value(value))
             };
-            if self.map.voters.iter().all(has_committed) {
+            if voters.iter().all(has_committed) {
                 return;
             }
         }
 
-        panic!(
-            "no new commit on {:?} during {:?}",
-            self.map.voters, self.map.transfer
-        );
+        panic!("no new commit on {voters:?} during {:?}", self.map.transfer);
     }
 
     pub fn print_state(&self) {
@@ -158,95 +196,6 @@ impl Group {
         self.replicas
             .values()
             .for_each(|replica| println!("{:?}", replica.raft));
-    }
-
-    fn inject_fault(&mut self, member: Member) {
-        let other_member = self.choose_member();
-        match self.random.random_range(0..20) {
-            0..2 => self.start_replica(member, self.replicas[&member].disk.clone(), None),
-            2..4 => drop(
-                self.network
-                    .pop_front_if(|(.., delivery)| matches!(delivery, Delivery::Message(_))),
-            ),
-            4..6 => {
-                if let Some((from, to, Delivery::Message(message))) = self.network.front() {
-                    self.network
-                        .push_back((*from, *to, Delivery::Message(message.clone())));
-                }
-            }
-            6..8 => self.isolated_members = BTreeSet::from([member, other_member]),
-            8..10 => {
-                let mut live_nodes = BTreeSet::clone(&self.all_nodes);
-                live_nodes.remove(&other_member.node_id);
-                self.step_raft(member, |raft| raft.set_live_nodes(Arc::new(live_nodes)));
-            }
-            10 => self.step_raft(member, |raft| raft.start_handover(None)),
-            11 => {
-                let condition = Condition {
-                    avoids_leadership: self.random.random(),
-                    is_log_full: self.random.random(),
-                    ..Condition::default()
-                };
-                self.step_raft(member, |raft| raft.set_condition(condition));
-            }
-            12 => self.step_replica(member, |replica| {
-                replica.disk.checkpoint = replica.build_checkpoint();
-                replica.raft.purge_log(replica.disk.checkpoint.id.index);
-            }),
-            13..16 => self.swap_disk_image(member),
-            _ => {
-                self.isolated_members.clear();
-                self.report_liveness();
-            }
-        }
-    }
-
-    /// Saves an image of the disk, or restarts from the saved image. As with TCP, the peers see the
-    /// connections close, and receive nothing more from the old process.
-    fn swap_disk_image(&mut self, member: Member) {
-        let commit_id = self
-            .checker
-            .committed_entries
-            .last()
-            .map(|entry| entry.id)
-            .unwrap_or_default();
-        self.outdated_member.take_if(|member| {
-            self.replicas.get(member).is_none_or(|replica| {
-                replica.raft.get_vote_floor() == NO_VOTE_FLOOR
-                    && replica.disk.has_committed_id(commit_id)
-            })
-        });
-        let Some(images) = &mut self.disk_images else {
-            return;
-        };
-        let Some(image) = images.remove(&member) else {
-            images.insert(member, self.replicas[&member].disk.clone());
-            return;
-        };
-        // A voter set of one has no other witness. Only the WAL stamps detect its old disk.
-        let later_entries = &self.replicas[&member].entries[image.checkpoint.id.index as usize..];
-        let mut configurations = later_entries
-            .iter()
-            .filter_map(Entry::to_configuration)
-            .chain([image.checkpoint.configuration.clone()]);
-        let was_sole_voter = configurations.any(|LoggedConfiguration { configuration, .. }| {
-            configuration.voters == [member] || configuration.incoming_voters == [member]
-        });
-        if self.outdated_member.is_none() && !was_sole_voter {
-            self.checker.record_event("old disk");
-            self.outdated_member = Some(member);
-            self.network.retain(|(from, ..)| *from != member);
-            for peer in self
-                .replicas
-                .keys()
-                .copied()
-                .filter(|peer| *peer != member)
-                .collect::<Vec<_>>()
-            {
-                self.step_raft(peer, |raft| raft.handle_reconnection(member.node_id));
-            }
-            self.start_replica(member, image, None);
-        }
     }
 
     fn report_liveness(&mut self) {
@@ -260,6 +209,18 @@ impl Group {
                     .iter()
                     .for_each(|peer| raft.handle_reconnection(peer.node_id));
             });
+        }
+    }
+
+    /// Makes a transfer short enough to complete during one stall.
+    fn accelerate_transfer(&mut self, member: Member) {
+        match self.random.random_range(0..10) {
+            0..2 => self.propose_change(member),
+            2 => self.advance_transfer(member),
+            3 => self.deliver_recent_decision(member),
+            4..7 => self.step_replica(member, |replica| replica.sync_writes(usize::MAX)),
+            7 => self.step_raft(member, Raft::handle_tick),
+            _ => (0..self.network.queue.len()).for_each(|_| self.deliver_message(0)),
         }
     }
 
@@ -278,15 +239,20 @@ impl Group {
             .configuration
             .get_stage(transfer.id);
         let is_joint = self.replicas[&member].raft.get_configuration().is_joint();
-        let is_aborted = self.random.random_bool(if is_joint { 0.3 } else { 0.03 });
+        let is_aborted = self.random.random_bool(match self.fault_mix {
+            FaultMix::Stalls => 0.005,
+            _ if is_joint => 0.3,
+            _ => 0.03,
+        });
         if stage == Some(Stage::Finished) {
             self.map.transfer = None;
         } else if !transfer.is_decided && (is_aborted || stage == Some(Stage::Joint)) {
             self.checker
                 .record_event(self.map.decide_transfer(!is_aborted));
         } else if let Some(target) = transfer
-            .target
-            .filter(|target| !self.replicas.contains_key(target))
+            .targets
+            .into_iter()
+            .find(|target| !self.replicas.contains_key(target))
         {
             self.start_replica(target, Disk::new(checkpoint), NO_VOTE_FLOOR);
         }
@@ -297,6 +263,18 @@ impl Group {
         self.step_raft(member, |raft| _ = raft.propose_command(payload));
     }
 
+    /// A read arrives at every replica, and `member` asks the others.
+    fn start_read(&mut self, member: Member) {
+        let ticket = self.checker.draw_ticket();
+        let replica = self.replicas.get(&member);
+        let quorum = replica.and_then(|replica| replica.read_quorum.as_ref());
+        for observation in quorum.into_iter().flat_map(ReadQuorum::list_observations) {
+            self.network
+                .queue
+                .push_back((member, observation.member, Delivery::Query(ticket)));
+        }
+    }
+
     fn propose_change(&mut self, member: Member) {
         let mut result = Ok(());
         if let Some(change) = choose_recent(&self.map.changes, &mut self.random) {
@@ -304,6 +282,12 @@ impl Group {
         }
         if result == Err(Rejection::Superseded) {
             self.checker.record_event("superseded step");
+        }
+    }
+
+    fn deliver_recent_decision(&mut self, member: Member) {
+        if let Some(decision) = choose_recent(&self.map.decisions, &mut self.random) {
+            self.deliver_decision(member, decision);
         }
     }
 
@@ -327,7 +311,7 @@ impl Group {
     }
 
     fn deliver_message(&mut self, position: usize) {
-        match self.network.remove(position) {
+        match self.network.take_packet(position) {
             None => {}
             Some((from, to, Delivery::LoadedEntries(entries))) => {
                 self.step_raft(from, |raft| raft.send_loaded_entries(to, entries));
@@ -338,6 +322,24 @@ impl Group {
             Some((from, to, Delivery::Message(message))) if self.replicas.contains_key(&to) => {
                 self.step_raft(to, |raft| raft.handle_message(from, message));
                 self.install_required_checkpoint(from, to);
+            }
+            Some((from, to, Delivery::Query(ticket))) => {
+                let quorum = self
+                    .replicas
+                    .get(&to)
+                    .and_then(|replica| replica.read_quorum.as_ref());
+                let answer = quorum.map_or(Answer::ABSENT, ReadQuorum::get_answer);
+                self.network
+                    .queue
+                    .push_back((to, from, Delivery::Answer(ticket, answer)));
+            }
+            Some((from, to, Delivery::Answer(ticket, answer))) => {
+                let last_ticket = self.checker.get_last_ticket();
+                self.step_replica(to, |replica| {
+                    if let Some(quorum) = &mut replica.read_quorum {
+                        quorum.record_answer(from.replica_id, ticket, answer, last_ticket);
+                    }
+                });
             }
             Some((from, to, _)) => {
                 self.step_raft(from, |raft| raft.handle_message(to, Message::ABSENT))
@@ -393,6 +395,7 @@ impl Group {
             match effect {
                 Effect::Send { to, message } => {
                     self.network
+                        .queue
                         .push_back((member, to, Delivery::Message(message)))
                 }
                 Effect::LoadEntries { to, indexes } => {
@@ -400,7 +403,7 @@ impl Group {
                         .iter()
                         .take(3)
                         .cloned();
-                    self.network.push_back((
+                    self.network.queue.push_back((
                         member,
                         to,
                         Delivery::LoadedEntries(entries.collect()),
@@ -409,6 +412,7 @@ impl Group {
                 write => replica.submit_write(write),
             }
         }
+        replica.publish_read_state(member, self.checker.get_last_ticket());
         self.checker.check_replica(member, replica);
         replica
             .raft

@@ -7,7 +7,8 @@ use std::{
 
 use liveshard_model::NodeId;
 use liveshard_raft::{
-    Effect, Entry, HardState, Log, LogId, LoggedConfiguration, Member, Raft, Startup,
+    Effect, Entry, HardState, Log, LogId, LoggedConfiguration, Member, Raft, ReadQuorum, Startup,
+    Ticket,
 };
 
 #[derive(Clone, Debug)]
@@ -52,6 +53,8 @@ fn replace_suffix(log: &mut Vec<Entry>, entries: &[Entry]) {
 
 pub struct Replica {
     pub raft: Raft,
+    /// `None` while the replica is recovering.
+    pub read_quorum: Option<ReadQuorum>,
     pub disk: Disk,
     /// `disk.entries` after all unsynced writes.
     pub entries: Vec<Entry>,
@@ -90,9 +93,19 @@ impl Replica {
         });
         Self {
             raft,
+            read_quorum: None,
             entries: disk.entries.clone(),
             disk,
             unsynced_writes: VecDeque::new(),
+        }
+    }
+
+    pub fn publish_read_state(&mut self, member: Member, last_ticket: Ticket) {
+        let state = self.raft.get_read_state();
+        if let Some(quorum) = &mut self.read_quorum {
+            quorum.set_state(state, last_ticket);
+        } else if !self.raft.is_recovering() {
+            self.read_quorum = Some(ReadQuorum::new(member, state, last_ticket));
         }
     }
 

@@ -18,7 +18,7 @@ fn get_member(number: u64) -> Member {
 #[derive(Clone, Debug)]
 pub struct Transfer {
     pub id: TransferId,
-    pub target: Option<Member>,
+    pub targets: Vec<Member>,
     new_voters: Vec<Member>,
     pub is_decided: bool,
 }
@@ -30,43 +30,51 @@ pub struct ShardMap {
     /// The steps and the decisions of all transfers. A node with an old map may act on any of them.
     pub changes: Vec<Change>,
     pub decisions: Vec<Decision>,
+    min_voter_count: usize,
     version: u64,
     member_count: u64,
 }
 
 impl ShardMap {
-    pub fn new(random: &mut impl Rng) -> Self {
-        let member_count = random.random_range(1..=MAX_VOTER_COUNT as u64);
+    pub fn new(min_voter_count: usize, random: &mut impl Rng) -> Self {
+        let member_count = random.random_range(min_voter_count..=MAX_VOTER_COUNT) as u64;
         Self {
             voters: (0..member_count).map(get_member).collect(),
             transfer: None,
             changes: Vec::new(),
             decisions: Vec::new(),
+            min_voter_count,
             version: 0,
             member_count,
         }
     }
 
-    /// Starts a move, a replication or a drop, unless the voter count would leave its range.
+    /// Starts a move, a replication or a drop, unless the voter count would leave its range. As in
+    /// the metadata group, some transfers add or remove two voters.
     pub fn start_transfer(&mut self, random: &mut impl Rng) {
-        let (is_adding, is_removing) =
-            [(true, true), (true, false), (false, true)][random.random_range(0..3)];
+        let counts = if random.random_bool(0.7) {
+            [(1, 1), (1, 0), (0, 1)]
+        } else {
+            [(2, 2), (2, 0), (0, 2)]
+        };
+        let (added_count, removed_count) = counts[random.random_range(0..counts.len())];
         let mut new_voters = self.voters.clone();
-        if is_removing {
+        for _ in 0..new_voters.len().min(removed_count) {
             new_voters.remove(random.random_range(0..new_voters.len()));
         }
-        let target = is_adding.then(|| get_member(self.member_count));
-        new_voters.extend(target);
-        if !(1..=MAX_VOTER_COUNT).contains(&new_voters.len())
-            || self.member_count == MAX_MEMBER_COUNT
+        let member_count = self.member_count + added_count;
+        let targets = Vec::from_iter((self.member_count..member_count).map(get_member));
+        new_voters.extend(&targets);
+        if !(self.min_voter_count..=MAX_VOTER_COUNT).contains(&new_voters.len())
+            || member_count > MAX_MEMBER_COUNT
         {
             return;
         }
-        self.member_count += u64::from(is_adding);
+        self.member_count = member_count;
         self.version += 1;
         let (transfer_id, map_version) = (TransferId(self.version), MapVersion(self.version));
-        let steps = target
-            .map(|learner| ChangeStep::AddLearners(vec![learner]))
+        let steps = (!targets.is_empty())
+            .then(|| ChangeStep::AddLearners(targets.clone()))
             .into_iter()
             .chain([ChangeStep::EnterJoint(new_voters.clone())]);
         self.changes.extend(steps.map(|step| Change {
@@ -76,7 +84,7 @@ impl ShardMap {
         }));
         self.transfer = Some(Transfer {
             id: transfer_id,
-            target,
+            targets,
             new_voters,
             is_decided: false,
         });

@@ -10,6 +10,9 @@ use rand::{SeedableRng, rngs::SmallRng};
 use super::scenario::{Scenario, has_name};
 use crate::*;
 
+/// No scenario needs more. A leader that appends without end would exhaust the memory.
+const MAX_ENTRY_COUNT: usize = 16;
+
 /// Something that a replica or the map has done. Its receivers may handle it any number of times.
 #[derive(Clone, Debug, Hash)]
 pub(super) enum Event {
@@ -284,6 +287,10 @@ impl Replica {
                     Effect::WriteEntries(entries) => {
                         self.entries.truncate(entries[0].id.index as usize - 1);
                         self.entries.extend(entries);
+                        assert!(
+                            self.entries.len() <= MAX_ENTRY_COUNT,
+                            "the log of {from:?} exceeds {MAX_ENTRY_COUNT} entries"
+                        );
                     }
                     Effect::WriteHardState(_) | Effect::LoadEntries { .. } => {}
                 }
