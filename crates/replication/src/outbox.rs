@@ -55,12 +55,24 @@ impl Outbox {
     }
 
     pub async fn send_batches(&self, transport: &Transport, stamps: &Stamps) {
+        let failpoints = transport.get_runtime().get_failpoints();
+        let mut stalled_queues = BTreeMap::<NodeId, Vec<Envelope>>::new();
         loop {
             self.message_queued.notified().await;
             let queues = std::mem::take(&mut *self.queues.lock());
             // Taken after the messages, so it covers every write that they acknowledge.
             let stamp = stamps.get_own_stamp();
-            for (node_id, queue) in queues {
+            for (node_id, mut queue) in queues {
+                // A test can stall one group on one link. Its messages then join a later batch.
+                if let Some(stalled_queue) = stalled_queues.remove(&node_id) {
+                    queue.splice(..0, stalled_queue);
+                }
+                let is_stalled = |Envelope { from, .. }: &mut Envelope| {
+                    failpoints.is_held(format_args!("replication.send.{from}.{node_id}"))
+                };
+                for envelope in queue.extract_if(.., is_stalled) {
+                    stalled_queues.entry(node_id).or_default().push(envelope);
+                }
                 let mut queue = queue.into_iter();
                 while queue.len() > 0 {
                     let envelope_count = count_batch_envelopes(queue.as_slice());

@@ -37,6 +37,13 @@ impl Failpoints {
         self.arm_failpoint(name, false)
     }
 
+    /// For code that postpones work instead of waiting. Formats `name` only if a test armed a failpoint.
+    pub fn is_held(&self, name: impl ToString) -> bool {
+        self.0.was_ever_armed.load(Ordering::Acquire)
+            && (self.0.states.lock().get(&name.to_string()))
+                .is_some_and(|state| state.borrow().is_held)
+    }
+
     fn arm_failpoint(&self, name: &str, is_held: bool) -> Failpoint {
         let state = watch::Sender::new(State {
             is_held,

@@ -37,6 +37,15 @@ pub(crate) enum Hello {
 /// The acceptance of a [`Hello`], or the reason for its refusal.
 pub(crate) type HelloReply = Result<(), String>;
 
+/// Returns the class of the unencrypted connection that starts with `frame`, so that a simulated
+/// network can stall one class.
+pub fn parse_traffic_class(frame: &[u8]) -> Option<TrafficClass> {
+    match postcard::from_bytes::<(RangeInclusive<u32>, Hello)>(frame.get(size_of::<u32>()..)?) {
+        Ok((_, Hello::Member { class, .. })) => Some(class),
+        _ => None,
+    }
+}
+
 /// Protocol versions are cluster versions, and a peer must support that of this node's cluster.
 fn get_protocol_versions(shared: &Shared) -> RangeInclusive<u32> {
     shared.runtime.get_cluster_version().0..=ClusterVersion::LATEST.0

@@ -16,6 +16,7 @@ mod protocol;
 mod send_queue;
 mod transport;
 
+pub use handshake::parse_traffic_class;
 pub use heartbeat::{Gauges, HEARTBEAT_INTERVAL};
 pub use peer::PeerStatus;
 pub use protocol::{MAX_FRAME_BYTES, Message, Rpc, RpcError, TrafficClass};

@@ -295,6 +295,10 @@ impl Transport {
         self.0.get_peer_count()
     }
 
+    pub fn get_runtime(&self) -> &Runtime {
+        &self.0.runtime
+    }
+
     /// This node is always reachable. A node that `set_peers` did not name is down.
     pub fn get_peer_status(&self, node_id: NodeId) -> PeerStatus {
         match self.0.peers.load().get(&node_id) {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use liveshard_model::{ClusterId, NodeId};
 use liveshard_simulator::{SimulatedNode, Simulation, run_simulation, wait_until};
-use liveshard_transport::{Message, Rpc, RpcError, TrafficClass, Transport};
+use liveshard_transport::{Message, Rpc, RpcError, TrafficClass, Transport, parse_traffic_class};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -95,6 +95,25 @@ fn call_reaches_remote_and_local_handlers() {
                 caller.transport.call(node_id, &Sleep(ONE_SECOND)).await,
                 Ok(CALLER_ID)
             );
+        }
+    });
+}
+
+#[test]
+fn stalled_class_delays_only_its_own_calls() {
+    run_with_endpoints(async |simulation, caller, callee| {
+        let network = simulation.get_network();
+        for stalled_class in [Sleep::CLASS, TrafficClass::Replication] {
+            let check_call = async {
+                let call = caller.transport.call(CALLEE_ID, &Sleep(Duration::ZERO));
+                let expected = (stalled_class != Sleep::CLASS).then_some(Ok(CALLER_ID));
+                assert_eq!(timeout(ONE_SECOND / 4, call).await.ok(), expected);
+                assert!(caller.transport.get_peer_status(CALLEE_ID).is_reachable);
+            };
+            let filter = move |frame: &[u8]| parse_traffic_class(frame) == Some(stalled_class);
+            network
+                .stall_connections(&callee.node, &caller.node, filter, check_call)
+                .await;
         }
     });
 }

@@ -74,6 +74,10 @@ pub(super) enum Fault {
     DelayedMessages,
     /// A request whose response is lost is sent again, so its receiver gets a duplicate.
     ConnectionResets,
+    /// The other traffic classes between the same hosts continue.
+    StalledTrafficClass,
+    /// The Raft messages of one shard stall, while heartbeats and map versions arrive.
+    StalledGroup,
     SlowDisk,
     StalledDisk,
     FullDisk,
@@ -150,6 +154,8 @@ impl Run {
             }
             Fault::DelayedMessages => self.delay_messages(host).await,
             Fault::ConnectionResets => self.reset_connections(host).await,
+            Fault::StalledTrafficClass => self.stall_random_class(host).await,
+            Fault::StalledGroup => self.stall_group().await,
             Fault::SlowDisk => {
                 disk.set_latency_ms(0..=simulation.generate_in_range(0..30));
                 disk.set_sync_latency_ms(0..=simulation.generate_in_range(0..500));

@@ -7,6 +7,7 @@ mod names;
 mod operator;
 mod partitions;
 mod snapshots;
+mod stalls;
 mod supervisor;
 
 use std::{

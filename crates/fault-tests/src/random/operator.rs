@@ -60,7 +60,7 @@ impl Run {
             .map_err(|_| Error::UnknownOutcome(format!("no response within {duration:?}")))?
     }
 
-    async fn run_operation(&self, operation: Operation) -> Result<()> {
+    pub(super) async fn run_operation(&self, operation: Operation) -> Result<()> {
         let shard = self.choose_element(&self.cluster.get_collection(COLLECTION_NAME).shards);
         let from_node_id = self.choose_element(&shard.list_node_ids());
         let map = self.cluster.load_latest_map();

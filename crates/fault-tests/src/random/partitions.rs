@@ -6,7 +6,7 @@ use super::{Run, faults::NORMAL_LATENCY_MS};
 use crate::{Host, checkers::check_minority_refuses_writes};
 
 /// The indexes of the source and the target host.
-type Link = (usize, usize);
+pub(super) type Link = (usize, usize);
 
 impl Run {
     pub(super) fn list_links(&self, is_included: impl Fn(usize, usize) -> bool) -> Vec<Link> {

@@ -6,10 +6,11 @@ mod sockets;
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
+use bytes::Bytes;
 use liveshard_runtime::{Connection, Network};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
@@ -18,6 +19,10 @@ use self::{pipe::Pipe, sockets::NetworkHandle};
 use crate::{SimulatedNode, environment::Environment, process::Process};
 
 pub(crate) type HostIndex = usize;
+
+/// The first data that was written to a connection.
+type Greeting = Arc<OnceLock<Bytes>>;
+type GreetingFilter = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
 
 /// One direction between two hosts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -60,6 +65,7 @@ struct State {
     host_indexes: BTreeMap<String, HostIndex>,
     unpowered_hosts: BTreeSet<HostIndex>,
     blocked_links: BTreeSet<Link>,
+    stalls: Vec<(Link, GreetingFilter)>,
     default_latency_ms: RangeInclusive<u64>,
     link_latencies_ms: BTreeMap<Link, RangeInclusive<u64>>,
     listeners: BTreeMap<(HostIndex, u16), mpsc::Sender<Box<dyn Connection>>>,
@@ -72,6 +78,12 @@ impl State {
         !self.blocked_links.contains(&link)
             && !self.unpowered_hosts.contains(&link.source)
             && !self.unpowered_hosts.contains(&link.target)
+    }
+
+    fn is_stalled(&self, link: Link, greeting: &Greeting) -> bool {
+        (self.stalls.iter()).any(|(stalled_link, filter)| {
+            *stalled_link == link && greeting.get().is_some_and(|data| filter(data))
+        })
     }
 
     fn generate_latency(&self, link: Link, environment: &Environment) -> Duration {
@@ -89,6 +101,7 @@ impl SimulatedNetwork {
             host_indexes: BTreeMap::new(),
             unpowered_hosts: BTreeSet::new(),
             blocked_links: BTreeSet::new(),
+            stalls: Vec::new(),
             default_latency_ms: 0..=2,
             link_latencies_ms: BTreeMap::new(),
             listeners: BTreeMap::new(),
@@ -138,6 +151,23 @@ impl SimulatedNetwork {
             .lock()
             .blocked_links
             .remove(&Link::from_nodes(source, target));
+        self.wake_sockets();
+    }
+
+    /// Until `period` completes, holds back what `source` sends to `target` on each connection whose
+    /// first written data satisfies `filter`.
+    pub async fn stall_connections(
+        &self,
+        source: &SimulatedNode,
+        target: &SimulatedNode,
+        filter: impl Fn(&[u8]) -> bool + Send + Sync + 'static,
+        period: impl Future<Output = ()>,
+    ) {
+        let (link, filter): (_, GreetingFilter) =
+            (Link::from_nodes(source, target), Arc::new(filter));
+        self.0.state.lock().stalls.push((link, filter.clone()));
+        period.await;
+        (self.0.state.lock().stalls).retain(|(_, other)| !Arc::ptr_eq(other, &filter));
         self.wake_sockets();
     }
 

@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, Sleep},
 };
 
-use super::{Link, Shared};
+use super::{Greeting, Link, Shared};
 
 /// A writer blocks when this much data is unread.
 const WINDOW_BYTES: usize = 256 << 10;
@@ -65,7 +65,11 @@ fn wake_task(waker: &mut Option<Waker>) {
     }
 }
 
-pub(super) fn create_pipe(network: &Arc<Shared>, link: Link) -> (PipeWriter, PipeReader) {
+pub(super) fn create_pipe(
+    network: &Arc<Shared>,
+    link: Link,
+    greeting: &Greeting,
+) -> (PipeWriter, PipeReader) {
     let pipe = Arc::<Mutex<Pipe>>::default();
     network
         .state
@@ -75,6 +79,7 @@ pub(super) fn create_pipe(network: &Arc<Shared>, link: Link) -> (PipeWriter, Pip
     let writer = PipeWriter {
         network: network.clone(),
         link,
+        greeting: greeting.clone(),
         pipe: pipe.clone(),
     };
     let arrival_timer = Box::pin(tokio::time::sleep_until(Instant::now()));
@@ -83,6 +88,7 @@ pub(super) fn create_pipe(network: &Arc<Shared>, link: Link) -> (PipeWriter, Pip
         PipeReader {
             network: network.clone(),
             link,
+            greeting: greeting.clone(),
             pipe,
             arrival_timer,
         },
@@ -92,6 +98,7 @@ pub(super) fn create_pipe(network: &Arc<Shared>, link: Link) -> (PipeWriter, Pip
 pub(super) struct PipeReader {
     network: Arc<Shared>,
     link: Link,
+    greeting: Greeting,
     pipe: Arc<Mutex<Pipe>>,
     arrival_timer: Pin<Box<Sleep>>,
 }
@@ -103,7 +110,10 @@ impl AsyncRead for PipeReader {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let reader = self.get_mut();
-        let is_link_open = reader.network.state.lock().is_link_open(reader.link);
+        let is_link_open = {
+            let state = reader.network.state.lock();
+            state.is_link_open(reader.link) && !state.is_stalled(reader.link, &reader.greeting)
+        };
         let pipe = &mut *reader.pipe.lock();
         if pipe.is_reset || pipe.is_reader_closed {
             return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
@@ -147,6 +157,7 @@ impl Drop for PipeReader {
 pub(super) struct PipeWriter {
     network: Arc<Shared>,
     link: Link,
+    greeting: Greeting,
     pipe: Arc<Mutex<Pipe>>,
 }
 
@@ -168,6 +179,7 @@ impl AsyncWrite for PipeWriter {
         if data.is_empty() {
             return Poll::Ready(Ok(0));
         }
+        self.greeting.get_or_init(|| Bytes::copy_from_slice(data));
         let byte_count = data.len().min(WINDOW_BYTES - pipe.unread_bytes);
         if byte_count == 0 {
             pipe.writer_waker = Some(context.waker().clone());

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use liveshard_runtime::{Connection, Listener, Network};
 use tokio::sync::mpsc;
 
-use super::{HostIndex, Link, Shared, pipe::create_pipe};
+use super::{Greeting, HostIndex, Link, Shared, pipe::create_pipe};
 use crate::process::Process;
 
 const LISTEN_BACKLOG: usize = 4096;
@@ -99,8 +99,10 @@ impl Network for NetworkHandle {
         let backlog_slot = listener
             .try_reserve()
             .map_err(|_| ErrorKind::ConnectionRefused)?;
-        let (client_writer, server_reader) = create_pipe(&self.network, link);
-        let (server_writer, client_reader) = create_pipe(&self.network, link.to_reverse());
+        let greeting = Greeting::default();
+        let (client_writer, server_reader) = create_pipe(&self.network, link, &greeting);
+        let (server_writer, client_reader) =
+            create_pipe(&self.network, link.to_reverse(), &greeting);
         backlog_slot.send(Box::new(tokio::io::join(server_reader, server_writer)));
         Ok(Box::new(tokio::io::join(client_reader, client_writer)))
     }
