@@ -28,6 +28,7 @@ use crate::{
         DISTANCE_MATRICES, NODE_SNAPSHOTS, SHARD_KEYS, VECTOR_SCHEMA_CHANGES,
         build_unsupported_error,
     },
+    server::LIVENESS_TEXT,
 };
 
 /// Each path, and every path below it, reports its feature as unsupported.
@@ -149,8 +150,8 @@ pub fn build_router(server: Arc<Server>) -> Router<Arc<dyn Service>> {
         .merge(snapshots::build_router())
         .route("/collections/{name}/shards", reject_feature(SHARD_KEYS))
         .route("/", get(get_version))
-        .route("/healthz", get("healthz check passed"))
-        .route("/livez", get("healthz check passed"))
+        .route("/healthz", get(LIVENESS_TEXT))
+        .route("/livez", get(LIVENESS_TEXT))
         .route("/readyz", get(check_readiness))
         .fallback(|request| reject_request(request, StatusCode::NOT_FOUND, "unknown path"))
         .method_not_allowed_fallback(|request| {

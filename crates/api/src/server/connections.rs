@@ -15,6 +15,7 @@ use axum::{
     Router,
     extract::Request,
     http::{HeaderValue, Version, header::CONNECTION},
+    response::IntoResponse,
     serve::Listener,
 };
 use futures::TryFutureExt;
@@ -31,7 +32,7 @@ use tokio::{
 };
 use tokio_util::{either::Either, sync::CancellationToken, task::TaskTracker};
 
-use super::{Protocol, Server, corking::CorkedStream, guard::Refusal};
+use super::{LIVENESS_TEXT, Protocol, Server, corking::CorkedStream, guard::Refusal};
 
 const REFUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -89,7 +90,15 @@ async fn refuse_connection(
         let close = close.clone();
         move |request: Request| {
             close.cancel();
-            protocol.refuse_request(refusal, request.version(), request.into_body())
+            async move {
+                // A failed liveness probe would make the supervisor kill the process.
+                if let "/livez" | "/healthz" = request.uri().path() {
+                    return LIVENESS_TEXT.into_response();
+                }
+                protocol
+                    .refuse_request(refusal, request.version(), request.into_body())
+                    .await
+            }
         }
     });
     let connection = serve_connection(socket, router, server, close);

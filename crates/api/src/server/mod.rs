@@ -32,6 +32,8 @@ pub(crate) use self::{
 };
 use crate::{EventLog, NodeMetrics};
 
+pub(crate) const LIVENESS_TEXT: &str = "healthz check passed";
+
 #[derive(Clone)]
 pub struct ServerOptions {
     pub api_keys: ApiKeys,

@@ -37,6 +37,9 @@ async fn connections_above_the_limit_are_refused() {
     let first_socket = open_socket(&harness).await;
     let response = exchange_text(open_socket(&harness).await, REQUEST).await;
     assert!(response.starts_with("HTTP/1.1 429") && response.contains("--max-connections"));
+    let probe = REQUEST.replace("/collections", "/livez");
+    let response = exchange_text(open_socket(&harness).await, &probe).await;
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
     let result = harness
         .collections
         .list(proto::ListCollectionsRequest {})
