@@ -1,0 +1,99 @@
+//! Writes whose effect or whose filter is far larger than one log entry should be.
+
+use liveshard_fault_tests::{Host, TestCluster, create_collection_request, create_point};
+use liveshard_model::*;
+use liveshard_simulator::{DiskOperation, Simulation, run_simulation};
+use serde_json::json;
+
+const NAME: &str = "products";
+const POINT_COUNT: u64 = 10_000;
+const FILTER_VALUE_COUNT: i64 = 100_000;
+
+async fn write_points(host: &Host, request: WriteRequest) -> Result<u64> {
+    host.run_request(|node| async move { node.write_points(NAME, request).await })
+        .await
+}
+
+/// The field `upsert_id` of each point equals its id.
+async fn start_cluster(simulation: &Simulation) -> Host {
+    let host = TestCluster::start(simulation, 1).await.get_host(0);
+    let request = create_collection_request(1, 1);
+    host.run_request(|node| async move { node.create_collection(NAME, request).await })
+        .await
+        .unwrap();
+    let points = (0..POINT_COUNT).map(|key| create_point(key, key));
+    (write_points(&host, WriteRequest::Upsert(points.collect())).await).unwrap();
+    host
+}
+
+#[test]
+fn large_filter_is_logged_only_for_points_that_change_during_the_write() {
+    run_simulation(1, async |simulation| {
+        let host = start_cluster(&simulation).await;
+        let filter = Filter::from(Condition::Field {
+            key: "upsert_id".parse().unwrap(),
+            predicate: Predicate::MatchAny(
+                (0..FILTER_VALUE_COUNT).map(MatchValue::Integer).collect(),
+            ),
+        });
+        let deletion = WriteRequest::Change {
+            selector: PointSelector::Filter(filter),
+            change: PointChange::Delete,
+        };
+        let count_written_bytes = || host.machine.get_disk().get_byte_count(DiskOperation::Write);
+        let initial_bytes = count_written_bytes();
+        let steps = host
+            .machine
+            .get_failpoints()
+            .count_hits("storage.apply_step");
+        let (matching_key, other_key) = (POINT_COUNT - 1, POINT_COUNT - 2);
+        let change_points = async {
+            steps.wait_for_hits(1).await;
+            let points = vec![
+                create_point(matching_key, 0),
+                create_point(other_key, 1 << 30),
+            ];
+            write_points(&host, WriteRequest::Upsert(points)).await
+        };
+        let (deletion_index, change_index) =
+            tokio::try_join!(write_points(&host, deletion), change_points).unwrap();
+        assert!(change_index < deletion_index);
+        // Two copies of the filter: a value takes 3 bytes, and the WAL first fills its file with zeros.
+        let byte_count = count_written_bytes() - initial_bytes;
+        assert!(
+            byte_count < 4 * 3 * FILTER_VALUE_COUNT as u64,
+            "{byte_count} bytes"
+        );
+
+        let map = host.load_map().unwrap();
+        let replica = host.find_replica(map.resolve_name(NAME).unwrap().shards[0].key);
+        let view = replica.unwrap().get_store().load_view();
+        let ids = Vec::from_iter(view.iterate_points(None).map(|(id, _)| id));
+        assert_eq!(ids, [PointId::Integer(other_key)]);
+    });
+}
+
+#[test]
+fn payload_for_too_many_listed_points_is_refused_before_it_is_proposed() {
+    run_simulation(1, async |simulation| {
+        let host = start_cluster(&simulation).await;
+        let payload =
+            Payload::from_object(json!({"text": "x".repeat(30_000)}).as_object().unwrap());
+        let request = WriteRequest::Change {
+            selector: PointSelector::Ids((0..POINT_COUNT).map(PointId::Integer).collect()),
+            change: PointChange::UpdatePayload(PayloadUpdate::Replace(payload)),
+        };
+        let batches = host
+            .machine
+            .get_failpoints()
+            .count_hits("replication.apply_batch");
+        let error = write_points(&host, request).await.unwrap_err();
+        assert!(
+            error
+                .to_string()
+                .contains(limits::COPIED_PAYLOAD_BYTE_COUNT.name),
+            "{error}"
+        );
+        assert_eq!(batches.get_hit_count(), 0);
+    });
+}
