@@ -53,13 +53,22 @@ impl Centroids {
             && self.lengths.len() == self.vectors.len()
     }
 
-    /// The squared distance between the query and a centroid with an exact score.
-    pub fn compute_squared_distance(&self, query: &Query, list: ScoredList) -> f32 {
-        let mut squared_distance = -2.0 * list.score;
-        if query.is_dot {
-            squared_distance += query.squared_norm + self.squared_norms[usize::from(list.list)];
+    /// Codes relative to `group` are anchored at this multiple of its centroid. A dot product query
+    /// has unit length whatever the scale of the data, so its anchor is the nearest multiple.
+    #[inline(always)]
+    fn compute_anchor_factor(&self, query: &Query, group: ScoredList) -> f32 {
+        if !query.is_dot {
+            return 1.0;
         }
-        squared_distance.abs()
+        group.score / self.squared_norms[usize::from(group.list)].max(f32::MIN_POSITIVE)
+    }
+
+    /// The squared distance between the query and the anchor of `group`, whose score is exact.
+    pub fn compute_anchor_squared_distance(&self, query: &Query, group: ScoredList) -> f32 {
+        if !query.is_dot {
+            return 2.0 * group.score.abs();
+        }
+        (query.squared_norm - self.compute_anchor_factor(query, group) * group.score).abs()
     }
 
     /// The sort key of the rank of a centroid.
@@ -103,7 +112,7 @@ pub struct CentroidTable {
     /// For each grouped list, the sign code of its centroid relative to that of its group.
     codes: Vec<u8>,
     code_scales: Vec<f32>,
-    /// For Euclidean queries, then for dot product queries.
+    /// For Euclidean queries, then for dot product queries. The latter are linear in the anchor.
     code_biases: [Vec<f32>; 2],
 }
 
@@ -244,10 +253,11 @@ impl CentroidTable {
                         &biases[lists.start..][..len],
                     );
                     let (sums, scores) = (&sums[start..][..len], &mut scores[start..][..len]);
+                    let anchor_factor = self.groups.compute_anchor_factor(query, *group);
                     for index in 0..len {
                         scores[index] = group.score
                             + scales[index] * query.to_sign_dot(sums[index])
-                            + biases[index];
+                            + anchor_factor * biases[index];
                     }
                     start += len;
                 }
@@ -256,8 +266,13 @@ impl CentroidTable {
         scores
     }
 
-    /// The scores of the grouped `lists` minus those of their groups, estimated likewise.
-    pub fn estimate_score_offsets(&self, query: &Query, lists: &[ListId]) -> Vec<f32> {
+    /// The scores of `lists`, estimated likewise. `groups` has the group of each.
+    pub fn estimate_lists(
+        &self,
+        query: &Query,
+        lists: &[ListId],
+        groups: impl Iterator<Item = ScoredList>,
+    ) -> Vec<f32> {
         let mut batch = RecordBatch::new(query.levels.len() / 8, lists.len());
         for &list in lists {
             batch.push_record(&self.codes, list.into());
@@ -265,10 +280,17 @@ impl CentroidTable {
         let mut sums = vec![0; lists.len()];
         sum_selected(&query.levels, &batch, 0, &mut sums);
         let biases = &self.code_biases[usize::from(query.is_dot)];
-        let estimate_offset = |(&list, sum): (&ListId, i32)| {
-            self.code_scales[usize::from(list)] * query.to_sign_dot(sum) + biases[usize::from(list)]
+        let estimate_score = |((&list, sum), group): ((&ListId, i32), ScoredList)| {
+            group.score
+                + self.code_scales[usize::from(list)] * query.to_sign_dot(sum)
+                + self.groups.compute_anchor_factor(query, group) * biases[usize::from(list)]
         };
-        lists.iter().zip(sums).map(estimate_offset).collect()
+        lists
+            .iter()
+            .zip(sums)
+            .zip(groups)
+            .map(estimate_score)
+            .collect()
     }
 }
 

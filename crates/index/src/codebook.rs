@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use crate::FormatError;
 use crate::centroids::CentroidTable;
 use crate::codes::CodeLayout;
-use crate::kernels::compute_dot;
 use crate::ranking::{ListRanker, ProbePlan};
 use crate::search::Effort;
 use crate::space::{Query, Space};
@@ -68,9 +67,7 @@ impl Codebook {
 
     pub(crate) fn prepare_query(&self, vector: &[f32]) -> Query {
         let mut query = self.space.prepare_query(vector);
-        if query.is_dot && self.length_thresholds.is_empty() {
-            query.origin_score = Some(compute_dot(&query.values, &self.space.origin));
-        }
+        query.has_similar_lengths = query.is_dot && self.length_thresholds.is_empty();
         query
     }
 

@@ -73,7 +73,10 @@ impl Space {
 
     pub fn prepare_query(&self, vector: &[f32]) -> Query {
         if self.params.distance != Distance::Dot {
-            return self.prepare_point(vector);
+            return Query {
+                negligible_score: f32::EPSILON * compute_dot(vector, vector),
+                ..self.prepare_point(vector)
+            };
         }
         let mut direction = vector.to_vec();
         kernels::normalize_vector(&mut direction);
@@ -86,6 +89,11 @@ impl Space {
             |projection: &Projection| projection.compute_tail_weights(tail_length);
         Query {
             is_dot,
+            zero_score: match self.params.distance {
+                Distance::Dot if is_dot => compute_dot(&values, &self.origin),
+                Distance::Cosine => -1.0,
+                _ => 0.0,
+            },
             is_angular: self.params.distance == Distance::Cosine,
             tail_length,
             tail_weights: self
@@ -136,8 +144,12 @@ pub struct Query {
     pub is_dot: bool,
     /// Whether all vectors have unit length.
     is_angular: bool,
-    /// The score of the zero vector, if scores are dot products with vectors of similar lengths.
-    pub origin_score: Option<f32>,
+    /// Whether scores are dot products with vectors of similar lengths.
+    pub has_similar_lengths: bool,
+    /// The score of a vector for which `compute_score` is zero.
+    pub zero_score: f32,
+    /// A squared distance that is negligible beside the length of the query. Zero for dot products.
+    pub negligible_score: f32,
     /// Zero without a projection. `values` and `squared_norm` do not include the tail.
     pub tail_length: f32,
     pub tail_weights: TailWeights,
@@ -157,7 +169,9 @@ impl Query {
             level_sum: levels.iter().map(|&level| i32::from(level)).sum(),
             is_dot: false,
             is_angular: false,
-            origin_score: None,
+            has_similar_lengths: false,
+            zero_score: 0.0,
+            negligible_score: 0.0,
             tail_length: 0.0,
             tail_weights: TailWeights::default(),
             fine_vector: FineVector::new(&values),
@@ -179,8 +193,8 @@ impl Query {
     /// `origin_score` the rank is the cosine too.
     #[inline(always)]
     pub fn to_centroid_rank(&self, score: f32, centroid_length: f32) -> f32 {
-        if let Some(origin_score) = self.origin_score {
-            return (score - origin_score) / centroid_length.max(f32::MIN_POSITIVE);
+        if self.has_similar_lengths {
+            return (score - self.zero_score) / centroid_length.max(f32::MIN_POSITIVE);
         }
         if !self.is_angular {
             return score;
@@ -190,10 +204,27 @@ impl Query {
             / (centroid_length + 1e-3)
     }
 
+    /// No vector has a higher score, although its estimate may.
+    pub fn get_max_score(&self) -> f32 {
+        if self.is_dot { f32::INFINITY } else { 0.0 }
+    }
+
     /// The slope of `to_sign_dot`.
     #[inline(always)]
     pub fn get_sum_factor(&self) -> f32 {
         2.0 * self.step
+    }
+
+    /// The standard deviation that rounding adds to the score of a nearby centroid, and to
+    /// `compute_score`. Unlike the error of a code, it does not shrink with the residual.
+    pub fn compute_min_deviation(&self) -> f32 {
+        let centroid_norm = if self.is_dot {
+            0.0
+        } else {
+            self.squared_norm.sqrt()
+        };
+        self.fine_vector.step * centroid_norm / 12.0_f32.sqrt()
+            + f32::EPSILON * (centroid_norm * centroid_norm + self.zero_score.abs())
     }
 
     /// The variance that rounding to `levels` adds to `to_sign_dot`.
@@ -255,6 +286,10 @@ impl QuantizedVectors {
 
     pub fn get_levels(&self, index: usize) -> &[i8] {
         &self.levels[index * self.dimension..][..self.dimension]
+    }
+
+    pub fn get_step(&self, index: usize) -> f32 {
+        self.steps[index]
     }
 
     pub fn decode_vector(&self, index: usize) -> Vec<f32> {

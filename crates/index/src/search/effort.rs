@@ -6,6 +6,12 @@
 use liveshard_model::{Distance, VectorParams};
 use serde::{Deserialize, Serialize};
 
+use crate::kernels::normalize_vector;
+use crate::space::{Query, Space, subtract_vectors};
+
+/// The coordinates of a difference of two vectors are closer to Gaussian than those of one vector.
+const DIFFERENCE_DEVIATION_FACTOR: f32 = 0.6;
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Effort {
     /// Probing stops when the second half of the scanned entries contributed at most this fraction
@@ -17,6 +23,9 @@ pub struct Effort {
     /// The relative standard deviation of ranking by squared Euclidean distance instead of by the
     /// collection's distance. Zero except for Manhattan.
     pub metric_deviation: f32,
+    /// See `Query::compute_min_deviation`.
+    #[serde(skip)]
+    pub min_deviation: f32,
 }
 
 impl Effort {
@@ -30,22 +39,55 @@ impl Effort {
                 Distance::Manhattan => 0.53 / (params.dimension as f32).sqrt(),
                 Distance::Cosine | Distance::Dot | Distance::Euclid => 0.0,
             },
+            min_deviation: 0.0,
         }
+    }
+
+    /// Adds the errors that depend on the query, so that they need no calibration on current data.
+    /// `query` is the prepared form of `vector`.
+    pub fn adapt_to_query(mut self, space: &Space, vector: &[f32], query: &Query) -> Self {
+        // `min` replaces the NaN of an overflow.
+        self.min_deviation = query.compute_min_deviation().min(f32::INFINITY);
+        if space.params.distance == Distance::Manhattan {
+            let deviation = compute_metric_deviation(subtract_vectors(vector, &space.center));
+            // `max` ignores the NaN of a query at the center.
+            self.metric_deviation = self
+                .metric_deviation
+                .max(DIFFERENCE_DEVIATION_FACTOR * deviation);
+        }
+        self
     }
 
     /// The half-width of the interval around an estimated score.
     #[inline(always)]
     pub fn compute_margin(self, score: f32, deviation: f32) -> f32 {
-        self.confidence * (deviation + self.metric_deviation * score.abs())
+        self.confidence * (deviation + self.min_deviation + self.metric_deviation * score.abs())
     }
 
-    /// The fraction of missed neighbors is roughly inversely proportional to `percent`.
+    /// The fraction of missed neighbors is roughly inversely proportional to `percent`. Above 100,
+    /// `Prober` multiplies its list count instead of converging on a lower `late_fraction`.
     pub fn scale_by_percent(self, percent: u32) -> Self {
         let factor = (percent.max(1) as f32 / 100.0).powf(0.6);
         Self {
-            late_fraction: self.late_fraction / factor,
+            late_fraction: self.late_fraction / factor.min(1.0),
             confidence: self.confidence * (1.0 + 0.2 * factor.log2()).max(0.25),
             ..self
         }
     }
+}
+
+/// `Effort::metric_deviation` for differences whose coordinates are drawn from `coordinates`. To
+/// first order, each adds `2 |z| / sum(|z|) - z² / sum(z²)` to the logarithm of the ratio between
+/// the two squared distances.
+fn compute_metric_deviation(mut coordinates: Vec<f32>) -> f32 {
+    normalize_vector(&mut coordinates);
+    let weight = 2.0 / coordinates.iter().map(|value| value.abs()).sum::<f32>();
+    let mean_term = (coordinates.len() as f32).recip();
+    let terms = coordinates
+        .iter()
+        .map(|value| weight * value.abs() - value * value);
+    terms
+        .map(|term| (term - mean_term).powi(2))
+        .sum::<f32>()
+        .sqrt()
 }

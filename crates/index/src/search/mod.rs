@@ -138,11 +138,14 @@ pub fn search_postings(
     if request.limit == 0 {
         return Ok(Vec::new());
     }
-    let effort = match request.effort {
-        SearchEffort::Scaled(percent) => default_effort.scale_by_percent(percent),
-        SearchEffort::Default | SearchEffort::Exact => default_effort,
+    let effort_percent = match request.effort {
+        SearchEffort::Scaled(percent) => percent,
+        SearchEffort::Default | SearchEffort::Exact => 100,
     };
     let query = codebook.prepare_query(request.query);
+    let effort = default_effort
+        .scale_by_percent(effort_percent)
+        .adapt_to_query(&codebook.space, request.query, &query);
     let sources = sources::Sources::new(shards, get_point_id);
     if request.effort == SearchEffort::Exact || sources.match_count <= request.limit {
         return match filter {
@@ -157,11 +160,19 @@ pub fn search_postings(
         )
     });
     let create_scanner = || {
-        let pool = Pool::new(&sources, effort, request.limit, merged_limit, row_share);
+        let pool = Pool::new(
+            &sources,
+            &query,
+            effort,
+            request.limit,
+            merged_limit,
+            row_share,
+        );
         Scanner::new(codebook, &query, &sources, pool, filter)
     };
     let mut scanner = create_scanner();
-    if !Prober::new(&mut scanner, request.probe_plan).probe_until_converged(max_cost_ns)? {
+    let prober = Prober::new(&mut scanner, request.probe_plan, max_cost_ns);
+    if !prober.probe_lists(effort_percent as f32 / 100.0, row_share)? {
         scanner = create_scanner();
         scanner.scan_allowed_rows();
     }

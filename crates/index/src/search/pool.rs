@@ -1,5 +1,7 @@
 //! The rows that may still be among the best, shared by all segments of a request.
 
+mod copies;
+
 use std::collections::hash_map::Entry;
 
 use liveshard_rows::{Row, retain_branchless};
@@ -8,6 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::Effort;
 use super::sources::Sources;
 use crate::selection::{from_sort_key, to_sort_key};
+use crate::space::Query;
 
 /// How many rows beyond the limit the convergence sample has.
 const EXTRA_SAMPLE_COUNT: usize = 40;
@@ -24,6 +27,15 @@ const MAX_DEPTH_CORRECTION: f32 = 3.0;
 const DIFFUSE_LATE_FRACTION: f32 = 0.35;
 const MAX_DIFFUSE_DEPTH_CORRECTION: f32 = 1.9;
 
+/// Limits the weight of one close match in `Pool::sample_lead`.
+const MAX_LEAD: f32 = 6.0;
+
+/// The fitted terms of `Pool::selection_bias`. See `journal/vector-error-bounds.md`.
+const COVERED_SELECTION_BIAS: f32 = 1.15;
+const SELECTION_BIAS_FACTOR: f32 = 1.3;
+/// With the margins, this exceeds the largest error among billions of estimates.
+const MAX_SELECTION_BIAS: f32 = 6.0;
+
 #[derive(Clone, Copy)]
 pub struct Estimate {
     /// Finite.
@@ -34,7 +46,7 @@ pub struct Estimate {
     pub row: Row,
     /// The first probe that found the row.
     pub probe_index: u16,
-    /// Whether an earlier row of the pool has the same codes, and so the same vector.
+    /// Whether an earlier row of the pool has the same vector. See `limit_duplicates`.
     pub is_duplicate: bool,
 }
 
@@ -50,10 +62,14 @@ impl Estimate {
 
     /// Averages the estimates from a row's two lists, whose errors are almost independent.
     fn merge_estimate(&mut self, other: &Self) {
-        let ratio = self.deviation / other.deviation.max(f32::MIN_POSITIVE);
+        // A fixed order gives the copies of a vector the same rounding errors.
+        let mut estimates = [*self, *other];
+        estimates.sort_unstable_by_key(Self::get_copy_key);
+        let [first, second] = estimates;
+        let ratio = first.deviation / second.deviation.max(f32::MIN_POSITIVE);
         let weight = (1.0 + ratio * ratio).recip();
-        self.score = weight * self.score + (1.0 - weight) * other.score;
-        self.deviation *= weight.sqrt();
+        self.score = weight * first.score + (1.0 - weight) * second.score;
+        self.deviation = first.deviation * weight.sqrt();
         self.probe_index = self.probe_index.min(other.probe_index);
     }
 }
@@ -69,8 +85,15 @@ pub struct Pool<'a> {
     sources: &'a Sources<'a>,
     pub estimates: Vec<Estimate>,
     pub effort: Effort,
-    initial_confidence: f32,
+    /// The mean by which the sample's scores exceed `sample_threshold`, in standard deviations.
+    pub sample_lead: f32,
+    /// The mean standard deviation of the sample's scores.
+    pub sample_deviation: f32,
+    /// The best estimates tend to be those with the largest errors. This many standard deviations
+    /// are subtracted from the lower bounds, for the part of that which the margins do not cover.
+    selection_bias: f32,
     limit: usize,
+    query: &'a Query,
     /// How many of the best rows decide whether probing has converged. Exceeds `limit`.
     pub sample_count: usize,
     /// The part of the sample of a search of all shards that is expected in the searched shards.
@@ -96,6 +119,7 @@ impl<'a> Pool<'a> {
     /// The searched shards hold `row_share` of the rows that compete for `merged_limit` results.
     pub fn new(
         sources: &'a Sources<'a>,
+        query: &'a Query,
         mut effort: Effort,
         limit: usize,
         merged_limit: usize,
@@ -111,8 +135,11 @@ impl<'a> Pool<'a> {
             sources,
             estimates: Vec::with_capacity(1024),
             effort,
-            initial_confidence: effort.confidence,
+            sample_lead: MAX_LEAD,
+            sample_deviation: 0.0,
+            selection_bias: 0.0,
             limit,
+            query,
             sample_count,
             merged_sample_count: row_share * (merged_limit + EXTRA_SAMPLE_COUNT as f32),
             depth_correction: depth_ratio.powf(0.4).min(MAX_DEPTH_CORRECTION),
@@ -157,26 +184,23 @@ impl<'a> Pool<'a> {
         }
         self.merge_rows();
         self.limit_duplicates();
-        // Many overlapping intervals mean that errors rather than scores decide which rows set the
-        // threshold, so it is too high. Wider intervals make up for that.
-        let crowding = self.pruned_len as f32 / (4 * self.limit + 2 * self.sample_count) as f32;
-        let widening = (1.0 + 0.07 * crowding.log2()).min(1.25);
-        self.effort.confidence = self
-            .effort
-            .confidence
-            .max(self.initial_confidence * widening);
-        let estimates = self.estimates.iter();
-        let lower_bounds = estimates.clone().map(|estimate| {
-            estimate.score
+        let distinct_estimates = self
+            .estimates
+            .iter()
+            .filter(|estimate| !estimate.is_duplicate);
+        self.sample_threshold = find_nth_best(
+            distinct_estimates.map(|estimate| estimate.score),
+            self.sample_count,
+        );
+        self.measure_sample();
+        let lower_bounds = self.estimates.iter().map(|estimate| {
+            estimate.score.min(self.query.get_max_score())
                 - self
                     .effort
                     .compute_margin(estimate.score, estimate.deviation)
+                - self.selection_bias * estimate.deviation
         });
         self.bound_threshold = find_nth_best(lower_bounds, self.limit);
-        let scores = estimates
-            .filter(|estimate| !estimate.is_duplicate)
-            .map(|estimate| estimate.score);
-        self.sample_threshold = find_nth_best(scores, self.sample_count);
         self.min_upper_bound = self.bound_threshold.min(self.sample_threshold);
         let mut estimates = std::mem::take(&mut self.estimates);
         retain_branchless(&mut estimates, |estimate| {
@@ -203,58 +227,6 @@ impl<'a> Pool<'a> {
         self.estimates.truncate(len);
     }
 
-    /// Keeps `limit` rows of each repeated vector. The others could only tie with those.
-    fn limit_duplicates(&mut self) {
-        self.indexes.clear();
-        let mut has_surplus = false;
-        for estimate in &mut self.estimates {
-            // Only the exact scores can tell such rows apart.
-            if estimate.deviation > f32::MAX / 2.0 {
-                continue;
-            }
-            let count = self.indexes.entry(estimate.get_copy_key()).or_default();
-            *count += 1;
-            estimate.is_duplicate = *count > 1;
-            has_surplus |= *count > self.limit;
-        }
-        if has_surplus {
-            self.remove_surplus_copies();
-        }
-    }
-
-    /// Keeps the copies with the lowest ids. Requires the copy counts in `indexes`.
-    fn remove_surplus_copies(&mut self) {
-        let has_surplus = |estimate: &mut Estimate| {
-            (self.indexes.get(&estimate.get_copy_key())).is_some_and(|&count| count > self.limit)
-        };
-        let mut copies =
-            Vec::from_iter(self.estimates.extract_if(.., has_surplus).map(|estimate| {
-                (
-                    self.sources
-                        .get_point_id(estimate.source_index, estimate.row),
-                    estimate,
-                )
-            }));
-        copies.sort_unstable_by_key(|(_, estimate)| estimate.get_copy_key());
-        for copies in
-            copies.chunk_by_mut(|left, right| left.1.get_copy_key() == right.1.get_copy_key())
-        {
-            copies.select_nth_unstable_by_key(self.limit, |&(id, _)| id);
-            let (kept, surplus) = copies.split_at(self.limit);
-            self.estimates
-                .extend(
-                    kept.iter()
-                        .enumerate()
-                        .map(|(index, &(_, estimate))| Estimate {
-                            is_duplicate: index > 0,
-                            ..estimate
-                        }),
-                );
-            self.surplus_rows
-                .extend(surplus.iter().map(|(_, estimate)| estimate.get_row_key()));
-        }
-    }
-
     /// The fraction of the best rows that were first found at `late_probe_index` or later, as a
     /// multiple of `Effort::late_fraction`.
     pub fn compute_late_ratio(&mut self, late_probe_index: usize) -> f32 {
@@ -263,9 +235,7 @@ impl<'a> Pool<'a> {
             return f32::INFINITY;
         }
         let is_late = |estimate: &&Estimate| {
-            estimate.score >= self.sample_threshold
-                && !estimate.is_duplicate
-                && usize::from(estimate.probe_index) >= late_probe_index
+            self.is_in_sample(estimate) && usize::from(estimate.probe_index) >= late_probe_index
         };
         let late_count = self.estimates.iter().filter(is_late).count() as f32;
         let late_fraction = (late_count + 0.5) / self.sample_count as f32;
@@ -273,6 +243,31 @@ impl<'a> Pool<'a> {
             self.depth_correction = self.depth_correction.min(MAX_DIFFUSE_DEPTH_CORRECTION);
         }
         late_fraction / (self.effort.late_fraction * self.depth_correction)
+    }
+
+    /// Updates `sample_lead`, `sample_deviation` and `selection_bias`.
+    fn measure_sample(&mut self) {
+        let (mut count, mut lead_sum, mut deviation_sum) = (0.0, 0.0, 0.0);
+        for estimate in self
+            .estimates
+            .iter()
+            .filter(|estimate| self.is_in_sample(estimate))
+        {
+            let lead = estimate.score - self.sample_threshold;
+            count += 1.0;
+            lead_sum += f64::from(lead.min(MAX_LEAD * estimate.deviation));
+            deviation_sum += f64::from(estimate.deviation);
+        }
+        self.sample_lead = (lead_sum / deviation_sum) as f32;
+        self.sample_deviation = (deviation_sum / count) as f32;
+        // Tweedie's formula: where the density of estimates falls by a factor of e per `sample_lead`,
+        // they exceed their scores by `1 / sample_lead`. `max` ignores the NaN of exact estimates.
+        let bias = SELECTION_BIAS_FACTOR * (self.sample_lead.recip() - COVERED_SELECTION_BIAS);
+        self.selection_bias = self.selection_bias.max(bias).min(MAX_SELECTION_BIAS);
+    }
+
+    fn is_in_sample(&self, estimate: &Estimate) -> bool {
+        estimate.score >= self.sample_threshold && !estimate.is_duplicate
     }
 
     /// Empties the pool and returns the rows that may be among the best `limit`.
@@ -283,6 +278,7 @@ impl<'a> Pool<'a> {
         estimates.retain(|estimate| !self.is_rejected(estimate.score, estimate.deviation));
         (self.bound_threshold, self.sample_threshold) = (f32::NEG_INFINITY, f32::NEG_INFINITY);
         self.pruned_len = 0;
+        self.selection_bias = 0.0;
         estimates
     }
 }

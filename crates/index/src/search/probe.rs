@@ -12,26 +12,130 @@ const MIN_PROBE_COUNT: usize = 8;
 /// No search stops above this `Pool::compute_late_ratio`, whatever it has cost so far.
 const MAX_LATE_RATIO: f32 = 3.0;
 
+/// At the default effort, a query without a close match scans all shards if that costs at most this.
+const FULL_SCAN_BUDGET_NS: f32 = 600_000.0;
+
+/// With a sample of 50 rows, random residuals give a `Pool::sample_lead` below this.
+/// See `journal/vector-error-bounds.md`.
+const MAX_RANDOM_LEAD: f32 = 1.05;
+
+/// A row that scores like the best ones cannot be in a list whose centroid score is this far below
+/// the best, in standard deviations of an estimate times the square root of the dimension.
+const MAX_REACHABLE_GAP: f32 = 5.0;
+
+/// Probing continues until centroid scores have fallen by this many standard deviations of an estimate.
+const MIN_CENTROID_GAP: f32 = 2.0;
+
+/// The extreme centroid scores of the probed lists, without the length lists.
+struct CentroidRange {
+    min_score: f32,
+    max_score: f32,
+}
+
+impl CentroidRange {
+    /// `score` may be off by `rounding_error`.
+    fn add_score(&mut self, score: f32, rounding_error: f32) {
+        self.min_score = self.min_score.min(score + rounding_error);
+        self.max_score = self.max_score.max(score - rounding_error);
+    }
+
+    fn get_gap(&self) -> f32 {
+        self.max_score - self.min_score
+    }
+}
+
 pub struct Prober<'a, 'b> {
     scanner: &'b mut Scanner<'a>,
     /// The unused part of the coordinator's plan.
     planned_lists: std::slice::Iter<'b, ScoredList>,
     ranker: Option<ListRanker<'a>>,
     run_reader: RunReader<'a>,
+    centroid_range: CentroidRange,
+    max_cost_ns: u64,
 }
 
 impl<'a, 'b> Prober<'a, 'b> {
-    pub fn new(scanner: &'b mut Scanner<'a>, plan: Option<&'b ProbePlan>) -> Self {
+    pub fn new(
+        scanner: &'b mut Scanner<'a>,
+        plan: Option<&'b ProbePlan>,
+        max_cost_ns: u64,
+    ) -> Self {
         Self {
             run_reader: RunReader::new(scanner),
             scanner,
             planned_lists: plan.map(|plan| plan.lists.iter()).unwrap_or_default(),
             ranker: None,
+            centroid_range: CentroidRange {
+                min_score: f32::INFINITY,
+                max_score: f32::NEG_INFINITY,
+            },
+            max_cost_ns,
         }
     }
 
+    /// Returns false if all matches must be scanned instead. `effort_factor` is 1 at the default
+    /// effort, and the searched shards hold `row_share` of all rows.
+    pub fn probe_lists(
+        mut self,
+        effort_factor: f32,
+        row_share: f32,
+    ) -> Result<bool, AbandonReason> {
+        let scan_ns = self.estimate_scan_ns();
+        // Each multiple of the default effort adds one budget that needs no reason to be spent.
+        let scan_factor = scan_ns / (row_share * FULL_SCAN_BUDGET_NS);
+        if scan_factor > effort_factor - 1.0 {
+            if !self.probe_until_converged()? {
+                return Ok(false);
+            }
+            if scan_factor > effort_factor || !self.may_miss_isolated_match() {
+                return self.multiply_probes(effort_factor);
+            }
+        }
+        self.check_cost(scan_ns)?;
+        Ok(false)
+    }
+
+    /// Convergence assumes that a good row is near other good rows. The best rows give no evidence of
+    /// that if their scores differ only as much as those of random residuals, so a better row may be
+    /// in any list.
+    fn may_miss_isolated_match(&self) -> bool {
+        let pool = &self.scanner.pool;
+        // A node with few shards has a smaller sample, and fewer rows per cluster.
+        let max_lead = MAX_RANDOM_LEAD * (50.0 / pool.sample_count as f32).cbrt();
+        let dimension = self.scanner.query.values.len() as f32;
+        pool.sample_lead < max_lead
+            && self.scanner.probe_table.probes.len() < self.scanner.codebook.get_list_count()
+            && self.centroid_range.get_gap()
+                < MAX_REACHABLE_GAP * pool.sample_deviation * dimension.sqrt()
+    }
+
+    /// Whether the last lists are clearly worse than the first. Otherwise their order is arbitrary,
+    /// as under a codebook of other data, and lists without good rows say nothing about later ones.
+    fn has_centroid_gap(&self) -> bool {
+        self.centroid_range.get_gap() >= MIN_CENTROID_GAP * self.scanner.pool.sample_deviation
+    }
+
+    /// Returns false if scanning all matches is cheaper.
+    fn multiply_probes(&mut self, factor: f32) -> Result<bool, AbandonReason> {
+        let old_count = self.scanner.probe_table.probes.len();
+        let list_count = self.scanner.codebook.get_list_count();
+        let probe_count = list_count.min((factor * old_count as f32) as usize);
+        if probe_count > old_count {
+            if !self.is_probing_cheaper(probe_count as f32)? {
+                return Ok(false);
+            }
+            self.scan_probes(probe_count);
+        }
+        Ok(true)
+    }
+
+    fn scan_probes(&mut self, probe_count: usize) {
+        let lists = self.add_probes(probe_count);
+        self.run_reader.scan_lists(self.scanner, &lists);
+    }
+
     /// Returns false if scanning all matches is cheaper than continuing.
-    pub fn probe_until_converged(mut self, max_cost_ns: u64) -> Result<bool, AbandonReason> {
+    fn probe_until_converged(&mut self) -> Result<bool, AbandonReason> {
         let list_count = self.scanner.codebook.get_list_count();
         let first_count = self.choose_first_probe_count().min(list_count);
         let mut probe_count = first_count;
@@ -39,9 +143,8 @@ impl<'a, 'b> Prober<'a, 'b> {
         // The expected final probe count, as a multiple of `probe_count`.
         let mut expected_growth = 2.5 * lists_per_match.max(1.0).cbrt();
         let mut previous_ratio = 0.0;
-        while self.is_probing_cheaper(expected_growth * probe_count as f32, max_cost_ns)? {
-            let lists = self.add_probes(probe_count);
-            self.run_reader.scan_lists(self.scanner, &lists);
+        while self.is_probing_cheaper(expected_growth * probe_count as f32)? {
+            self.scan_probes(probe_count);
             let late_ratio = self
                 .scanner
                 .pool
@@ -52,7 +155,7 @@ impl<'a, 'b> Prober<'a, 'b> {
                 .min(MAX_LATE_RATIO);
             // A sudden fall of the ratio is more often sampling noise than convergence.
             let is_converged = late_ratio <= tolerance && previous_ratio <= 1.5 * MAX_LATE_RATIO;
-            if is_converged || probe_count == list_count {
+            if (is_converged && self.has_centroid_gap()) || probe_count == list_count {
                 return Ok(true);
             }
             previous_ratio = late_ratio;
@@ -78,20 +181,34 @@ impl<'a, 'b> Prober<'a, 'b> {
         MIN_PROBE_COUNT.max((0.12 * spread / pool.effort.late_fraction) as usize)
     }
 
+    fn estimate_entry_ns(&self) -> f32 {
+        1.0 + self.scanner.codebook.space.get_padded_dimension() as f32 / 128.0
+    }
+
+    /// The cost of scanning all matches.
+    fn estimate_scan_ns(&self) -> f32 {
+        let entry_ns = self.estimate_entry_ns();
+        let list_count = self.scanner.codebook.get_list_count() as f32;
+        let match_count = self.scanner.sources.match_count as f32;
+        match_count * (7.0 + entry_ns) + entry_ns * list_count.min(3.0 * match_count)
+    }
+
+    fn check_cost(&self, cost_ns: f32) -> Result<(), AbandonReason> {
+        if cost_ns > self.max_cost_ns as f32 {
+            return Err(AbandonReason::CostLimitExceeded);
+        }
+        Ok(())
+    }
+
     /// Compares the cost of `probe_count` probes with that of scanning all matches. The constants
     /// are approximate nanoseconds. They affect only speed.
-    fn is_probing_cheaper(
-        &self,
-        probe_count: f32,
-        max_cost_ns: u64,
-    ) -> Result<bool, AbandonReason> {
+    fn is_probing_cheaper(&self, probe_count: f32) -> Result<bool, AbandonReason> {
         let Scanner {
             sources, codebook, ..
         } = *self.scanner;
         let dimension = codebook.space.get_padded_dimension() as f32;
-        let (entry_ns, centroid_ns) = (1.0 + dimension / 128.0, 10.0 + dimension / 20.0);
-        let (list_count, match_count) =
-            (codebook.get_list_count() as f32, sources.match_count as f32);
+        let (entry_ns, centroid_ns) = (self.estimate_entry_ns(), 10.0 + dimension / 20.0);
+        let list_count = codebook.get_list_count() as f32;
         let entries_per_list = 2.0 * sources.row_count as f32 / list_count;
         // That of idle shards. The actual count differs between replicas, which must decide alike.
         let segment_count = sources.shards.len() as f32;
@@ -104,7 +221,7 @@ impl<'a, 'b> Prober<'a, 'b> {
             + segment_count
             + run_ns * segment_count.min(entries_per_list)
             + entries_per_list * (0.8 + sources.get_selectivity() * entry_ns);
-        let scan_ns = match_count * (7.0 + entry_ns) + entry_ns * list_count.min(3.0 * match_count);
+        let scan_ns = self.estimate_scan_ns();
         let probing_ns = probe_count.min(list_count) * list_ns;
         if let Some(filter) = self.scanner.filter {
             // Knowing the matches would avoid the work that was spent on rejected rows.
@@ -116,9 +233,7 @@ impl<'a, 'b> Prober<'a, 'b> {
                 return Err(AbandonReason::FilterTooSelective);
             }
         }
-        if probing_ns.min(scan_ns) > max_cost_ns as f32 {
-            return Err(AbandonReason::CostLimitExceeded);
-        }
+        self.check_cost(probing_ns.min(scan_ns))?;
         // A scan would start over, and probing often converges earlier than a late ratio suggests.
         let spent_ns = self.scanner.probe_table.probes.len() as f32 * list_ns;
         let restart_factor = if spent_ns > 0.0 { 1.6 } else { 1.0 };
@@ -155,6 +270,16 @@ impl<'a, 'b> Prober<'a, 'b> {
                     .insert(ListRanker::new(&codebook.table, query))
                     .take_lists(probe_count)
             };
+            for list in &lists {
+                // Rounding a centroid to 8 bits changes a dot product by up to about one step. Its
+                // effect on a distance is already in the deviations, through the residuals.
+                let rounding_error = if query.is_dot {
+                    codebook.table.lists.vectors.get_step(list.list.into())
+                } else {
+                    0.0
+                };
+                self.centroid_range.add_score(list.score, rounding_error);
+            }
         }
         added_lists
     }

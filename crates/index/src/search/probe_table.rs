@@ -5,11 +5,14 @@ use liveshard_rows::run_vectorized;
 use crate::Codebook;
 use crate::centroids::{ListId, ScoredList};
 use crate::codes::SIGN_CODE_VARIANCE;
-use crate::kernels::compute_dot;
 use crate::space::Query;
 
-/// The upper bound of an estimated centroid score, in standard deviations.
-const CENTROID_CONFIDENCE: f32 = 1.25;
+/// The upper bound of an estimated centroid score uses this fraction of `Effort::confidence`.
+const CENTROID_CONFIDENCE_FACTOR: f32 = 0.9;
+
+/// A centroid within this many 8-bit steps of its group's differs from it by few levels. The signs
+/// of that difference are not random, so only the worst-case error bounds its estimate.
+const MIN_RANDOM_STEP_COUNT: f32 = 6.0;
 
 /// The value in `ProbeTable::probe_indexes` of a list without a probe.
 const NO_PROBE: u16 = u16::MAX;
@@ -17,11 +20,35 @@ const NO_PROBE: u16 = u16::MAX;
 /// The terms that the entries of one list share.
 #[derive(Clone, Copy, Default)]
 pub struct Probe {
+    /// Includes `centroid_margin`.
     pub centroid_score: f32,
+    /// Zero unless the centroid's score is estimated.
+    pub centroid_margin: f32,
     /// The squared distance between the query and the anchor of the list's codes.
     pub anchor_squared_distance: f32,
     /// The standard deviation of an entry's estimate, divided by the entry's scale.
     pub unit_deviation: f32,
+}
+
+/// The terms that the estimated centroid scores of one group share.
+#[derive(Clone, Copy)]
+struct GroupProbe {
+    group: ScoredList,
+    /// The margins per unit of code scale.
+    random_margin: f32,
+    worst_margin: f32,
+    min_random_scale: f32,
+}
+
+impl GroupProbe {
+    #[inline(always)]
+    fn compute_margin(self, code_scale: f32) -> f32 {
+        if code_scale < self.min_random_scale {
+            code_scale * self.worst_margin
+        } else {
+            code_scale * self.random_margin
+        }
+    }
 }
 
 pub struct ProbeTable<'a> {
@@ -32,11 +59,8 @@ pub struct ProbeTable<'a> {
     pub probe_indexes: Vec<u16>,
     /// For each probe, whether its score is only an upper bound from the centroid's sign code.
     estimate_flags: Vec<bool>,
-    /// Each group with the margin of its lists' estimates per unit of code scale. Empty unless
-    /// scores are estimated.
-    groups: Vec<(ScoredList, f32)>,
-    /// The score of the zero vector, for a dot product query.
-    origin_score: f32,
+    /// Empty unless scores are estimated.
+    groups: Vec<GroupProbe>,
     rounding_variance: f32,
 }
 
@@ -50,7 +74,6 @@ impl<'a> ProbeTable<'a> {
             estimate_flags: Vec::with_capacity(256),
             groups: Vec::new(),
             rounding_variance: query.get_rounding_variance(),
-            origin_score: compute_dot(&query.values, &codebook.space.origin),
         }
     }
 
@@ -96,7 +119,7 @@ impl<'a> ProbeTable<'a> {
         let query = self.query;
         let (centroid_score, anchor_squared_distance) = if query.is_dot {
             // Anchors differ within a list. The centroid's direction approximates them.
-            let cosine = (score - self.origin_score) / centroid_length.max(f32::MIN_POSITIVE);
+            let cosine = (score - query.zero_score) / centroid_length.max(f32::MIN_POSITIVE);
             (score, 2.0 - 2.0 * cosine.clamp(-1.0, 1.0))
         } else {
             (
@@ -106,6 +129,7 @@ impl<'a> ProbeTable<'a> {
         };
         Probe {
             centroid_score: centroid_score + margin,
+            centroid_margin: margin,
             anchor_squared_distance,
             unit_deviation: (SIGN_CODE_VARIANCE * anchor_squared_distance + self.rounding_variance)
                 .sqrt(),
@@ -113,17 +137,22 @@ impl<'a> ProbeTable<'a> {
     }
 
     /// Prepares for `entry_count` primary entries of arbitrary lists, whose probes are estimated.
-    pub fn enable_estimates(&mut self, entry_count: usize) {
+    pub fn enable_estimates(&mut self, entry_count: usize, confidence: f32) {
         assert!(self.probes.is_empty());
         let (table, query) = (&self.codebook.table, self.query);
         let groups = table.score_groups(query);
-        let attach_margin = |&group| {
-            // The codes of the centroids are anchored at the centroid of their group.
-            let squared_distance = table.groups.compute_squared_distance(query, group);
+        let create_group_probe = |&group| {
+            let squared_distance = table.groups.compute_anchor_squared_distance(query, group);
             let variance = SIGN_CODE_VARIANCE * squared_distance + query.get_rounding_variance();
-            (group, CENTROID_CONFIDENCE * variance.sqrt())
+            GroupProbe {
+                group,
+                random_margin: CENTROID_CONFIDENCE_FACTOR * confidence * variance.sqrt(),
+                worst_margin: (query.values.len() as f32 * variance).sqrt(),
+                min_random_scale: MIN_RANDOM_STEP_COUNT
+                    * table.groups.vectors.get_step(group.list.into()),
+            }
         };
-        self.groups = groups.iter().map(attach_margin).collect();
+        self.groups = groups.iter().map(create_group_probe).collect();
         // A list costs about three times as much on demand as in one pass over all lists.
         if 3 * entry_count < self.probe_indexes.len() {
             self.probes.reserve(entry_count);
@@ -135,8 +164,8 @@ impl<'a> ProbeTable<'a> {
         run_vectorized(
             #[inline(always)]
             || {
-                for &(group, unit_margin) in &self.groups {
-                    let lists = table.get_group_lists(group.list);
+                for &group_probe in &self.groups {
+                    let lists = table.get_group_lists(group_probe.group.list);
                     let (scores, scales) = (
                         &scores[lists.clone()],
                         &table.get_code_scales()[lists.clone()],
@@ -146,7 +175,7 @@ impl<'a> ProbeTable<'a> {
                         *probe = self.create_probe(
                             scores[index],
                             &lengths[index],
-                            unit_margin * scales[index],
+                            group_probe.compute_margin(scales[index]),
                         );
                     }
                 }
@@ -160,9 +189,13 @@ impl<'a> ProbeTable<'a> {
         self.add_estimated_probes(scores.len() as ListId..self.probe_indexes.len() as ListId);
     }
 
+    pub fn is_estimating(&self) -> bool {
+        !self.groups.is_empty()
+    }
+
     /// Whether the lists of scanned entries must be passed to `add_estimated_probes`.
     pub fn is_estimating_on_demand(&self) -> bool {
-        !self.groups.is_empty() && self.probes.len() < self.probe_indexes.len()
+        self.is_estimating() && self.probes.len() < self.probe_indexes.len()
     }
 
     /// Adds a probe for each of `lists` that has none. Requires `enable_estimates`.
@@ -177,22 +210,19 @@ impl<'a> ProbeTable<'a> {
                 None => self.score_exactly([list].into_iter()),
                 Some(group) if self.reserve_probe(list, true) => {
                     new_lists.push(list);
-                    groups.push(group);
+                    groups.push(self.groups[usize::from(group)]);
                 }
                 Some(_) => {}
             }
         }
-        let offsets = table.estimate_score_offsets(self.query, &new_lists);
-        for ((list, group), offset) in new_lists.into_iter().zip(groups).zip(offsets) {
-            let (group, unit_margin) = self.groups[usize::from(group)];
-            let margin = unit_margin * table.get_code_scales()[usize::from(list)];
-            self.set_probe(
-                ScoredList {
-                    list,
-                    score: group.score + offset,
-                },
-                margin,
-            );
+        let scores = table.estimate_lists(
+            self.query,
+            &new_lists,
+            groups.iter().map(|probe| probe.group),
+        );
+        for ((list, group_probe), score) in new_lists.into_iter().zip(groups).zip(scores) {
+            let margin = group_probe.compute_margin(table.get_code_scales()[usize::from(list)]);
+            self.set_probe(ScoredList { list, score }, margin);
         }
     }
 

@@ -63,11 +63,17 @@ fn bound_scores<'a>(
 ) {
     let (offset, factor) = (query.to_sign_dot(0), query.get_sum_factor());
     let has_tail = query.tail_length > 0.0;
+    let is_estimating = probe_table.is_estimating();
     for (bound, (entry, sum)) in bounds.iter_mut().zip(entries) {
         let trailer: EntryTrailer = read_trailer(entry);
         let probe = probe_table.get_probe(trailer.list);
         let sign_dot = factor * sum as f32 + (offset + confidence * probe.unit_deviation);
         *bound = trailer.scale * sign_dot + (probe.centroid_score + trailer.bias);
+        if is_estimating {
+            // The centroid's margin is too narrow by itself, so a precise code doubles it.
+            let code_margin = trailer.scale * confidence * probe.unit_deviation;
+            *bound += (probe.centroid_margin - code_margin).max(0.0);
+        }
         if has_tail {
             *bound += confidence
                 * query
@@ -257,7 +263,8 @@ impl<'a> Scanner<'a> {
     /// Scans the primary entry of every allowed row.
     pub fn scan_allowed_rows(&mut self) {
         self.is_prefiltered = true;
-        self.probe_table.enable_estimates(self.sources.match_count);
+        self.probe_table
+            .enable_estimates(self.sources.match_count, self.pool.effort.confidence);
         let sources = self.sources;
         sources.visit_allowed_ordinals(|source_index, ordinals| {
             let primary_entries = sources.segments[source_index].sections.primary_entries;

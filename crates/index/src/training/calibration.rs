@@ -54,6 +54,7 @@ pub async fn calibrate_codebook(
             late_fraction: effort.late_fraction / 1.5,
             confidence: effort.confidence * 1.2,
             metric_deviation: effort.metric_deviation * 1.6,
+            ..effort
         };
         // Raise the one parameter that gains most, or all of them if none gains by itself.
         let mut best = None;

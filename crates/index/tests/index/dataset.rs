@@ -165,11 +165,11 @@ fn choose_skewed_index(count: usize, random: &mut ChaCha8Rng) -> usize {
     (count as f64 * random.random::<f64>().powi(3)) as usize
 }
 
-fn generate_gaussian(len: usize, random: &mut ChaCha8Rng) -> Vec<f32> {
+pub fn generate_gaussian(len: usize, random: &mut ChaCha8Rng) -> Vec<f32> {
     random.sample_iter(StandardNormal).take(len).collect()
 }
 
-fn to_unit_vector(mut vector: Vec<f32>) -> Vec<f32> {
+pub fn to_unit_vector(mut vector: Vec<f32>) -> Vec<f32> {
     normalize_vector(&mut vector);
     vector
 }

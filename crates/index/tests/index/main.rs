@@ -2,6 +2,8 @@
 
 mod codebook;
 mod dataset;
+mod error_bounds;
+mod fixture;
 mod postings;
 mod replicas;
 mod search;
