@@ -84,7 +84,7 @@ async fn under_a_memory_limit_each_request_succeeds_or_is_refused_with_its_limit
             let scale = if is_full_size {
                 1.0
             } else {
-                0.02_f64.powf(rng.random())
+                rng.random_range(0.15..1.0_f64).powi(2)
             };
             let mut request = kind.build_request(scale);
             if !is_full_size {

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use liveshard_model::{FieldType, JsonObject, JsonPath, MatchValue, flatten_values};
+use liveshard_model::{FieldType, JsonObject, JsonPath, MatchValue, flatten_values, limits};
 use liveshard_rows::{Row, RowSet};
 use serde_json::Value;
 use uuid::Uuid;
@@ -19,10 +19,14 @@ pub struct TermCount {
 
 impl FieldIndex {
     /// Returns the counts of the terms of `rows`, and the rows that are not counted because the
-    /// index lacks one of their values under `rules`.
+    /// index lacks one of their values under `rules`. Stops early once the counts exceed
+    /// `limits::FACET_VALUE_COUNT`.
     pub fn count_terms(&self, rows: &RowSet, rules: ValueRules) -> (Vec<TermCount>, RowSet) {
         let (mut counts, mut uncounted_rows) = (BTreeMap::new(), RowSet::default());
         for row in rows.iter() {
+            if counts.len() > limits::FACET_VALUE_COUNT.max {
+                break;
+            }
             if self.partial_rows.contains(row) || self.get_incompatible_rows(rules).contains(row) {
                 uncounted_rows.insert(row);
                 continue;

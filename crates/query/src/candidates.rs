@@ -42,6 +42,10 @@ pub(crate) struct CandidateSet {
 }
 
 impl CandidateSet {
+    pub fn count_scanned_rows(&self) -> usize {
+        self.scanned.iter().map(|(_, rows)| rows.len()).sum()
+    }
+
     pub fn iterate_candidates(&self) -> impl Iterator<Item = Candidate> + Send {
         let scanned = self
             .scanned

@@ -7,7 +7,10 @@ use liveshard_index::Candidate;
 use liveshard_model::{FacetHit, FieldType, Filter, JsonPath, MatchValue, Result, limits};
 use liveshard_payload_index::{Term, ValueRules, extract_facet_values};
 use liveshard_rows::RowSet;
-use liveshard_runtime::{Runtime, request_scope::reserve_memory};
+use liveshard_runtime::{
+    Runtime,
+    request_scope::{reserve_memory, reserve_temporary_memory},
+};
 
 use crate::{
     Views,
@@ -17,6 +20,8 @@ use crate::{
 
 /// The approximate cost of counting the indexed values of one row.
 const COUNTING_COST_NS: f64 = 50.0;
+/// The approximate memory of one term in `Samples`.
+const SAMPLE_BYTES: usize = 256;
 
 pub type FacetCounts = BTreeMap<MatchValue, u64>;
 
@@ -44,7 +49,13 @@ pub async fn count_facet_values(
             rows,
         )
     };
-    let (samples, uncounted_rows) = selection.run_job(cost_ns, job).await;
+    let (term_counts, uncounted_rows) = selection.run_job(cost_ns, job).await;
+    let term_counts = term_counts?;
+    let _samples = reserve_temporary_memory(term_counts.len() * SAMPLE_BYTES).await?;
+    let cost_ns = term_counts.len() as f64 * COUNTING_COST_NS;
+    let samples = selection
+        .run_job(cost_ns, |_| select_samples(term_counts))
+        .await;
 
     let uncounted_candidates = iterate_all_rows(&uncounted_rows);
     let mut batches = Batches::new(samples.keys().copied().chain(uncounted_candidates));
@@ -80,15 +91,16 @@ pub fn estimate_facet_bytes(value: &MatchValue) -> usize {
     4 * size_of::<FacetHit>() + 2 * text_bytes
 }
 
-/// Leaves in `rows` those that no index could count. The terms of each sample are sorted.
+/// Returns the terms of each shard, with one of their rows and their counts. Leaves in `rows` those
+/// that no index could count.
 fn count_indexed_rows(
     views: &Views,
     key: &JsonPath,
     field_type: FieldType,
     rules: ValueRules,
     rows: &mut [RowSet],
-) -> Samples {
-    let mut totals = BTreeMap::new();
+) -> Result<Vec<(Term, Candidate, u64)>> {
+    let mut term_counts = Vec::new();
     for (shard_index, (view, rows)) in views.iter().zip_eq(rows).enumerate() {
         let Some(index) = view
             .get_field_index(key)
@@ -98,13 +110,20 @@ fn count_indexed_rows(
         };
         let counts;
         (counts, *rows) = index.count_terms(rows, rules);
-        for count in counts {
+        limits::FACET_VALUE_COUNT.check_value(counts.len())?;
+        term_counts.extend(counts.into_iter().map(|count| {
             let row = count.sample_row;
-            let (_, total) = totals
-                .entry(count.term)
-                .or_insert((Candidate { shard_index, row }, 0));
-            *total += count.row_count;
-        }
+            (count.term, Candidate { shard_index, row }, count.row_count)
+        }));
+    }
+    Ok(term_counts)
+}
+
+/// The terms of each sample are sorted.
+fn select_samples(term_counts: Vec<(Term, Candidate, u64)>) -> Samples {
+    let mut totals = BTreeMap::new();
+    for (term, candidate, row_count) in term_counts {
+        totals.entry(term).or_insert((candidate, 0)).1 += row_count;
     }
     let mut samples = Samples::new();
     for (term, (candidate, total)) in totals {

@@ -1,20 +1,20 @@
 //! Matching points in the order of a payload field.
 
-use std::{cmp::Ordering, collections::BinaryHeap, sync::Arc};
+use std::{cmp::Ordering, collections::BinaryHeap, ops::RangeInclusive, sync::Arc};
 
 use itertools::Itertools;
 use liveshard_index::Candidate;
 use liveshard_model::{FieldType, Filter, JsonPath, OrderBy, PointId, Projection, Record, Result};
 use liveshard_payload_index::{FieldIndex, FieldOrder, Rank, extract_values};
 use liveshard_rows::Row;
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Runtime, request_scope::reserve_temporary_memory};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Views,
     batch_reader::{Batches, iterate_all_rows},
     retrieve::read_records,
-    selection::Selection,
+    selection::{MAX_INLINE_COST_NS, Selection},
 };
 
 /// The approximate cost of testing and sorting one value.
@@ -102,13 +102,23 @@ async fn traverse_indexes(
     while matches.len() < limit
         && let Some(start_rank) = next_rank
     {
-        let indexes = indexes.clone();
+        let (job_indexes, indexes) = (indexes.clone(), indexes.clone());
         let job = move |selection: &Selection| {
-            collect_entries(selection, &indexes, order, start_rank, value_count)
+            collect_rows(selection, &job_indexes, order, start_rank, value_count)
         };
         // A range includes all ties of its last rank, and those can be all rows.
-        let max_cost_ns = selection.binding_cost_ns + selection.row_count as f64 * VALUE_COST_NS;
-        let (entries, end_rank) = selection.run_job(max_cost_ns, job).await;
+        let cost_ns = match selection.binding_cost_ns + selection.row_count as f64 * VALUE_COST_NS {
+            max_cost_ns @ ..=MAX_INLINE_COST_NS => max_cost_ns,
+            _ => f64::INFINITY,
+        };
+        let (rows, ranks) = selection.run_job(cost_ns, job).await;
+        let (row_count, end_rank) = (rows.iter().map(Vec::len).sum::<usize>(), *ranks.end());
+        let _entries = reserve_temporary_memory(2 * row_count * size_of::<Entry>()).await?;
+        let job =
+            move |selection: &Selection| sort_entries(selection, &indexes, order, rows, ranks);
+        let entries = selection
+            .run_job(row_count as f64 * VALUE_COST_NS, job)
+            .await;
         let missing_count = limit - matches.len();
         matches.extend(
             selection
@@ -121,16 +131,16 @@ async fn traverse_indexes(
     Ok(matches)
 }
 
-/// Returns the sorted entries that the indexes do not rule out, from `start_rank` to the returned
-/// rank. That range has `value_count` values in some shard, or is unbounded if sorting all matches
-/// costs less.
-fn collect_entries(
+/// Returns a range from `start_rank`, and each shard's rows in it that the indexes do not rule out.
+/// The range has `value_count` values in some shard, or is unbounded if sorting all matches costs
+/// less.
+fn collect_rows(
     selection: &Selection,
     indexes: &[FieldIndex],
     order: FieldOrder,
     start_rank: Rank,
     value_count: usize,
-) -> (Vec<Entry>, Rank) {
+) -> (Vec<Vec<Row>>, RangeInclusive<Rank>) {
     let sorting_cost_ns = selection.estimate.materialization_cost_ns
         + selection.estimate.possible_count * VALUE_COST_NS;
     let mut ranks = start_rank..=Rank::MAX;
@@ -153,6 +163,16 @@ fn collect_entries(
             };
             indexes.iter().enumerate().map(find_rows).collect()
         };
+    (rows, ranks)
+}
+
+fn sort_entries(
+    selection: &Selection,
+    indexes: &[FieldIndex],
+    order: FieldOrder,
+    rows: Vec<Vec<Row>>,
+    ranks: RangeInclusive<Rank>,
+) -> Vec<Entry> {
     let mut entries = Vec::new();
     for (shard_index, rows) in rows.into_iter().enumerate() {
         for row in rows {
@@ -166,7 +186,7 @@ fn collect_entries(
         }
     }
     entries.sort_unstable();
-    (entries, *ranks.end())
+    entries
 }
 
 /// Returns the first entries of the rows whose values `indexes` may lack: the outdated rows, or

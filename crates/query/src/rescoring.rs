@@ -4,6 +4,7 @@ use std::{cmp::Ordering, sync::Arc};
 
 use liveshard_index::{Candidate, compute_score};
 use liveshard_model::{Distance, PointId, Result, ScoredRecord};
+use liveshard_runtime::request_scope::reserve_temporary_memory;
 
 use crate::{
     SearchRequest,
@@ -62,6 +63,7 @@ pub(crate) async fn rescore_candidates(
     let compare_candidates = move |left: &ScoredCandidate, right: &ScoredCandidate| {
         compare_ranks(distance, (left.score, left.id), (right.score, right.id))
     };
+    let _row_sets = reserve_temporary_memory(candidates.count_scanned_rows() / 8).await?;
     let mut best = Vec::new();
     let mut batches = Batches::new(candidates.iterate_candidates());
     while let Some(batch) = batches.take_batch(|_| size_of_val(&*request.vector)).await {

@@ -8,7 +8,10 @@ use liveshard_payload_index::{
     BoundFilter, CompiledFilter, Estimate, FieldIndex, Matches, RowSource,
 };
 use liveshard_rows::{Bitset, RowSet};
-use liveshard_runtime::{Pool, Runtime, request_scope::announce_cost};
+use liveshard_runtime::{
+    Pool, Runtime,
+    request_scope::{announce_cost, reserve_temporary_memory},
+};
 
 use crate::{
     Views,
@@ -143,6 +146,12 @@ impl Selection {
                 Self::find_possible_matches,
             )
             .await;
+        let unverified_count: usize = matches
+            .iter()
+            .map(|matches| matches.unverified_rows.len())
+            .sum();
+        // Three sets with a bit per row last throughout the scan.
+        let _row_sets = reserve_temporary_memory(3 * unverified_count / 8).await?;
         let mut rows: Vec<_> = matches
             .iter()
             .map(|matches| matches.possible_rows.clone())

@@ -2,9 +2,12 @@
 
 use std::{mem, sync::Arc};
 
-use axum::body::{Body, BodyDataStream, Bytes};
+use axum::{
+    body::{Body, BodyDataStream, Bytes},
+    extract::Request,
+};
 use futures::{StreamExt, stream};
-use liveshard_runtime::RequestScope;
+use liveshard_runtime::{RequestScope, request_scope::announce_cost};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -12,6 +15,11 @@ use super::{Server, guard::Refusal};
 
 /// Keeps clients without a key from using up the memory for bodies.
 pub(crate) const MAX_PUBLIC_BODY_BYTES: usize = 1024;
+
+/// The approximate cost of decoding one byte. A compressed gRPC message is inflated in one step, to
+/// a size that is unknown before.
+const BYTE_COST_NS: f64 = 5.0;
+const COMPRESSED_BYTE_COST_NS: f64 = 500.0;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum BodyKind {
@@ -27,6 +35,7 @@ pub(super) enum BodyKind {
 pub(super) struct BodyMeter {
     server: Arc<Server>,
     kind: BodyKind,
+    byte_cost_ns: f64,
     start_time: Instant,
     state: Mutex<State>,
 }
@@ -38,11 +47,17 @@ struct State {
 }
 
 impl BodyMeter {
-    /// Replaces `body` with one that fails at a limit.
-    pub fn attach_meter(server: Arc<Server>, kind: BodyKind, body: &mut Body) -> Arc<Self> {
+    /// Replaces the body of `request` with one that fails at a limit.
+    pub fn attach_meter(server: Arc<Server>, kind: BodyKind, request: &mut Request) -> Arc<Self> {
+        let byte_cost_ns = match request.headers().get("grpc-encoding") {
+            Some(encoding) if encoding != "identity" => COMPRESSED_BYTE_COST_NS,
+            _ => BYTE_COST_NS,
+        };
+        let body = request.body_mut();
         let meter = Arc::new(Self {
             server,
             kind,
+            byte_cost_ns,
             start_time: Instant::now(),
             state: Mutex::default(),
         });
@@ -69,7 +84,11 @@ impl BodyMeter {
         let (refusal, rest) = match timeout(remaining_time, chunks.next()).await {
             Err(_) => (Refusal::BodyTimeout(body_timeout), Body::empty()),
             Ok(Some(Ok(chunk))) => match self.reserve_bytes(chunk.len()) {
-                Ok(()) => return Some(Ok(chunk)),
+                Ok(()) => {
+                    let byte_count = self.state.lock().byte_count;
+                    announce_cost(byte_count as f64 * self.byte_cost_ns).await;
+                    return Some(Ok(chunk));
+                }
                 Err(refusal) => {
                     let rest = mem::replace(chunks, Body::empty().into_data_stream());
                     (refusal, Body::from_stream(rest))

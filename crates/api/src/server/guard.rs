@@ -99,7 +99,7 @@ impl Protocol {
         let (refusal, body) = match self.admit_request(&server, &request) {
             Err(refusal) => (refusal, request.into_body()),
             Ok((access, body_kind)) => {
-                let meter = BodyMeter::attach_meter(server.clone(), body_kind, request.body_mut());
+                let meter = BodyMeter::attach_meter(server.clone(), body_kind, &mut request);
                 let result = match body_kind {
                     BodyKind::Buffered => self.run_in_scope(&server, access, request, next).await,
                     _ => Ok(next.run(request).await),

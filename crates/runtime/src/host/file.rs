@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     AlignedBuffer, BLOCK_BYTES, BulkClass, File, IoPriority, OpenMode, OpenOptions,
-    disk::ignore_not_found,
+    disk::ignore_not_found, request_scope::is_request_expensive,
 };
 
 /// A larger read runs on an I/O thread even if it is cached, because copying it takes too long for
@@ -51,6 +51,8 @@ pub(super) struct IoContext {
     /// Metadata operations, foreground writes and syncs.
     general_pool: ThreadPool,
     read_pool: ThreadPool,
+    /// Its few threads bound the share of expensive requests in the queue of the device.
+    expensive_read_pool: ThreadPool,
     commit_pool: ThreadPool,
     /// Bulk reads from the page cache.
     copy_pool: ThreadPool,
@@ -70,6 +72,11 @@ impl IoContext {
                 ThreadPriority::Responsive,
             )?,
             read_pool: ThreadPool::new("io-read", read_thread_count, ThreadPriority::Responsive)?,
+            expensive_read_pool: ThreadPool::new(
+                "io-expensive",
+                read_thread_count / 4,
+                ThreadPriority::Responsive,
+            )?,
             commit_pool: ThreadPool::new("io-commit", 1, ThreadPriority::Responsive)?,
             copy_pool: ThreadPool::new("io-copy", core_count.div_ceil(4), ThreadPriority::Low)?,
             transfer_copy_pool: ThreadPool::new(
@@ -195,8 +202,12 @@ impl HostFile {
                     (context.bulk_scheduler)
                         .run_foreground(ForegroundOperation::Read, || read.read_blocks())
                 };
+                let pool = match is_request_expensive() {
+                    true => &self.context.expensive_read_pool,
+                    false => &self.context.read_pool,
+                };
                 (self.context.descriptors)
-                    .run_job(&self.context.read_pool, read_blocks)
+                    .run_job(pool, read_blocks)
                     .await?
             }
         };
