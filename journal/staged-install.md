@@ -103,5 +103,32 @@ The third is used. Directories are deleted before that write, so that a full dis
 ## Retries
 
 An unreachable source, or one that has not applied the learner entry, is not a failure: the target
-waits, for up to 10 minutes without progress. Corruption, a disk error and a purged log each count,
-and the sixth aborts the transfer with its cause. Consecutive attempts lease from different replicas.
+waits, for up to 10 minutes without progress. Corruption and a disk error each count, and the sixth
+without progress aborts the transfer with its cause. After such an error, the next lease is from another replica.
+
+## A copy that outlasts the log
+
+Release 0.1.0 kept 8 GiB of WAL, which is 37 to 66 minutes of the full deployment's writes, against predicted
+rebuilds of 100 minutes. Each overrun counted as a failure, and the sixth deleted the copy.
+
+The WAL may now take half of the space that is free of the reserve and of incoming copies. It is trimmed to that
+budget; before, passing the limit purged it to 1 GiB. A ceiling of 256 GiB bounds its index in memory and the replay
+at a restart. Old files keep only a read-only handle, which the descriptor cache can close.
+
+A disk can still be too small, so an overrun continues with a newer checkpoint of the same source. The table counts
+the checkpoints until a rebuild of 535 kB ends, in simulation with 8 KiB of log, for three seeds. A dash is no end
+within 180 s. Each row adds to the one above.
+
+| Variant | 16 kB/s | 10 kB/s | 5 kB/s |
+| --- | --- | --- | --- |
+| An overrun is no failure | 15, 53, 32 | 34, 33, - | |
+| A learner that misses the log links its files without a read | 15, 17, 15 | 34, 29, 33 | -, -, - |
+| Started files are finished before the next checkpoint | 11, 12, 12 | 16, 17, 19 | 29, 32, 33 |
+| Files of earlier manifests come first (chosen) | 10, 11, 12 | 14, 15, 15 | 22, 22, 23 |
+
+Wrong guesses: that the first row would suffice, and that its restarts from zero came from a change of the source.
+The learner had installed its copy, missed the log, and verified every file at the throttled rate. In the second row,
+each round verified the prefixes of three partial files again, and its cancellation lost what it had added.
+
+Slowing down writes would let even a copy finish that is slower than the rate at which they replace files. It was not
+built, because it stalls the application, and such a copy also finishes if the log fits on the disk.

@@ -83,6 +83,14 @@ impl SpaceMonitor {
         }
 
         let spare_bytes = available_bytes.saturating_sub(reserve_bytes);
+        let unstaged_bytes = (context.reconciler.get_transfer_progress().values())
+            .map(|progress| {
+                progress
+                    .total_byte_count
+                    .saturating_sub(progress.staged_byte_count)
+            })
+            .sum();
+        wal.set_spare_bytes(spare_bytes.saturating_sub(unstaged_bytes));
         // The release follows a new level by one interval, when the leaders have stopped sending data.
         if level == previous_level {
             let unclaimed_bytes = if has_claim { 0 } else { space.free_bytes };

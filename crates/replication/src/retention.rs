@@ -88,10 +88,12 @@ impl Group {
             let is_log_awaited = has_member_in_maintenance || raft.has_member_catching_up();
             let (limit_bytes, pinning_index) = if !is_log_awaited {
                 (options.voter_retention_bytes, pinning_index)
-            } else if has_full_disk || wal.get_total_bytes() > options.transfer_retention_bytes {
+            } else if has_full_disk {
                 (options.transfer_retention_bytes, pinning_index)
             } else {
-                (options.transfer_retention_bytes, 0)
+                let index =
+                    wal.find_index_over_budget(replica_id, options.transfer_retention_bytes);
+                (options.transfer_retention_bytes, index.unwrap_or(0))
             };
             let min_index = raft
                 .get_replicated_index()

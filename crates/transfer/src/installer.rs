@@ -17,7 +17,8 @@ use crate::{
     stalls::request_abort,
 };
 
-/// A transfer is aborted after this many errors other than `Error::Unavailable`.
+/// A transfer is aborted after this many errors other than `Error::Unavailable`, with no progress
+/// between them.
 const MAX_FAILURE_COUNT: u32 = 6;
 /// A transfer is aborted once its sources have been unavailable for this long without progress.
 const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(600);
@@ -32,12 +33,17 @@ pub(crate) struct Installer {
     codebooks: Vec<Arc<StoredCodebook>>,
     /// Selects the source of the next manifest.
     attempt_count: usize,
+    /// The source of a copy that ended through no fault of it. Only its next checkpoint has the same
+    /// row and index files.
+    resumed_source_id: Option<NodeId>,
     /// By how much the latest manifest exceeds the files of the running replica, if one was running.
     growth_bytes: Option<u64>,
     /// Held by a voter from a checkpoint that did not fit until it has caught up.
     space_claim: Option<SpaceClaim>,
     failure_count: u32,
-    /// When the sources became unavailable, and the staged byte count at that time.
+    /// The fewest bytes that a failed attempt has left to stage.
+    min_missing_bytes: u64,
+    /// When the sources became unavailable, and the copied byte count at that time.
     outage: Option<(Instant, u64)>,
 }
 
@@ -55,9 +61,11 @@ impl Installer {
             staging,
             codebooks: Vec::new(),
             attempt_count: 0,
+            resumed_source_id: None,
             growth_bytes: None,
             space_claim: None,
             failure_count: 0,
+            min_missing_bytes: u64::MAX,
             outage: None,
         }
     }
@@ -81,18 +89,41 @@ impl Installer {
 
     /// Makes one attempt to stage a checkpoint at `min_log_index` or later. Cancel safe.
     pub async fn stage_checkpoint(&mut self, min_log_index: u64) -> Result<Manifest> {
-        let context = &*self.context;
+        let context = self.context.clone();
         let _permit = match self.is_transfer_target() {
             true => None,
             false => Some(context.reinstall_permits.acquire().await),
         };
+        // A learner that has missed the log would need as long to verify its files as to copy them.
+        let is_behind = (context.find_replica(self.target.shard_key)).is_some_and(|replica| {
+            replica
+                .get_group()
+                .get_status()
+                .required_checkpoint_index
+                .is_some()
+        });
+        if !(is_behind && self.is_transfer_target()) {
+            self.staging.forget_verified_files();
+        }
+        self.attempt_count += 1;
+        loop {
+            if let Some(manifest) = self.stage_latest_checkpoint(min_log_index).await? {
+                return Ok(manifest);
+            }
+        }
+    }
+
+    /// Returns `None` if the copy has made progress, but the log that follows its checkpoint has
+    /// been purged. The next checkpoint reuses the staged files.
+    async fn stage_latest_checkpoint(&mut self, min_log_index: u64) -> Result<Option<Manifest>> {
+        let context = &*self.context;
         context
             .runtime
             .pass_failpoint("transfer.fetch_manifest")
             .await;
         let node_ids = self.list_sources();
         let source_id = self.select_source(&node_ids)?;
-        self.attempt_count += 1;
+        self.resumed_source_id = None;
         let (checkpoint, manifest) =
             PeerCheckpoint::acquire_lease(context, source_id, self.target, min_log_index).await?;
         let (log_index, size_bytes) = (manifest.get_log_index(), manifest.get_size_bytes());
@@ -111,6 +142,7 @@ impl Installer {
         tracing::info!(transfer_id, %source_id, log_index, size_bytes, "staging a checkpoint");
 
         let start_time = Instant::now();
+        let initial_byte_count = self.staging.get_copied_byte_count();
         let peers = Arc::new(checkpoint.create_source(&node_ids));
         let download = async {
             let source =
@@ -120,12 +152,32 @@ impl Installer {
                 .stage_files(&source, manifest.get_files())
                 .await
         };
+        let detect_overrun = async {
+            let error = checkpoint.renew_until_obsolete(&node_ids).await;
+            if self.staging.get_copied_byte_count() == initial_byte_count {
+                return error;
+            }
+            tracing::warn!(transfer_id, %error, "continuing with a newer checkpoint");
+            // Cancelling the started files could lose all that one checkpoint has gained.
+            self.staging.set_manifest_obsolete(true);
+            loop {
+                checkpoint.renew_until_obsolete(&node_ids).await;
+            }
+        };
+        self.staging.set_manifest_obsolete(false);
+        self.resumed_source_id = Some(source_id);
         tokio::select! {
-            result = download => result?,
-            error = checkpoint.renew_until_obsolete(&node_ids) => return Err(error),
+            result = download => match result {
+                Err(Error::Overloaded(_)) => {
+                    self.failure_count = 0;
+                    return Ok(None);
+                }
+                result => result.inspect_err(|_| self.resumed_source_id = None)?,
+            },
+            error = detect_overrun => return Err(error),
         }
         tracing::info!(transfer_id, duration = ?start_time.elapsed(), "staged the checkpoint");
-        Ok(manifest)
+        Ok(Some(manifest))
     }
 
     /// Whether the latest manifest would fit on the disk without the running replica's files and log.
@@ -170,14 +222,24 @@ impl Installer {
         {
             tracing::warn!(transfer_id, %error, "cannot delete the staged files");
         }
+        if let Error::Internal(_) = error {
+            self.resumed_source_id = None;
+        }
+        let progress = self.staging.get_progress();
+        let missing_bytes = progress
+            .total_byte_count
+            .saturating_sub(progress.staged_byte_count);
+        if progress.total_byte_count > 0 && missing_bytes < self.min_missing_bytes {
+            (self.min_missing_bytes, self.failure_count) = (missing_bytes, 0);
+        }
         let mut outage_duration = Duration::ZERO;
         if let Error::Unavailable(_) = error {
-            let staged_byte_count = self.staging.get_progress().staged_byte_count;
+            let copied_byte_count = self.staging.get_copied_byte_count();
             self.outage
-                .take_if(|(_, byte_count)| staged_byte_count > *byte_count);
+                .take_if(|(_, byte_count)| copied_byte_count > *byte_count);
             let (start_time, _) = self.outage.get_or_insert_with(|| {
                 tracing::info!(transfer_id, %error, "waiting for a source");
-                (Instant::now(), staged_byte_count)
+                (Instant::now(), copied_byte_count)
             });
             outage_duration = start_time.elapsed();
         } else {
@@ -226,6 +288,9 @@ impl Installer {
                 "no other replica of shard {shard_key} is reachable"
             )));
         }
-        Ok(reachable_ids[self.attempt_count % reachable_ids.len()])
+        let resumed_id = self
+            .resumed_source_id
+            .filter(|id| reachable_ids.contains(id));
+        Ok(resumed_id.unwrap_or(reachable_ids[(self.attempt_count - 1) % reachable_ids.len()]))
     }
 }

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
-use liveshard_model::{ShardKey, TransferId, TransferProgress};
+use liveshard_model::{ShardKey, TransferId};
 use liveshard_replica::ShardReplica;
 use liveshard_replication::Stage;
 use liveshard_shard_map::Command;
@@ -71,7 +71,7 @@ pub(crate) async fn abort_stalled_installs(context: Arc<Context>) {
 
 #[derive(Clone, Copy, PartialEq)]
 struct InstallProgress {
-    staging: TransferProgress,
+    copied_byte_count: u64,
     durable_index: Option<u64>,
 }
 
@@ -81,17 +81,17 @@ fn list_installs(context: &Context) -> Vec<((ShardKey, TransferId), InstallProgr
         .iter_transfers()
         .filter(|transfer| transfer.is_running());
     let installs = transfers.filter_map(|transfer| {
-        let staging = context
+        let copied_byte_count = context
             .stagings
             .lock()
             .get(&transfer.added?.replica_id)?
-            .get_progress();
+            .get_copied_byte_count();
         let replica = context.find_replica(transfer.shard_key);
         let durable_index = replica.map(|replica| replica.get_group().get_progress().durable_index);
         Some((
             (transfer.shard_key, transfer.id),
             InstallProgress {
-                staging,
+                copied_byte_count,
                 durable_index,
             },
         ))

@@ -264,7 +264,6 @@ impl Supervisor {
     async fn stage_when_behind(&mut self, group: &Group) -> Option<Manifest> {
         let mut statuses = group.subscribe_status();
         let mut may_have_staged_files = true;
-        let mut has_counted_failure = false;
         loop {
             let status = statuses.borrow_and_update().clone();
             let Some(min_log_index) = status.required_checkpoint_index else {
@@ -280,13 +279,6 @@ impl Supervisor {
                 continue;
             };
             may_have_staged_files = true;
-            if !has_counted_failure && self.installer.is_transfer_target() {
-                has_counted_failure = true;
-                let error = Error::Overloaded(format!(
-                    "the log was purged through index {min_log_index} before the learner caught up"
-                ));
-                self.installer.handle_failure(error).await;
-            }
             let result = tokio::select! {
                 result = self.installer.stage_checkpoint(min_log_index) => result,
                 _ = statuses.wait_for(|status| {

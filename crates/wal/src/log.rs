@@ -182,6 +182,24 @@ impl Wal {
         self.shared.state.lock().space_level
     }
 
+    /// Records the measured disk space that nothing else needs. The log may use half of the sum of
+    /// that and its own size, so its growth does not change the budget.
+    pub fn set_spare_bytes(&self, spare_bytes: u64) {
+        let budget_bytes = spare_bytes.midpoint(self.get_total_bytes());
+        self.shared.state.lock().retention_budget_bytes = Some(budget_bytes);
+    }
+
+    /// Returns the index through which the group keeps the log above `max_bytes`, or above the
+    /// budget that [`Self::set_spare_bytes`] has set.
+    pub fn find_index_over_budget(&self, replica_id: ReplicaId, max_bytes: u64) -> Option<u64> {
+        let state = self.shared.state.lock();
+        let budget_bytes = max_bytes
+            .min(state.retention_budget_bytes.unwrap_or(u64::MAX))
+            .max(self.shared.options.target_total_bytes);
+        (state.groups.get(&replica_id)?)
+            .find_last_index_before(state.find_first_file_within(budget_bytes))
+    }
+
     /// Whether a file holds no retained entry, but has not been released yet.
     pub fn has_unused_files(&self) -> bool {
         let state = self.shared.state.lock();

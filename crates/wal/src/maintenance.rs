@@ -39,6 +39,8 @@ impl Maintenance {
 
     pub async fn run_maintenance_loop(mut self) {
         loop {
+            let unused_handles = self.shared.state.lock().take_unused_handles();
+            drop(unused_handles);
             if let Err(error) = self.release_files().await {
                 self.shared
                     .runtime
@@ -73,6 +75,8 @@ impl Maintenance {
             let commit_handle =
                 open_direct_file(runtime, &free_path, OpenMode::Write, IoPriority::Foreground)
                     .await?;
+            let read_handle =
+                open_direct_file(runtime, &free_path, OpenMode::Read, BULK_PRIORITY).await?;
             let length = extend_with_zeros(&*bulk_handle, min_length).await?;
             let header = FileHeader {
                 file_number,
@@ -85,8 +89,8 @@ impl Maintenance {
             io::Result::Ok(LogFile {
                 header,
                 length,
-                commit_handle,
-                bulk_handle,
+                commit_handle: Some(commit_handle),
+                bulk_handle: read_handle,
             })
         };
         let file = prepare_file

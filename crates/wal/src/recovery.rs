@@ -54,10 +54,11 @@ pub(crate) async fn recover_log(runtime: &Runtime) -> Result<RecoveredLog, WalEr
                 LogFile {
                     header,
                     length,
-                    commit_handle,
+                    commit_handle: Some(commit_handle),
                     bulk_handle,
                 },
             );
+            drop(log.state.take_unused_handles());
         } else if entry.name.ends_with(".free") {
             log.free_paths.push(path);
         }
@@ -65,7 +66,8 @@ pub(crate) async fn recover_log(runtime: &Runtime) -> Result<RecoveredLog, WalEr
     log.check_completeness().map_err(WalError::Corrupt)?;
     if let Some(file) = log.state.files.get(&log.state.active_file_number) {
         // A killed process can leave its last batch written but not synced.
-        file.commit_handle.sync_data().await?;
+        let handle = file.commit_handle.as_ref();
+        handle.expect("the active file is open").sync_data().await?;
     }
     Ok(log)
 }

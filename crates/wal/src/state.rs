@@ -55,8 +55,9 @@ impl Shared {
 pub(crate) struct LogFile {
     pub header: FileHeader,
     pub length: u64,
-    pub commit_handle: Arc<dyn File>,
-    /// For preallocation and for reads of old entries, which must not delay commits.
+    /// Closed once the file precedes the active one, because a long log has thousands of files.
+    pub commit_handle: Option<Arc<dyn File>>,
+    /// A read-only handle for reads of old entries, which must not delay commits.
     pub bulk_handle: Arc<dyn File>,
 }
 
@@ -100,6 +101,8 @@ pub(crate) struct State {
     pub is_commit_out_of_space: bool,
     pub is_spare_out_of_space: bool,
     pub space_level: SpaceLevel,
+    /// The size to which the log may grow for a member that catches up. `None` until it is measured.
+    pub retention_budget_bytes: Option<u64>,
 }
 
 impl State {
@@ -170,6 +173,14 @@ impl State {
                 }
             }
         }
+    }
+
+    /// Takes the commit handles of the files before the active one.
+    pub fn take_unused_handles(&mut self) -> Vec<Arc<dyn File>> {
+        let files = self.files.range_mut(..self.active_file_number).rev();
+        files
+            .map_while(|(_, file)| file.commit_handle.take())
+            .collect()
     }
 
     /// Returns the number of the oldest file that is active or holds a retained entry.

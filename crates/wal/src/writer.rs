@@ -103,9 +103,12 @@ impl Writer {
         let file = self.select_file(record_bytes);
         let (blocks, extents) = batch.encode_blocks(file.header.salt);
         let end_offset = self.offset + blocks.len() as u64;
-        file.commit_handle
-            .write_durably(self.offset, blocks)
-            .await?;
+        (file
+            .commit_handle
+            .as_ref()
+            .expect("the active file is open"))
+        .write_durably(self.offset, blocks)
+        .await?;
 
         let mut state = self.shared.state.lock();
         state.store_batch(batch, self.offset, extents);

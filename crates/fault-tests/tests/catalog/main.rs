@@ -6,6 +6,7 @@ mod corruption;
 mod crashes;
 mod membership;
 mod operations;
+mod rebuilds;
 mod resources;
 mod routing;
 mod scenario;

@@ -8,15 +8,18 @@
 //!   `replicas/<replica_id>/` before the replica is opened.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use liveshard_model::{Error, ReplicaId, Result, TransferProgress};
+use liveshard_model::{ContentHash, Error, ReplicaId, Result, TransferProgress};
 use liveshard_runtime::{BulkClass, CachePolicy, Executor, Runtime};
 use liveshard_storage::{FileDescriptor, MANIFEST_FILE_NAME};
 use parking_lot::Mutex;
@@ -34,6 +37,12 @@ pub(crate) struct Staging {
     directory: PathBuf,
     replica_directory: PathBuf,
     progress: Mutex<TransferProgress>,
+    copied_byte_count: AtomicU64,
+    is_manifest_obsolete: AtomicBool,
+    /// The files of the latest complete `stage_files`. The next one links them without a read.
+    verified_hashes: Mutex<BTreeSet<ContentHash>>,
+    /// The position of each missing file in the order of the latest `stage_files`.
+    file_positions: Mutex<BTreeMap<ContentHash, usize>>,
 }
 
 /// Returns the replicas that have a replica directory or a staging directory.
@@ -59,6 +68,10 @@ impl Staging {
             directory: Path::new(STAGING_DIRECTORY).join(replica_id.to_string()),
             replica_directory: Path::new(REPLICAS_DIRECTORY).join(replica_id.to_string()),
             progress: Mutex::default(),
+            copied_byte_count: AtomicU64::new(0),
+            is_manifest_obsolete: AtomicBool::new(false),
+            verified_hashes: Mutex::default(),
+            file_positions: Mutex::default(),
         }
     }
 
@@ -69,6 +82,26 @@ impl Staging {
     /// The progress of the latest `stage_files`, including the bytes that it reused.
     pub fn get_progress(&self) -> TransferProgress {
         *self.progress.lock()
+    }
+
+    /// The bytes that all calls of `stage_files` have written or linked. It never decreases.
+    pub fn get_copied_byte_count(&self) -> u64 {
+        self.copied_byte_count.load(Relaxed)
+    }
+
+    /// Makes the next `stage_files` verify all files that it takes from the replica directory.
+    pub fn forget_verified_files(&self) {
+        self.verified_hashes.lock().clear();
+    }
+
+    /// While it is set, `stage_files` finishes the files that it has started, and then fails.
+    pub fn set_manifest_obsolete(&self, is_obsolete: bool) {
+        self.is_manifest_obsolete.store(is_obsolete, Relaxed);
+    }
+
+    fn record_copy(&self, byte_count: u64) {
+        self.progress.lock().staged_byte_count += byte_count;
+        self.copied_byte_count.fetch_add(byte_count, Relaxed);
     }
 
     /// Whether the staging directory or the replica directory exists.
@@ -110,20 +143,27 @@ impl Staging {
 
         let mut missing_files = files.to_vec();
         missing_files.retain(|file| !staged_names.contains(&file.get_file_name()));
+        self.sort_by_age(&mut missing_files);
         *self.progress.lock() = TransferProgress {
             staged_byte_count: sum_sizes(files) - sum_sizes(&missing_files),
             total_byte_count: sum_sizes(files),
         };
         self.check_free_space(&**source, &missing_files).await?;
 
-        let tasks = missing_files.into_iter().map(|file| {
+        let is_obsolete = || self.is_manifest_obsolete.load(Relaxed);
+        let started_files = missing_files.into_iter().take_while(|_| !is_obsolete());
+        let tasks = started_files.map(|file| {
             let staging = self.clone().stage_file(source.clone(), file);
             self.runtime.spawn_task_on(Executor::Transfer, staging)
         });
         let results = stream::iter(tasks).buffer_unordered(PARALLEL_FILE_COUNT);
         results.try_collect::<()>().await?;
+        if is_obsolete() {
+            return Err(Error::Overloaded("the manifest is obsolete".into()));
+        }
         self.runtime.pass_failpoint("transfer.sync").await;
         self.sync_directory(&self.directory).await;
+        *self.verified_hashes.lock() = files.iter().map(|file| file.hash).collect();
         Ok(())
     }
 
@@ -164,6 +204,13 @@ impl Staging {
             .await
     }
 
+    /// Puts the files of earlier manifests first, because a merge will soon replace most new ones.
+    fn sort_by_age(&self, files: &mut [FileDescriptor]) {
+        let mut positions = self.file_positions.lock();
+        files.sort_by_key(|file| positions.get(&file.hash).copied().unwrap_or(usize::MAX));
+        *positions = files.iter().map(|file| file.hash).zip(0..).collect();
+    }
+
     async fn check_free_space(
         &self,
         source: &dyn ChunkSource,
@@ -193,14 +240,17 @@ impl Staging {
             self.replica_directory.join(&name),
         );
         // The link fails if the running replica has deleted its file since the verification.
-        for local_path in [local_path]
+        let is_verified = self.verified_hashes.lock().contains(&file.hash);
+        for (local_path, is_verified) in [(local_path, is_verified)]
             .into_iter()
-            .chain(source.find_local_path(&file))
+            .chain(source.find_local_path(&file).map(|path| (path, false)))
         {
-            if self.count_valid_chunks(&local_path, &file).await == Some(file.get_chunk_count())
+            if (is_verified
+                || self.count_valid_chunks(&local_path, &file).await
+                    == Some(file.get_chunk_count()))
                 && disk.create_hard_link(&local_path, &path).await.is_ok()
             {
-                self.progress.lock().staged_byte_count += file.size_bytes;
+                self.record_copy(file.size_bytes);
                 return Ok(());
             }
         }
@@ -233,7 +283,7 @@ impl Staging {
         while let Some(chunk) = chunks.try_next().await? {
             self.runtime.pass_failpoint("transfer.write_chunk").await;
             writer.write_all(&chunk).await?;
-            self.progress.lock().staged_byte_count += chunk.len() as u64;
+            self.record_copy(chunk.len() as u64);
         }
         writer.finish_file().await?;
         Ok(())
