@@ -33,6 +33,11 @@ fn a_leader_crash_costs_one_term_and_no_timeout() {
             cluster.nodes[0].kill_process();
             let start_time = Instant::now();
             assert_eq!(cluster.read_values(2).await, Ok(vec![7]));
+            // The read can complete without a leader, and the write cannot.
+            let leader_index = cluster
+                .wait_for_leader(&Vec::from_iter(1..voter_count))
+                .await;
+            cluster.append_value(leader_index, 8).await.unwrap();
             assert!(
                 start_time.elapsed() < Duration::from_millis(80),
                 "{:?}",
