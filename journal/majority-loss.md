@@ -12,9 +12,9 @@ applied. After a restart, those are all entries since its last checkpoint.
 
 The cutover already lets the voters that the map has decided act without any earlier quorum. A recovery
 is therefore a transfer that begins in the finishing stage, with the survivors as its decision. They
-elect a leader and commit its whole log. All surviving voters stay, so no copy is deleted before the
-shard works again. Of one or two survivors, only the best log can win the election. Of three or more, the
-pre-vote prefers it, but another can win if that node fails.
+elect a leader and commit its whole log. The best log stays with at most one other voter, whose log is a
+prefix of it. Release 0.1.0 kept all surviving voters. Two lagging ones could then elect a leader that
+lacked entries which the third had applied (`consensus-review.md`).
 
 ## Fencing
 

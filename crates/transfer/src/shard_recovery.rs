@@ -187,10 +187,8 @@ async fn plan_recovery(context: &Context, shard_key: ShardKey) -> Result<Plan> {
         }
     }
     survivors.sort_by_key(|&(rank, _)| Reverse(rank));
-    let mut voters: Vec<_> = survivors.into_iter().map(|(_, member)| member).collect();
-    let running_count = voters
-        .iter()
-        .filter(|voter| shard.replicas.contains(voter))
+    let running_count = (survivors.iter())
+        .filter(|(_, member)| shard.replicas.contains(member))
         .count();
     // A leader without a quorum steps down, so a known leader has one that this node cannot reach.
     if is_leader_known || 2 * running_count > shard.replicas.len() {
@@ -200,12 +198,15 @@ async fn plan_recovery(context: &Context, shard_key: ShardKey) -> Result<Plan> {
         )));
     }
 
-    let source = match voters.first().copied() {
+    let source = match survivors.split_first() {
         None => RecoverySource::Empty(select_founder(context, &map)),
-        Some(best) => {
-            // A transfer's target or losing replica is kept only if it has the best log.
-            voters.retain(|voter| *voter == best || shard.replicas.contains(voter));
-            RecoverySource::Survivors(voters)
+        Some((&((best_term, ..), best), others)) => {
+            // No voter may have applied an entry that the next leader lacks. Two further voters could
+            // elect without `best`, and only a log that ends in the same term is a prefix of its log.
+            let second = (others.iter())
+                .find(|&&((last_term, _, is_voter), _)| is_voter && last_term == best_term)
+                .map(|&(_, member)| member);
+            RecoverySource::Survivors([best].into_iter().chain(second).collect())
         }
     };
     Ok(Plan {

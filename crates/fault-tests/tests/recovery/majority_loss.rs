@@ -109,25 +109,56 @@ fn restarted_sole_survivor_recovers_everything_and_the_cluster_regrows() {
     });
 }
 
+/// Stops three replicas of a shard with `replica_count`, and returns the hosts of the others. Only
+/// the first of them has the latest writes.
+async fn create_lagging_survivors(
+    simulation: &Simulation,
+    replica_count: u32,
+) -> (TestCluster, Workload, Vec<Host>) {
+    let cluster = TestCluster::start(simulation, replica_count as usize).await;
+    let workload = load_collection(&cluster, replica_count).await;
+    let mut hosts = cluster.list_first_shard_hosts(NAME);
+    let survivors = hosts.split_off(3);
+    let network = simulation.get_network();
+    network.isolate_nodes(survivors[1..].iter().map(|host| &host.machine));
+    for key in 100..simulation.generate_in_range(101..300) {
+        let write = Write::Upsert(workload.allocate_write_id());
+        (workload.write_keys(&survivors[0], &[key], write).await).unwrap();
+    }
+    sleep(GUARANTEE_TIMEOUT).await;
+    stop_hosts(&hosts).await;
+    network.heal_partitions();
+    sleep(2 * GUARANTEE_TIMEOUT).await;
+    (cluster, workload, survivors)
+}
+
+#[test]
+fn lagging_survivors_cannot_outvote_the_most_up_to_date_one() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, survivors) = create_lagging_survivors(&simulation, 6).await;
+        let current = &survivors[0];
+        if let Err(error) = recover_metadata(current, true).await {
+            assert!(error.to_string().contains("has a majority"), "{error}");
+        }
+        let replica = current.find_replica(get_shard_key(&cluster)).unwrap();
+        let replica_id = replica.get_group().get_member().replica_id;
+        drop(replica);
+        let stalls = Vec::from_iter(survivors[1..].iter().map(|host| {
+            let name = format!("replication.send.{replica_id}.{}", host.get_node_id());
+            current.machine.get_failpoints().hold_failpoint(&name)
+        }));
+        let outcome = recover_shard(current, true).await.unwrap();
+        assert_eq!(outcome.source_node_id, Some(current.get_node_id()));
+        drop(stalls);
+        workload.finish_and_check().await;
+    });
+}
+
 #[test]
 fn shard_continues_from_the_most_up_to_date_survivor() {
     run_seeds(async |simulation| {
-        let cluster = TestCluster::start(&simulation, 5).await;
-        let workload = load_collection(&cluster, 5).await;
-        let hosts = cluster.list_first_shard_hosts(NAME);
-        let (lagging, current) = (&hosts[3], &hosts[4]);
-        simulation.get_network().isolate_nodes([&lagging.machine]);
-        for key in 100..simulation.generate_in_range(101..300) {
-            workload
-                .write_keys(current, &[key], Write::Upsert(workload.allocate_write_id()))
-                .await
-                .unwrap();
-        }
-        sleep(GUARANTEE_TIMEOUT).await;
-        stop_hosts(&hosts[..3]).await;
-        simulation.get_network().heal_partitions();
-        sleep(2 * GUARANTEE_TIMEOUT).await;
-
+        let (_cluster, workload, survivors) = create_lagging_survivors(&simulation, 5).await;
+        let (current, lagging) = (&survivors[0], &survivors[1]);
         let (first, second) = tokio::join!(
             recover_metadata(lagging, true),
             recover_metadata(current, true)
