@@ -60,7 +60,7 @@ Neither was built. A payload update skips each index whose top-level key has the
 | --- | --- |
 | As many ids per entry as the filter has values | Needs no new command, but one entry then deletes 200,000 points while reads wait. |
 | Log only the values that the batch's points have | Misses a point that changes from one matching value to another. |
-| **Log the versions that matched** | Chosen. The response lists the points that changed meanwhile, and only their entry has the filter. |
+| **Log the versions that matched** | Chosen. The response lists the points that changed meanwhile, and only their entry has the filter. Restored versions need one more check (`consensus-review.md`). |
 
 A fixed 512 points per entry is 0.4 s with the prefix index above. The coordinator cannot know that cost,
 so it halves the batch, down to 16, while an entry takes over 10 ms and over 1.5 times the fastest one.

@@ -69,6 +69,7 @@ impl State {
     /// the result to the field indexes.
     pub fn apply_mutations(&mut self, mutations: Vec<Mutation>, version: u64) -> Vec<FieldUpdate> {
         let mut postings = NewPostings::new();
+        self.get_view_mut().log_index = version;
         for mutation in mutations {
             match mutation {
                 Mutation::Upsert(point) => self.upsert_point(point, version, &mut postings),

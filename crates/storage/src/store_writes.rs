@@ -125,7 +125,7 @@ impl ReplicaStore {
     async fn apply_transaction(&self, log_index: u64, write: ShardWrite) -> Result<WriteOutcome> {
         let (runtime, view) = (self.replica.get_runtime(), self.get_applied_view());
         let cost_ns = write.count_points() * SORT_COST_NS_PER_POINT;
-        let job = move || Arc::new(Transaction::new(&view, write));
+        let job = move || Arc::new(Transaction::new(&view, log_index, write));
         let transaction = runtime.run_apply_job(cost_ns, job).await;
 
         let mut cursor = Cursor::new(transaction.clone());

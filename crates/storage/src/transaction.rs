@@ -73,7 +73,8 @@ pub(crate) struct Transaction {
     /// Sorted, so that all replicas change the points in the same order.
     items: Vec<Item>,
     has_value_limit: bool,
-    /// The ids of a `ShardWrite::ChangeVersions` that have another version.
+    log_index: u64,
+    /// The ids of a `ShardWrite::ChangeVersions` that may have changed since they were read.
     pub skipped_ids: Vec<PointId>,
 }
 
@@ -86,8 +87,11 @@ struct StagedPoint {
 }
 
 impl Transaction {
-    pub fn new(view: &View, write: ShardWrite) -> Self {
-        let mut transaction = Self::default();
+    pub fn new(view: &View, log_index: u64, write: ShardWrite) -> Self {
+        let mut transaction = Self {
+            log_index,
+            ..Self::default()
+        };
         transaction.add_write(view, write);
         transaction.items.sort_unstable();
         transaction
@@ -117,11 +121,18 @@ impl Transaction {
                 self.has_value_limit = true;
                 return self.add_write(view, *write);
             }
-            ShardWrite::ChangeVersions { points, change } => {
+            ShardWrite::ChangeVersions {
+                points,
+                read_index,
+                change,
+            } => {
                 let (mut ids, filter) = (Vec::new(), None);
                 for (id, version) in points {
+                    let is_ambiguous = read_index < version && version < self.log_index;
                     match view.find_row(id) {
-                        Some(row) if view.get_version(row) == version => ids.push(id),
+                        Some(row) if view.get_version(row) == version && !is_ambiguous => {
+                            ids.push(id)
+                        }
                         Some(_) => self.skipped_ids.push(id),
                         None => {}
                     }

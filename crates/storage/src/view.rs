@@ -36,9 +36,15 @@ pub struct View {
     /// In name order.
     pub(crate) columns: Vec<Arc<VectorColumn>>,
     pub(crate) targets: Arc<IndexTargets>,
+    pub(crate) log_index: u64,
 }
 
 impl View {
+    /// The view has exactly the writes through this index.
+    pub fn get_log_index(&self) -> u64 {
+        self.log_index
+    }
+
     pub fn get_live_rows(&self) -> &RowSet {
         &self.points.live_rows
     }

@@ -37,6 +37,9 @@ pub enum ShardWrite {
     /// Since cluster version 2. Changes each point that still has the given version.
     ChangeVersions {
         points: Vec<(PointId, u64)>,
+        /// `View::get_log_index` at the read of `points`. A restored point has a version from another
+        /// log, which a write after this index can assign to it again.
+        read_index: u64,
         change: PointChange,
     },
     /// Since cluster version 2. Also enforces `limits::MERGED_PAYLOAD_VALUE_COUNT`.
@@ -113,6 +116,6 @@ pub enum WriteOutcome {
     PointNotFound(PointId),
     /// The write would exceed a size limit. Nothing changed.
     Rejected(Error),
-    /// A `ShardWrite::ChangeVersions` was applied, except to these points with another version.
+    /// A `ShardWrite::ChangeVersions` was applied, except to these points, which may have changed.
     Skipped(Vec<PointId>),
 }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use liveshard_fault_tests::{RECOVERY_TIMEOUT, Workload};
+use liveshard_fault_tests::{RECOVERY_TIMEOUT, Workload, create_point};
 use liveshard_model::*;
 use liveshard_simulator::{run_simulation, wait_until};
 use tokio::time::sleep;
@@ -380,5 +380,44 @@ fn replaced_group_with_a_stale_map_serves_no_read() {
         fixture
             .check_target(&fixture.read_points(SOURCE).await)
             .await;
+    });
+}
+
+#[test]
+fn deletion_by_filter_keeps_a_point_that_changes_to_its_restored_version() {
+    const KEY: u64 = 1;
+    run_simulation(1, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 0).await;
+        let (host, mut restored_version) = (fixture.cluster.get_host(0), 0);
+        while restored_version < 10 {
+            restored_version = upsert_points(&host, SOURCE, [KEY]).await.unwrap();
+        }
+        let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+        (restore_target(host.clone(), snapshot.to_location()).await).unwrap();
+
+        let write_points = async |request| {
+            let write = host.run_request(async |node| node.write_points(TARGET, request).await);
+            write.await.unwrap()
+        };
+        // The filter is too large to be repeated in log entries.
+        let filter = Filter::from(Condition::Field {
+            key: "upsert_id".parse().unwrap(),
+            predicate: Predicate::MatchAny((-10_000..=0).map(MatchValue::Integer).collect()),
+        });
+        let deletion = write_points(WriteRequest::Change {
+            selector: PointSelector::Filter(filter),
+            change: PointChange::Delete,
+        });
+        let reads = fixture.hold_failpoints("node.read_views");
+        let change_point = async move {
+            wait_for_hit(&reads).await;
+            let mut version = 0;
+            while version < restored_version {
+                version = write_points(WriteRequest::Upsert(vec![create_point(KEY, 1)])).await;
+            }
+            assert_eq!(version, restored_version);
+        };
+        tokio::join!(deletion, change_point);
+        assert_eq!(fixture.read_points(TARGET).await.len(), 1);
     });
 }

@@ -217,18 +217,22 @@ impl ReadOperation for FindIds {
     }
 }
 
-/// Also returns the version of each match. Since cluster version 2.
+/// Also returns the version of each match, and the log index of its view. Since cluster version 2.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FindVersions(pub FindIds);
 
 impl ReadOperation for FindVersions {
     const NAME: &'static str = "node.find_versions";
-    type Output = Vec<(PointId, u64)>;
+    type Output = Vec<(PointId, (u64, u64))>;
 
     async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
         let ids = self.0.read_views(runtime, views).await?;
-        let find_version =
-            |id| (views.iter()).find_map(|view| Some((id, view.get_version(view.find_row(id)?))));
+        let find_version = |id| {
+            (views.iter()).find_map(|view| {
+                let version = view.get_version(view.find_row(id)?);
+                Some((id, (version, view.get_log_index())))
+            })
+        };
         Ok(ids.into_iter().filter_map(find_version).collect())
     }
 }

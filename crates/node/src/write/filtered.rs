@@ -37,8 +37,9 @@ pub(super) struct FilteredWrite {
     request: Arc<FilteredChange>,
     /// The matches below this bound are in `matches` or have been proposed.
     start: Option<Bound<PointId>>,
-    /// Each with the version that matched, or `None` if its entry must evaluate the filter.
-    matches: VecDeque<(PointId, Option<u64>)>,
+    /// Each with the version that matched and the log index of that read, or `None` if its entry
+    /// must evaluate the filter.
+    matches: VecDeque<(PointId, Option<(u64, u64)>)>,
 }
 
 impl FilteredWrite {
@@ -92,7 +93,7 @@ impl FilteredWrite {
         {
             let parts = read_shards(context, target, &shard_ids, FindVersions(operation)).await?;
             let points = parts.into_iter().flatten();
-            points.map(|(id, version)| (id, Some(version))).collect()
+            points.map(|(id, read)| (id, Some(read))).collect()
         } else {
             let parts = read_shards(context, target, &shard_ids, operation).await?;
             parts.into_iter().flatten().map(|id| (id, None)).collect()
@@ -109,10 +110,9 @@ impl FilteredWrite {
         let batch = self.matches.iter().take(max_point_count);
         let change = self.request.change.clone();
         let write = match self.matches[0] {
-            (_, Some(_)) => ShardWrite::ChangeVersions {
-                points: batch
-                    .map_while(|&(id, version)| Some((id, version?)))
-                    .collect(),
+            (_, Some((_, read_index))) => ShardWrite::ChangeVersions {
+                points: batch.map_while(|&(id, read)| Some((id, read?.0))).collect(),
+                read_index,
                 change,
             },
             (_, None) => ShardWrite::Change {

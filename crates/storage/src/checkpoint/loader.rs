@@ -251,6 +251,7 @@ fn create_empty_view(manifest: &Manifest) -> View {
             .map(|(name, params)| Arc::new(VectorColumn::new(name, *params)))
             .collect(),
         targets: Arc::default(),
+        log_index: manifest.log_index,
     }
 }
 

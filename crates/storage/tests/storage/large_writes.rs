@@ -85,6 +85,7 @@ fn change_of_versions_skips_modified_and_deleted_points() {
         replica.apply_write(create_deletion([2])).await;
         let write = ShardWrite::ChangeVersions {
             points: (0..4).map(|id| (PointId::Integer(id), 1)).collect(),
+            read_index: 1,
             change: PointChange::Delete,
         };
         replica.apply_write(write).await;

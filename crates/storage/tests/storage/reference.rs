@@ -52,10 +52,16 @@ impl Reference {
                 return WriteOutcome::Applied;
             }
             ShardWrite::WithValueLimit(write) => return self.apply_write(log_index, write),
-            ShardWrite::ChangeVersions { points, change } => {
+            ShardWrite::ChangeVersions {
+                points,
+                read_index,
+                change,
+            } => {
                 let (ids, skipped_ids): (Vec<_>, Vec<_>) = (points.iter())
                     .filter_map(|&(id, version)| {
-                        Some((self.0.get(&id)?.1 == version).then_some(id).ok_or(id))
+                        let is_unchanged = self.0.get(&id)?.1 == version
+                            && !(read_index + 1..log_index).contains(&version);
+                        Some(is_unchanged.then_some(id).ok_or(id))
                     })
                     .partition_result();
                 let (filter, change) = (None, change.clone());

@@ -1,0 +1,73 @@
+# A review of consensus, reads and old disks
+
+## Problem
+
+The stale quorum of `raft-core.md` survived a model check and 50,000 random seeds. A model that had not
+written the fixes therefore read the code for further schedules that violate G1, G2, G5 or G8.
+
+It started from what the cutover model omits: the old-disk check, checkpoints, decisions without a joint
+entry (`RecoverShard`), reads combined with restarts, a second input before a sync, and all driver code.
+
+## Findings
+
+Each test failed before its fix.
+
+| Schedule | Fix | Test |
+| --- | --- | --- |
+| Three of six replicas are lost. `recover shard` names the best survivor as its source, but keeps all three as voters. The two lagging ones elect a leader. Acknowledged writes disappear although a survivor has applied them, and nothing compares its committed entries with the leader's. | The best log stays with at most one voter, whose log ends in the same term and so is a prefix. | `lagging_survivors_cannot_outvote_the_most_up_to_date_one` |
+| A restored point has version V from its former log. A deletion by a large filter reads it. A write at index V of the new log makes it stop matching. The deletion sees the same version, and removes it. | The entry also has the log index of the read. A version between that index and the entry's own is checked with the filter. | `deletion_by_filter_keeps_a_point_that_changes_to_its_restored_version` |
+
+Two survivors are not enough for the first fix. One can have applied an entry of term 2 that committed in
+term 4, while the other ends in an uncommitted entry of term 3, and wins. This case is by reading.
+
+## Schedules without a finding
+
+These are arguments from the code, not tests.
+
+### Decisions and elections
+
+| Schedule | Why it is safe |
+| --- | --- |
+| A deposed leader appends the final entry, and replicates it to new voters that are still in its term. | They are a minority, and the others have a log that ends in a later term. |
+| That leader receives the steps or the decision of the next transfer. | A step needs a committed configuration. A decision needs acknowledgements of its own final entry. |
+| A replica knows only the decision of an earlier transfer. | Each majority of those voters has a member with the next joint entry. |
+| A restart forgets the decision. | The logged configuration needs at least the quorum of its own level. |
+| `TimeoutNow` starts a campaign without testing that the term is durable, so a crash might lose two terms. | It follows a durable acknowledgement of an entry of that term, which is written after the term. |
+| A candidate crashes several times in one campaign. | Each start derives the stale term from the same durable one. |
+| A follower acknowledges before its term is durable. | Only an entry of the leader's term commits, and the term precedes it in the WAL. |
+| A truncation overtakes a pending write. | It lowers the index that each pending write confirms. |
+| A checkpoint replaces a longer or divergent log. | The log is reset only if it lacks the checkpoint's id, and then has no later committed entry. The checkpoint's term rejects leaders that lack it. |
+| A group restarts within a process with unsynced writes. | It waits for the WAL, and keeps its vote floor. |
+| A completion races with an abort, also in the metadata group's own log. | The map accepts one event. A completion is requested only from an applied joint entry. |
+| A node crashes between deleting a replica's files and its log, and starts from an older cached map. | The log or the deletion version keeps it from becoming a founder again. |
+
+### Reads
+
+| Schedule | Why it is safe |
+| --- | --- |
+| A follower knows a decision that its leader does not. | Its own term is observed after the decision, and so is the leader's answer unless the follower has committed the joint entry. |
+| A removed replica that missed several transfers reads without a leader. | Each majority of its voters has the first joint entry, which counts as data. A deleted replica confirms nothing. |
+| An answer precedes a change of the asker's committed configuration. | A write beyond the asker's commit index was committed under that configuration or after its next joint entry. |
+| A follower is asked in place of the leader. | That only selects the peer; the same rule confirms the read. |
+| A voter restarts or truncates its log, and then answers. | Its last data index remains an upper bound. |
+| A replica is reinstalled during a read. | The new slot ignores earlier tickets, and the read waits on the handle whose view it loads. |
+
+### Founders and upgrades
+
+| Schedule | Why it is safe |
+| --- | --- |
+| Two nodes that list each other have `--bootstrap` or `init`. | The lower token has precedence, and `init` yields to any other candidate. |
+| A second founder accepts a change while it abandons its cluster. | The map is frozen under the lock that receives changes, and a change is acknowledged only from that map. |
+| A second founder at cluster version 2 joins a cluster at version 1. | The process is executed again, and ignores the cached map of another cluster. |
+| A node of release 0.1.0 joins while the version rises. | The later of the two commands is rejected. |
+| A metadata recovery loses the command that raised the version. | Every data directory already refuses release 0.1.0, and the new leader raises it again. |
+
+### Writes in steps
+
+| Schedule | Why it is safe |
+| --- | --- |
+| A background job publishes or checkpoints between two steps. | Nothing is published during a partial write, and a checkpoint of indexes alone requires that no write has begun. |
+| An index is dropped, built or converted while a step updates the indexes outside the lock. | Only a drop needs no permit, and the step replaces only indexes that still exist. |
+| A write leaves an indexed key unchanged in a row of the old index format. | The row stays marked, and its conversion reads the same value. |
+| An entry of release 0.1.0 repeats an id, fails in several points, or deletes and recreates a point. | Both releases take the last upsert and the first failure in request order, and change points in id order. |
+| The second evaluation of a large write sees its own earlier steps. | A point is in one step, and its effect depends on no other point. |
