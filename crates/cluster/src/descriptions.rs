@@ -76,7 +76,7 @@ impl Cluster {
                 transfers.extend(describe_transfer(
                     transfer.id,
                     &transfer.to_request(),
-                    transfer.stage.get_name(),
+                    map.get_stage_name(transfer),
                 ));
             }
         }

@@ -155,6 +155,12 @@ pub enum OperationCommand {
     EndFill(Vec<NodeId>),
     /// Aborts those that are queued or running, and ends the fills that they are part of.
     CancelTransfers(BTreeSet<TransferId>),
+    /// Aborts a running transfer that adds a replica, and queues it again as a `RequeuedTransfer`.
+    /// Requires cluster version 2.
+    RequeueTransfer {
+        shard_key: ShardKey,
+        transfer_id: TransferId,
+    },
 }
 
 impl Command {

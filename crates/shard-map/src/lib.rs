@@ -11,6 +11,7 @@ mod node;
 mod placement;
 mod planner;
 mod snapshot;
+mod suspension;
 mod transfer;
 
 pub use apply::{apply_command, create_recovered_map};
@@ -21,4 +22,5 @@ pub use map::*;
 pub use node::*;
 pub use planner::{ControllerPolicy, Forecast, Observations, Planner};
 pub use snapshot::*;
+pub use suspension::RequeuedTransfer;
 pub use transfer::*;

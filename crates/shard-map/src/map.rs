@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Collection, FinishedRestore, JoinToken, MetadataGroup, Node, NodeLocation, NodeState, Rebind,
-    Replica, Restore, Shard, Snapshot, Transfer, TransferRequest, apply,
+    Replica, RequeuedTransfer, Restore, Shard, Snapshot, Transfer, TransferRequest, apply,
 };
 
 /// One version of the agreed cluster state. A clone shares all structure with its original, and
@@ -57,6 +57,8 @@ pub struct ShardMap {
 pub struct MapAdditions {
     /// The map version that last raised `ShardMap::cluster_version`.
     pub upgrade_version: MapVersion,
+    /// May include ended transfers, which `ShardMap::find_requeued_transfer` ignores.
+    pub(crate) requeued_transfers: OrdMap<ShardKey, RequeuedTransfer>,
 }
 
 /// The highest allocated id of each kind. Ids start at 1.

@@ -69,7 +69,10 @@ async fn delete_retired_replicas(context: &Context, supervision: &Supervision) -
         ..
     } = context;
     let Supervision { map, replica_ids } = supervision;
-    let mut retired_ids = list_stored_replicas(runtime).await?;
+    let requeued_ids: BTreeSet<_> = (map.iter_requeued_transfers())
+        .map(|requeued| requeued.staged_replica.replica_id)
+        .collect();
+    let mut retired_ids = list_stored_replicas(runtime, &requeued_ids).await?;
     retired_ids.extend(replication.list_stored_groups());
     retired_ids.retain(|id| !replica_ids.contains(id) && map.is_replica_retired(*id));
     if retired_ids.is_empty() {
@@ -81,7 +84,9 @@ async fn delete_retired_replicas(context: &Context, supervision: &Supervision) -
     for &replica_id in &retired_ids {
         tracing::info!(%replica_id, "deleting a retired replica");
         let staging = Staging::new(runtime.clone(), replica_id);
-        staging.discard_files().await?;
+        if !requeued_ids.contains(&replica_id) {
+            staging.discard_files().await?;
+        }
         runtime
             .get_reclaimer()
             .move_to_trash(staging.get_replica_directory())

@@ -106,11 +106,41 @@ impl Installer {
             self.staging.forget_verified_files();
         }
         self.attempt_count += 1;
+        self.adopt_requeued_files().await?;
+        let target = self.target;
+        let is_suspended = |map: &ShardMap| {
+            find_running_transfer(map, target)
+                .is_some_and(|transfer| map.is_transfer_suspended(transfer))
+        };
         loop {
-            if let Some(manifest) = self.stage_latest_checkpoint(min_log_index).await? {
-                return Ok(manifest);
+            tokio::select! {
+                biased;
+                _ = context.cluster.wait_for_map(is_suspended) => {
+                    tracing::info!(transfer_id = self.find_transfer_id(), "suspended the copy for a rebuild");
+                    context.cluster.wait_for_map(|map| !is_suspended(map)).await;
+                    self.outage = None;
+                }
+                result = self.stage_latest_checkpoint(min_log_index) => {
+                    if let Some(manifest) = result? {
+                        return Ok(manifest);
+                    }
+                }
             }
         }
+    }
+
+    async fn adopt_requeued_files(&self) -> Result<()> {
+        let map = self.context.cluster.load_map();
+        if let Some(requeued) = map.find_requeued_transfer(self.target.shard_key) {
+            let replica_id = requeued.staged_replica.replica_id;
+            // The supervisor of the retired replica may still be stopping.
+            while self.context.stagings.lock().contains_key(&replica_id) {
+                sleep(MIN_RETRY_DELAY).await;
+            }
+            let previous = Staging::new(self.context.runtime.clone(), replica_id);
+            self.staging.adopt_files(&previous).await?;
+        }
+        Ok(())
     }
 
     /// Returns `None` if the copy has made progress, but the log that follows its checkpoint has

@@ -79,7 +79,7 @@ fn list_installs(context: &Context) -> Vec<((ShardKey, TransferId), InstallProgr
     let map = context.cluster.load_map();
     let transfers = map
         .iter_transfers()
-        .filter(|transfer| transfer.is_running());
+        .filter(|transfer| transfer.is_running() && !map.is_transfer_suspended(transfer));
     let installs = transfers.filter_map(|transfer| {
         let copied_byte_count = context
             .stagings

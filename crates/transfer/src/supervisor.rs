@@ -190,7 +190,13 @@ impl Supervisor {
             }
         }
         // The map has decided against the replica, and retires it next.
-        self.staging.discard_files().await?;
+        let requeued = context
+            .cluster
+            .load_map()
+            .find_requeued_transfer(target.shard_key);
+        if requeued.is_none_or(|requeued| requeued.staged_replica != self.member) {
+            self.staging.discard_files().await?;
+        }
         pending().await
     }
 

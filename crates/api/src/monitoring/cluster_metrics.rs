@@ -70,7 +70,7 @@ pub(crate) fn encode_cluster_metrics(overview: &ClusterOverview) -> String {
     }
 
     let transfers = register_gauges("transfers", "Unfinished transfers", &["stage"]);
-    for stage in ["queued", "running", "finishing", "aborting"] {
+    for stage in ["queued", "running", "suspended", "finishing", "aborting"] {
         transfers.with_label_values(&[stage]).set(0);
     }
     let mut remaining_bytes = 0;

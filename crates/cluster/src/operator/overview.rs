@@ -69,7 +69,7 @@ fn describe_transfers(planner: Planner) -> Vec<TransferOverview> {
         (
             transfer.id,
             transfer.to_request(),
-            transfer.stage.get_name(),
+            planner.map.get_stage_name(transfer),
             transfer.is_running(),
         )
     });

@@ -2,13 +2,17 @@
 
 use std::num::NonZeroU64;
 
-use liveshard_shard_map::{Command, OperationCommand, Transfer};
+use liveshard_fault_tests::Host;
+use liveshard_shard_map::{Command, OperationCommand, Transfer, TransferCause};
 
 use crate::scenario::*;
 
 async fn set_throttle(scenario: &Scenario, bytes_per_second: Option<u64>) {
-    let operation =
-        OperationCommand::SetTransferThrottle(bytes_per_second.and_then(NonZeroU64::new));
+    let rate = bytes_per_second.and_then(NonZeroU64::new);
+    submit_operation(scenario, OperationCommand::SetTransferThrottle(rate)).await;
+}
+
+async fn submit_operation(scenario: &Scenario, operation: OperationCommand) {
     let host = scenario.choose_operator_host();
     let request = host.run_request(|node| async move {
         node.get_cluster()
@@ -100,5 +104,107 @@ fn f14_rebuild_finishes_although_its_learner_repeatedly_misses_the_log() {
         }
         drop(starts);
         assert_completion(scenario, &transfer).await;
+    });
+}
+
+/// Returns once the throttled move has copied half of its shard.
+async fn start_slow_move(scenario: &Scenario, transfer: &Move<'_>) {
+    set_throttle(scenario, Some(10_000)).await;
+    transfer.start_transfer().await;
+    wait_for_condition(|| {
+        let progress = transfer
+            .target
+            .get_node()
+            .get_reconciler()
+            .unwrap()
+            .get_transfer_progress();
+        (progress.values())
+            .any(|progress| 2 * progress.staged_byte_count > progress.total_byte_count)
+    })
+    .await;
+}
+
+fn has_rebuild(scenario: &Scenario) -> bool {
+    (scenario.load_latest_map().iter_transfers())
+        .any(|transfer| transfer.cause == TransferCause::Rebuild)
+}
+
+/// Counts the files of the first shard's transfer.
+fn count_staged_files(scenario: &Scenario, target: &Host) -> usize {
+    let added = scenario.get_shard(0).transfer.as_ref().unwrap().added;
+    let directory = format!("staging/{}", added.unwrap().replica_id);
+    target.machine.get_disk().list_files(directory).len()
+}
+
+#[test]
+fn move_resumes_with_its_files_after_the_rebuild_of_its_shard() {
+    let layout = Layout::new(6, 1).with_point_count(3000).with_rebuilds();
+    layout.run_scenario(async |scenario| {
+        let [source, lost_host] = scenario.get_replica_hosts();
+        let transfer =
+            scenario.plan_move_between(&source, &scenario.get_host((source.index + 3) % 6));
+        start_slow_move(scenario, &transfer).await;
+        let file_count = count_staged_files(scenario, &transfer.target);
+        lost_host.machine.cut_power();
+        wait_for_condition(|| has_rebuild(scenario)).await;
+        assert!(
+            scenario.has_replica(&source),
+            "the rebuild has waited for the move"
+        );
+
+        transfer.target.restart_process();
+        let writes = Probe::hold_on_hosts([&transfer.target], "transfer.write_chunk");
+        set_throttle(scenario, None).await;
+        scenario.wait_until_empty(&lost_host).await;
+        writes.wait_for_hits(1).await;
+        let reused_count = count_staged_files(scenario, &transfer.target);
+        assert!(
+            2 * reused_count > file_count,
+            "{reused_count} of {file_count} files"
+        );
+        drop(writes);
+        transfer.assert_completion().await;
+    });
+}
+
+#[test]
+fn rebuild_takes_the_only_slot_from_a_move_of_another_shard() {
+    let layout = Layout::new(6, 2)
+        .with_point_count(6000)
+        .with_options(|options| options.cluster.policy.max_transfers_per_node = 1);
+    layout.run_scenario(async |scenario| {
+        // Host 6 is in the rack of hosts 0 and 3, which have one shard each.
+        let target = scenario.add_host();
+        target.restart_process();
+        scenario.wait_for_convergence().await;
+        let [source, lost_host] = [0, 1].map(|shard_index| {
+            let mut hosts = scenario.list_replica_hosts(shard_index).into_iter();
+            hosts.find(|host| host.index % 3 == 0).unwrap()
+        });
+        let transfer = scenario.plan_move_between(&source, &target);
+        start_slow_move(scenario, &transfer).await;
+        let node_ids = [source.get_node_id()].into();
+        submit_operation(
+            scenario,
+            OperationCommand::SetDraining {
+                node_ids,
+                is_draining: true,
+            },
+        )
+        .await;
+        lost_host.machine.cut_power();
+        wait_for_condition(|| has_rebuild(scenario)).await;
+        assert!(
+            scenario.has_replica(&source),
+            "the rebuild has waited for the move"
+        );
+
+        sleep_seconds(1.0).await;
+        let file_count = count_staged_files(scenario, &target);
+        let completion = scenario.hold_on_all_hosts("transfer.complete");
+        completion.wait_for_hits(1).await;
+        assert_eq!(count_staged_files(scenario, &target), file_count);
+        drop(completion);
+        transfer.assert_completion().await;
     });
 }

@@ -3,7 +3,10 @@
 use liveshard_model::{Error, Result, TransferId};
 
 use super::{
-    edit_node, edit_shard, nodes::set_draining, remove_entries, transfers::advance_transfer,
+    edit_node, edit_shard,
+    nodes::set_draining,
+    remove_entries,
+    transfers::{advance_transfer, requeue_transfer},
 };
 use crate::{
     OperationCommand, ShardMap, TransferCause, TransferEvent, TransferRequest, map::allocate_id,
@@ -43,6 +46,10 @@ pub fn apply_operation(map: &mut ShardMap, command: &OperationCommand) -> Result
             requests,
             clears_pins,
         } => queue_rebalance(map, requests, *clears_pins)?,
+        OperationCommand::RequeueTransfer {
+            shard_key,
+            transfer_id,
+        } => requeue_transfer(map, *shard_key, *transfer_id)?,
         OperationCommand::CancelTransfers(transfer_ids) => {
             for (transfer_id, request) in map.list_undecided_transfers() {
                 if transfer_ids.contains(&transfer_id) {

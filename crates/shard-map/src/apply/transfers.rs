@@ -5,8 +5,8 @@ use liveshard_model::{Error, NodeId, Result, ShardKey, TransferId};
 
 use super::edit_shard;
 use crate::{
-    NodeState, ShardMap, Transfer, TransferCause, TransferEvent, TransferRequest, TransferStage,
-    map::allocate_id,
+    NodeState, RequeuedTransfer, ShardMap, Transfer, TransferCause, TransferEvent, TransferRequest,
+    TransferStage, map::allocate_id,
 };
 
 const MAX_QUEUED_TRANSFER_COUNT: usize = 4096;
@@ -110,6 +110,45 @@ pub fn start_transfer(
         stage: TransferStage::Running,
     };
     edit_shard(map, shard_key)?.transfer = Some(transfer);
+    Ok(())
+}
+
+/// The transfer gets a new id, because the shard's log records the old one as finished.
+pub fn requeue_transfer(
+    map: &mut ShardMap,
+    shard_key: ShardKey,
+    transfer_id: TransferId,
+) -> Result<()> {
+    let (request, staged_replica) = (map.require_shard(shard_key)?.transfer.as_ref())
+        .filter(|transfer| transfer.id == transfer_id)
+        .and_then(|transfer| Some((transfer.to_request(), transfer.added?)))
+        .ok_or_else(|| {
+            Error::NotFound(format!(
+                "Shard {shard_key} has no transfer {transfer_id} that adds a replica"
+            ))
+        })?;
+    let id = TransferId(allocate_id(&mut map.last_ids.transfer));
+    let reason = format!("The transfer continues as transfer {id} after the rebuild of its shard");
+    advance_transfer(
+        map,
+        shard_key,
+        transfer_id,
+        &TransferEvent::Abort { reason },
+    )?;
+    for (old_id, later_request) in map.iter_undecided_transfers(shard_key).collect_vec() {
+        map.queued_transfers.remove(&old_id);
+        let later_id = TransferId(allocate_id(&mut map.last_ids.transfer));
+        map.queued_transfers.insert(later_id, later_request);
+    }
+    map.queued_transfers.insert(id, request);
+    map.additions.requeued_transfers = (map.iter_requeued_transfers())
+        .chain([RequeuedTransfer {
+            id,
+            request,
+            staged_replica,
+        }])
+        .map(|requeued| (requeued.request.shard_key, requeued))
+        .collect();
     Ok(())
 }
 

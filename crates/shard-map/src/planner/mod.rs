@@ -103,6 +103,12 @@ impl Planner<'_> {
         self.is_lost(node_id) && !is_deferred()
     }
 
+    /// Whether the rebuild of `shard` must copy a replica.
+    fn requires_replacement(&self, shard: &Shard) -> bool {
+        shard.replicas.len() <= self.get_expected_replica_count(shard)
+            && (shard.replicas.iter()).any(|replica| self.requires_rebuild(replica.node_id))
+    }
+
     fn get_expected_replica_count(&self, shard: &Shard) -> usize {
         let config = &self.map.collections[&shard.key.collection_id].config;
         shard

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use liveshard_model::{Error, NodeId, Result, ShardKey, ShardOperation};
+use liveshard_model::{ClusterVersion, Error, NodeId, Result, ShardKey, ShardOperation};
 
 use super::has_majority;
 use crate::{
-    Command, Planner, Shard, TransferCause, TransferRequest, apply::check_request,
-    transfer::replace_replica,
+    Command, OperationCommand, Planner, Shard, Transfer, TransferCause, TransferRequest,
+    apply::check_request, transfer::replace_replica,
 };
 
 /// How long the new replica set of a transfer may lack a live majority. In the joint
@@ -126,6 +126,12 @@ impl Planner<'_> {
         node_id: NodeId,
         reserved_byte_count: u64,
     ) -> Result<()> {
+        // The staged files already occupy an unknown part of the space that was checked for them.
+        if (self.map.find_requeued_transfer(shard_key))
+            .is_some_and(|requeued| requeued.staged_replica.node_id == node_id)
+        {
+            return Ok(());
+        }
         let required_byte_count = self.estimate_required_bytes(shard_key);
         let available_byte_count = (self.observations.free_byte_counts.get(&node_id))
             .map_or(u64::MAX, |free| free.saturating_sub(reserved_byte_count));
@@ -142,9 +148,30 @@ impl Planner<'_> {
     pub(super) fn plan_aborts(&self) -> impl Iterator<Item = Command> {
         self.map.iter_shards().filter_map(|shard| {
             let transfer = (shard.transfer.as_ref()).filter(|transfer| transfer.is_running())?;
-            let reason = self.find_abort_reason(shard, &transfer.to_request())?;
-            Some(Command::abort_transfer(shard.key, transfer.id, reason))
+            let (shard_key, transfer_id) = (shard.key, transfer.id);
+            match self.find_abort_reason(shard, &transfer.to_request()) {
+                Some(reason) => Some(Command::abort_transfer(shard_key, transfer_id, reason)),
+                None => self
+                    .blocks_rebuild(shard, transfer)
+                    .then_some(Command::Operation(OperationCommand::RequeueTransfer {
+                        shard_key,
+                        transfer_id,
+                    })),
+            }
         })
+    }
+
+    /// Whether the shard's rebuild would have to wait for the copy of `transfer`. A target that
+    /// already accepts entries is about to finish.
+    fn blocks_rebuild(&self, shard: &Shard, transfer: &Transfer) -> bool {
+        self.map.cluster_version >= ClusterVersion::V2
+            && transfer.cause != TransferCause::Rebuild
+            && self.requires_replacement(shard)
+            && self.has_live_majority(&shard.list_node_ids())
+            && transfer.added.is_some_and(|added| {
+                let shard_keys = self.observations.operational_shards.get(&added.node_id);
+                shard_keys.is_none_or(|keys| !keys.contains(&shard.key))
+            })
     }
 
     fn find_abort_reason(&self, shard: &Shard, request: &TransferRequest) -> Option<String> {

@@ -4,7 +4,7 @@ use liveshard_shard_map::*;
 
 use crate::fixture::*;
 
-fn create_move(from_node_id: u64, to_node_id: u64) -> ShardOperation {
+pub fn create_move(from_node_id: u64, to_node_id: u64) -> ShardOperation {
     ShardOperation::Move {
         from_node_id: NodeId(from_node_id),
         to_node_id: NodeId(to_node_id),

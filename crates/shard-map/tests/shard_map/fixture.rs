@@ -145,6 +145,10 @@ impl Fixture {
             .map
             .iter_transfers()
             .filter(|transfer| transfer.is_running())
+            .filter(|transfer| {
+                transfer.started_version > planned_version
+                    || !self.map.is_transfer_suspended(transfer)
+            })
             .collect_vec();
         let incoming_counts = running
             .iter()

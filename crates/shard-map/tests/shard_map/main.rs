@@ -4,5 +4,6 @@ mod fixture;
 mod membership;
 mod operations;
 mod placement;
+mod priorities;
 mod random_histories;
 mod upgrade;

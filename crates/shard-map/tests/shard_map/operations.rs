@@ -8,7 +8,7 @@ use liveshard_shard_map::*;
 
 use crate::{fixture::*, placement::count_covering_nodes};
 
-fn add_nodes(fixture: &mut Fixture, host_indexes: Range<usize>, rack_count: usize) {
+pub fn add_nodes(fixture: &mut Fixture, host_indexes: Range<usize>, rack_count: usize) {
     for index in host_indexes {
         fixture.join_node(create_location(index, index % rack_count));
     }
@@ -40,7 +40,7 @@ fn move_replica(fixture: &mut Fixture, shard_index: usize, from_id: u64, to_id: 
     fixture.run_until_idle();
 }
 
-fn run_until_fill_is_queued(fixture: &mut Fixture) {
+pub fn run_until_fill_is_queued(fixture: &mut Fixture) {
     let is_queued = (0..100).any(|_| {
         fixture.advance_changes();
         fixture.run_controller();

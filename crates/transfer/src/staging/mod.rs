@@ -45,10 +45,18 @@ pub(crate) struct Staging {
     file_positions: Mutex<BTreeMap<ContentHash, usize>>,
 }
 
-/// Returns the replicas that have a replica directory or a staging directory.
-pub(crate) async fn list_stored_replicas(runtime: &Runtime) -> io::Result<BTreeSet<ReplicaId>> {
+/// Returns the replicas that have a replica directory, and those with a staging directory that are
+/// not among `requeued_ids`.
+pub(crate) async fn list_stored_replicas(
+    runtime: &Runtime,
+    requeued_ids: &BTreeSet<ReplicaId>,
+) -> io::Result<BTreeSet<ReplicaId>> {
     let mut names = list_names(runtime, Path::new(REPLICAS_DIRECTORY)).await?;
-    names.extend(list_names(runtime, Path::new(STAGING_DIRECTORY)).await?);
+    let mut staged_names = list_names(runtime, Path::new(STAGING_DIRECTORY)).await?;
+    for replica_id in requeued_ids {
+        staged_names.remove(&replica_id.to_string());
+    }
+    names.extend(staged_names);
     let ids = names.iter().filter_map(|name| name.parse().ok());
     Ok(ids.map(ReplicaId).collect())
 }
@@ -194,6 +202,21 @@ impl Staging {
             .await?;
         self.sync_directory(Path::new(REPLICAS_DIRECTORY)).await;
         self.sync_directory(Path::new(STAGING_DIRECTORY)).await;
+        Ok(())
+    }
+
+    /// Takes over the files of `previous`, to which nothing may write, unless this directory exists.
+    pub async fn adopt_files(&self, previous: &Self) -> io::Result<()> {
+        let disk = self.runtime.get_disk();
+        let names = list_names(&self.runtime, &previous.directory).await?;
+        if !names.is_empty()
+            && !names.contains(MANIFEST_FILE_NAME)
+            && !disk.has_path(&self.directory).await?
+        {
+            disk.rename_path(&previous.directory, &self.directory)
+                .await?;
+            self.sync_directory(Path::new(STAGING_DIRECTORY)).await;
+        }
         Ok(())
     }
 

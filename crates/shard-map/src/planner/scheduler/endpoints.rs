@@ -10,7 +10,9 @@ use itertools::Itertools;
 use liveshard_model::{CollectionId, NodeId};
 
 use super::Scheduler;
-use crate::{NodeState, Shard, planner::transfers::list_new_node_ids};
+use crate::{
+    NodeState, RequeuedTransfer, Shard, TransferCause, planner::transfers::list_new_node_ids,
+};
 
 /// A shard waits this long for its best target to become reachable, because a node that has just
 /// joined is in the map before it accepts connections.
@@ -28,11 +30,21 @@ pub(super) struct AlignmentKey {
 }
 
 impl Scheduler<'_> {
-    /// Among equally loaded replicas, the preferred leader is the last choice.
+    /// Prefers the source of already staged files. Among equally loaded replicas, the preferred
+    /// leader is the last choice.
     pub(super) fn select_source(&self, shard: &Shard) -> Option<NodeId> {
+        let requeued = self.planner.map.find_requeued_transfer(shard.key);
+        let staged_id = requeued.and_then(|requeued| requeued.request.source_node_id);
         (shard.replicas.iter().rev().map(|replica| replica.node_id))
             .filter(|&node_id| self.planner.is_reachable(node_id))
-            .min_by_key(|&node_id| self.get_load(node_id).outgoing_count)
+            .min_by_key(|&node_id| {
+                let slots = self.get_load(node_id).outgoing;
+                (
+                    slots.rebuild_count,
+                    Some(node_id) != staged_id,
+                    slots.other_count,
+                )
+            })
     }
 
     /// The best targets share a rack with the fewest replicas of the shard and then hold the
@@ -51,10 +63,33 @@ impl Scheduler<'_> {
                 .copied()
                 .unwrap_or(0)
         };
-        let best_rack_targets = (self.iter_candidates(shard))
+        let mut best_rack_targets = (self.iter_candidates(shard))
             .filter(|&id| self.has_disk_space(shard, id))
             .filter(|&id| get_failure_count(id) < MAX_TARGET_FAILURE_COUNT)
             .min_set_by_key(|&id| self.count_rack_replicas(shard, id, removed_node_id));
+        if let Some(RequeuedTransfer {
+            request,
+            staged_replica,
+            ..
+        }) = planner.map.find_requeued_transfer(shard.key)
+            && let staged_id = staged_replica.node_id
+            && planner.has_state(staged_id, NodeState::Active)
+            && planner.is_reachable(staged_id)
+            && shard.find_replica(staged_id).is_none()
+            && get_failure_count(staged_id) < MAX_TARGET_FAILURE_COUNT
+        {
+            // Reusing the staged files consumes the requeued transfer, so an operator's transfer
+            // is reused only if it has the same effect.
+            if request.removed_node_id == removed_node_id
+                || request.cause != TransferCause::Operator
+                    && best_rack_targets.contains(&staged_id)
+            {
+                return (get_failure_count(staged_id) == 0).then_some(staged_id);
+            }
+            if best_rack_targets.len() > 1 {
+                best_rack_targets.retain(|&id| id != staged_id);
+            }
+        }
         if removed_node_id.is_some_and(|id| {
             planner.requires_rebuild(id)
                 || planner.has_state(id, NodeState::Draining) && planner.is_reachable(id)
@@ -68,7 +103,7 @@ impl Scheduler<'_> {
             .min_set_by_key(|&id| self.get_load(id).replica_count);
         (best_targets.into_iter())
             .filter(|&id| planner.is_reachable(id) && get_failure_count(id) == 0)
-            .min_by_key(|&id| self.get_load(id).incoming_count)
+            .min_by_key(|&id| self.get_load(id).incoming)
     }
 
     /// Caches `compute_aligned_target`, which visits all shards of the collection.

@@ -1,6 +1,7 @@
 //! Selects the transfers to start, within the per-node limits.
 
 mod endpoints;
+mod queue;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,9 +15,25 @@ use crate::{Command, NodeState, Planner, Shard, TransferCause, TransferRequest};
 struct NodeLoad {
     /// The number of replicas once all running transfers complete.
     replica_count: usize,
-    incoming_count: usize,
-    outgoing_count: usize,
+    incoming: UsedSlots,
+    outgoing: UsedSlots,
     reserved_byte_count: u64,
+}
+
+/// The least value is the best choice for any transfer.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct UsedSlots {
+    rebuild_count: usize,
+    other_count: usize,
+}
+
+impl UsedSlots {
+    fn add_transfer(&mut self, cause: TransferCause) {
+        match cause {
+            TransferCause::Rebuild => self.rebuild_count += 1,
+            _ => self.other_count += 1,
+        }
+    }
 }
 
 struct Scheduler<'a> {
@@ -48,17 +65,15 @@ pub(super) fn plan_starts(planner: Planner) -> Vec<Command> {
         scheduler.schedule_replica_count_change(shard);
     }
     let (balancing_moves, operator_requests): (Vec<_>, Vec<_>) =
-        (planner.map.queued_transfers.iter())
+        (planner.map.queued_transfers.clone().into_iter())
             .partition(|(_, request)| request.cause == TransferCause::Rebalance);
-    for (&transfer_id, &request) in operator_requests {
-        scheduler.schedule_queued_request(transfer_id, request);
+    for (transfer_id, request) in operator_requests {
+        scheduler.schedule_operator_request(transfer_id, request);
     }
     for shard in &shards {
         scheduler.schedule_drain(shard);
     }
-    for (&transfer_id, &request) in balancing_moves {
-        scheduler.schedule_balancing_move(transfer_id, request);
-    }
+    scheduler.schedule_balancing_moves(balancing_moves);
     scheduler.commands
 }
 
@@ -118,48 +133,6 @@ impl<'a> Scheduler<'a> {
         }
     }
 
-    fn schedule_queued_request(&mut self, transfer_id: TransferId, mut request: TransferRequest) {
-        let planner = self.planner;
-        let shard = (planner.map.get_shard(request.shard_key)).expect("a queued shard exists");
-        if self.busy_shards.contains(&shard.key) {
-            return;
-        }
-        if let Some(source_id) = request.source_node_id
-            && (!planner.is_reachable(source_id) || shard.find_replica(source_id).is_none())
-        {
-            request.source_node_id = self.select_source(shard);
-        }
-        match planner.check_feasibility(&request) {
-            Ok(()) => {
-                self.start_transfer(shard, request, Some(transfer_id));
-                // Even if this request has to wait, the later ones for its shard stay behind it.
-                self.busy_shards.insert(shard.key);
-            }
-            Err(error) => {
-                self.commands
-                    .push(Command::abort_transfer(shard.key, transfer_id, error))
-            }
-        }
-    }
-
-    /// Waits while a replica of the shard is unreachable.
-    fn schedule_balancing_move(&mut self, transfer_id: TransferId, request: TransferRequest) {
-        let planner = self.planner;
-        let shard = (planner.map.get_shard(request.shard_key)).expect("a queued shard exists");
-        if self.busy_shards.contains(&shard.key)
-            || find_node(shard, |id| !planner.is_reachable(id)).is_some()
-        {
-            return;
-        }
-        if planner.is_move_obsolete(&request) {
-            let reason = "The shard has changed since the move was planned";
-            self.commands
-                .push(Command::abort_transfer(shard.key, transfer_id, reason));
-        } else {
-            self.schedule_queued_request(transfer_id, request);
-        }
-    }
-
     fn schedule_drain(&mut self, shard: &Shard) {
         let is_draining = |node_id| self.planner.has_state(node_id, NodeState::Draining);
         if let Some(node_id) = find_node(shard, is_draining) {
@@ -176,7 +149,7 @@ impl<'a> Scheduler<'a> {
         // Target selection visits every node, so the cheap conditions come first.
         if !self.busy_shards.contains(&shard.key)
             && let Some(source_id) = self.select_source(shard)
-            && self.can_send(source_id)
+            && self.can_send(source_id, cause)
             && let Some(target_id) = self.select_target(shard, removed_node_id)
         {
             let request = TransferRequest {
@@ -208,10 +181,12 @@ impl<'a> Scheduler<'a> {
         request: TransferRequest,
         queued_id: Option<TransferId>,
     ) {
-        if request.source_node_id.is_none_or(|id| self.can_send(id))
+        if request
+            .source_node_id
+            .is_none_or(|id| self.can_send(id, request.cause))
             && request
                 .added_node_id
-                .is_none_or(|id| self.can_receive(shard, id))
+                .is_none_or(|id| self.can_receive(shard, id, request.cause))
             && self.planner.check_liveness(shard, &request).is_ok()
             && self.busy_shards.insert(shard.key)
         {
@@ -224,13 +199,22 @@ impl<'a> Scheduler<'a> {
         }
     }
 
-    fn can_send(&self, node_id: NodeId) -> bool {
-        self.get_load(node_id).outgoing_count < self.planner.policy.max_transfers_per_node
+    fn can_send(&self, node_id: NodeId, cause: TransferCause) -> bool {
+        self.has_free_slot(self.get_load(node_id).outgoing, cause)
     }
 
-    fn can_receive(&self, shard: &Shard, node_id: NodeId) -> bool {
-        self.get_load(node_id).incoming_count < self.planner.policy.max_transfers_per_node
+    fn can_receive(&self, shard: &Shard, node_id: NodeId, cause: TransferCause) -> bool {
+        self.has_free_slot(self.get_load(node_id).incoming, cause)
             && self.has_disk_space(shard, node_id)
+    }
+
+    /// A rebuild suspends all other transfers in its slots (`ShardMap::is_transfer_suspended`).
+    fn has_free_slot(&self, slots: UsedSlots, cause: TransferCause) -> bool {
+        let max_count = self.planner.policy.max_transfers_per_node;
+        match cause {
+            TransferCause::Rebuild => slots.rebuild_count < max_count,
+            _ => slots.rebuild_count == 0 && slots.other_count < max_count,
+        }
     }
 
     fn has_disk_space(&self, shard: &Shard, node_id: NodeId) -> bool {
@@ -256,14 +240,14 @@ impl<'a> Scheduler<'a> {
             let byte_count = self.planner.estimate_required_bytes(request.shard_key);
             let load = self.edit_load(node_id);
             load.replica_count += 1;
-            load.incoming_count += 1;
+            load.incoming.add_transfer(request.cause);
             load.reserved_byte_count += byte_count;
         }
         if let Some(node_id) = request.removed_node_id {
             self.edit_load(node_id).replica_count -= 1;
         }
         if let Some(node_id) = request.source_node_id {
-            self.edit_load(node_id).outgoing_count += 1;
+            self.edit_load(node_id).outgoing.add_transfer(request.cause);
         }
     }
 }

@@ -1,0 +1,55 @@
+//! How other transfers yield to rebuilds. See `journal/transfer-priority.md`.
+
+use liveshard_model::{ShardKey, TransferId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Replica, ShardMap, Transfer, TransferCause, TransferRequest};
+
+/// A transfer that was aborted and queued again, because its shard needs a rebuild.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequeuedTransfer {
+    /// The new id of the transfer.
+    pub id: TransferId,
+    pub request: TransferRequest,
+    /// The former target. Its node keeps its staged files for the next transfer of the shard to it.
+    pub staged_replica: Replica,
+}
+
+impl ShardMap {
+    /// Returns `None` once the transfer has been completed or aborted under its new id.
+    pub fn find_requeued_transfer(&self, shard_key: ShardKey) -> Option<RequeuedTransfer> {
+        let requeued = *self.additions.requeued_transfers.get(&shard_key)?;
+        let started = self.get_shard(shard_key)?.transfer.as_ref();
+        (self.queued_transfers.contains_key(&requeued.id)
+            || started.is_some_and(|transfer| transfer.id == requeued.id && transfer.is_running()))
+        .then_some(requeued)
+    }
+
+    pub fn iter_requeued_transfers(&self) -> impl Iterator<Item = RequeuedTransfer> {
+        (self.additions.requeued_transfers.keys())
+            .filter_map(|&key| self.find_requeued_transfer(key))
+    }
+
+    /// Whether `transfer` must copy no files, because a rebuild has the same target or source.
+    pub fn is_transfer_suspended(&self, transfer: &Transfer) -> bool {
+        let get_endpoints = |transfer: &Transfer| {
+            let target_id = transfer.added.filter(|_| transfer.is_running())?.node_id;
+            Some((transfer.source_node_id, target_id))
+        };
+        transfer.cause != TransferCause::Rebuild
+            && get_endpoints(transfer).is_some_and(|(source_id, target_id)| {
+                (self.iter_transfers())
+                    .filter(|other| other.cause == TransferCause::Rebuild)
+                    .filter_map(get_endpoints)
+                    .any(|other_ids| other_ids.0 == source_id || other_ids.1 == target_id)
+            })
+    }
+
+    /// The stage of `transfer` that operators see.
+    pub fn get_stage_name(&self, transfer: &Transfer) -> &'static str {
+        match self.is_transfer_suspended(transfer) {
+            true => "suspended",
+            false => transfer.stage.get_name(),
+        }
+    }
+}
