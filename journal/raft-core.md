@@ -40,18 +40,82 @@ A transfer changes voters O to N through the joint entry J. The map decides once
 transfer only after the final entry has committed. A replica that knows the decision uses a majority of
 the decided set for elections and commits, even before that set is in its log.
 
-- **Abort.** No replica ever uses N alone. Every quorum, whether of O or joint, contains a majority of
-  O. So it does not matter whether J is absent, uncommitted or committed.
-- **Completion** requires that J has committed, so J is on a majority of O and of N. A replica without J
-  can win neither set, whether or not it knows the decision, and a deposed leader without J cannot
-  commit. Every remaining quorum, whether joint or of N, contains a majority of N.
+### The wrong argument
+
+Release 0.1.0 argued: completion requires that J is on a majority of O and of N, so a replica without J
+can neither win nor commit with N. That is true of the replicas' state at the time of the decision. But
+a quorum consists of remembered responses, which can be older. With O = ABC and N = ABD:
+
+| Before the decision | Then B, C and D commit J in term 2, and A learns the completion |
+| --- | --- |
+| The learner D acknowledges a write of A in term 1. | A commits the write with D's acknowledgement. It is lost. |
+| A has an uncommitted J, and gets D's vote in term 2. C elects B. | A and B both lead term 2. |
+| B and C commit a write. A read arrives at A, and D answers with term 1. | A confirms the read without the write. |
+
+### The rule
+
+**A response counts toward the decided voters alone only if it was sent after the decision.** No
+message says when it was sent, so each kind of response proves it by its cause:
+
+| Response | Counts if | Otherwise |
+| --- | --- | --- |
+| Acknowledgement | It covers the final entry F, which a leader appends when it learns the decision. | Earlier entries commit together with F. |
+| Vote | The candidate's log has F, because a vote names that log. Or the candidate cannot have requested votes in this term before it knew the decision. | The candidate campaigns again in the next term, unless its votes are also a quorum of its logged configuration. |
+| Read answer | Its request was sent under the decision, or the asker has itself committed J (`read-barrier.md`). | The read asks again. |
+
+Pre-votes and handovers only start a campaign, whose votes obey the rule. The failure detector's quorum
+only ends leaderships.
+
+### The proof
+
+Let V(k) be the voters that transfer k decided, and V(0) the founders. A quorum has level k if its
+configuration is the final one of transfer k, or the learner or joint one of transfer k + 1. It then
+contains a majority of V(k). By the rule, all its responses follow decision k; the entries of transfer
+k + 1 do not even exist before that decision.
+
+An abort has V(k) = V(k - 1), so the two levels are one, and all their quorums intersect. It does not
+matter whether J is absent, uncommitted or committed. For a completion, let T(k) be the least term in
+which J committed before the decision. At the decision, majorities of V(k - 1) and of V(k) have durably
+accepted J and an entry of T(k). By induction over time:
+
+1. A quorum of level k contains such a replica, which responded after it had accepted them. It
+   acknowledges nothing below T(k), and votes only for a log that ends in T(k) or later, so only in a
+   higher term. **Level k therefore commits only from T(k) on, and elects only above T(k).** The joint
+   entry of the next transfer commits at level k, so T never decreases.
+2. A quorum of level k - 1 in a term above T(k) also contains such a replica, which must have accepted J
+   before it entered that term. Its leader or candidate therefore has J, and the quorum is joint.
+   **Above T(k), no quorum of level k - 1 lacks a majority of V(k)**, and by the same argument for F,
+   none of a lower level exists.
+3. So two elections in one term share a voter set, and a term has one leader. For an entry that commits
+   in term T, a later election either shares a voter set with that commit, as in plain Raft, or is above
+   some T(k) >= T. Its winner then has the log of T(k)'s leader through J. That prefix has the entry:
+   either the leader had it when it was elected, or it committed the entry without V(k), and so before J.
+
+Nothing depends on the sizes of O and N or on their overlap, so the metadata group may add and remove
+several voters at once. It too needs the single decision: two leaders that chose the outcome themselves
+could finish to O and to N with disjoint majorities. The proof assumes that disks keep what they have
+synced; old disks have their own rules, below. A replica that still runs 0.1.0 keeps the fault.
+
+### Options
+
+| Option | Result |
+| --- | --- |
+| Commit from F on, and end a candidacy when a decision arrives | Passes the first two schedules, but is unsafe. A candidate requests votes before its term is durable. After a crash it can learn the decision, campaign in the same term with the same log, and receive the old vote. The model check finds this in 46 events. |
+| Request votes only after the sync | Closes that gap, but adds a sync to every failover. Not built. |
+| Record T(k) in the map, and enter that term with the decision | The shortest proof. It changes the map and its commands, so it would protect nothing until all nodes are upgraded. Not built. |
+| Poll a majority of the decided voters for their terms before using a decision | One gate for all three responses, but one more protocol with retries, and a leader may send no report request. Not built. |
+| Treat the term after the stored one as already used | Chosen. A campaign starts only from a durable term, so a crash loses at most one. |
+
+A cutover without faults takes no additional round trip. Writes that are in flight when the decision
+arrives wait for F. An election that needs the decision, on a replica that has just restarted or is
+already campaigning, takes a second round of votes.
+
+### Stale maps
+
 - **An outdated decision** acts like an outdated configuration: the group left that set through a joint
   entry that a majority of it holds. A log with a later map version ignores the decision.
 - **A delayed step** is refused, because the final entry is written even when J was not, and
   configurations are ordered by stage within a transfer and by map version across transfers.
-
-None of this depends on the sizes of O and N. The metadata group obeys the same rule: two leaders
-that chose the outcome themselves could finish to O and to N with disjoint majorities.
 
 The learner entry is the log pin. The leader sends the lowest match index with every append, and no
 replica purges beyond it, up to a size limit. A pin held by the source alone was planned first, but it
@@ -92,7 +156,7 @@ stamps: it waits for the peers that are up, and for half of the cluster.
 `crates/raft/tests/random_schedules` passed 30,000 seeds without and 30,000 with old disks. Of the
 former, 19,846 elected a leader under a decision, 13,464 had a decision with an uncommitted joint entry,
 and 935 a completion on a replica without it. The driver's random fault test passed 1,800 seeds; it has
-no voter changes. The protocol has not been model-checked exhaustively.
+no voter changes. `cutover-model.md` describes the model check.
 
 | Planted bug | Caught by |
 | --- | --- |
@@ -108,12 +172,40 @@ no voter changes. The protocol has not been model-checked exhaustively.
 
 The last four bugs survived 1,000 seeds of each random test, which is why the scripted tests exist.
 
-Both real bugs cost availability, and scripted tests found them:
+Two further bugs cost availability, and scripted tests found them:
 
 - With all disks full, followers dropped the first entry of a new leader, so reads timed out. A full
   follower now drops only commands.
 - A restarted voter that installed a checkpoint repeated the old-disk check, and so waited for a leader
   that had died meanwhile. The vote floor now survives the restart of a group within one process.
+
+### Why 50,000 seeds missed the stale quorum
+
+The schedule needs a leader that hears nothing of a whole election and transfer, except the decision.
+The faults healed too often, and every reconnection or failure report erases acknowledgements. Each row
+adds to the one before; the numbers are failing seeds with one part of the rule removed.
+
+| Random schedules | Seeds | Acknowledgements | Votes | Read answers |
+| --- | --- | --- | --- | --- |
+| Reads, changes of two voters, and independent stalls of one class on one link | 5,000 | 0 | 0 | 0 |
+| Stalls concentrate on the leader's links; no audits | 5,000 | 3 | 0 | 0 |
+| Faster transfers and fewer aborts; a seed had completed less than one | 3,000 | 12 | 0 | 0 |
+| Followers start on the leader's side of the stall, and leave it one by one | 3,000 | 7 | 0 | 3 |
+| More stalls per seed, and faster delivery of decisions | 3,000 | 20 | 0 | 1 |
+| Half of the stalled leaders never resign; the others campaign after appending J | 3,000 | 129 | 6 | 25 |
+| First failing seed | | 19 | 90 | 270 |
+
+Wrong guess: that adding stalls would suffice. The distribution was tuned against known faults, so it
+says little about unknown ones. The model check found all three without any guidance but its bounds.
+With the rule, each of the three fault mixes passed 20,000 seeds.
+
+The whole-cluster simulation now stalls one traffic class, or one group. The schedules need the latter,
+because map updates share the class of Raft messages. Without the rule, seed 1074 was the only one of
+the first 1,780 to fail, with a commit that no majority had. With a group stall as the only fault, 5 of
+300 seeds failed without the rule for acknowledgements, and none of 800 with it. In 11 minutes on three
+threads, no such seed failed without the rules for votes and read answers. The likely reason: the second
+leader needs a link that passes a pre-vote but neither the append before it nor the vote after it, and
+the stale read needs a client to read one key through one node within a fraction of a second.
 
 ## Unmeasured constants
 

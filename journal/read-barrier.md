@@ -28,6 +28,24 @@ behind the request in flight to the same peer, for up to 1 ms, which batches the
 wakes once, when its last peer has answered. After 5 ms it asks every voter, and it follows a failover
 to the new leader.
 
+## Answers and decisions
+
+"No later leader existed" needs a quorum that intersects every quorum that could elect one when the read
+arrived. The voters of a later completion are no such quorum: the old voters may have elected a leader
+and committed a write, and only then the joint entry. Release 0.1.0 kept all answers across a change of
+configuration, so a deposed leader could confirm a stale read with the earlier answer of a new voter.
+
+The argument holds again if the leader's term is at least the term T in which the joint entry committed,
+because every later leader then needs a majority of the new voters (`raft-core.md`). An asker that has
+committed the joint entry is in such a term, and keeps its answers. That is every cutover without
+faults. Any other asker discards its answers, and those still in flight, when the decision or the final
+entry reaches it. A majority of new answers includes one with term T or later. Discarding always would
+be simpler, but adds a round trip to each read that overlaps a cutover.
+
+The path without the leader, below, uses only a committed configuration, and was not affected.
+
+The rule is `ReadQuorum` in `crates/raft`, so that the model check and the random schedules run it.
+
 ## Reads without the leader
 
 Every search needs every shard, so a barrier that needs the leader stalls all searches until a silent
@@ -45,7 +63,8 @@ Wrong guess: that elections caused the search p99 of 16 to 27 ms, against a base
 simulated test that cuts over 24 shards at once. With this path it was still 23 ms (one
 seed). A trace showed two other causes. A read that overlaps the joint entry needs a third voter and so
 a second round trip, and a read on the replica that is being removed is refused and repeated elsewhere.
-Answers now survive a change of configuration; those two round trips remain.
+Answers now survive a change of configuration, with the exception above;
+those two round trips remain.
 
 ## Asking one peer
 
