@@ -5,6 +5,7 @@
 //! deterministically, so the same server code runs in both.
 
 mod aligned_buffer;
+mod backoff;
 mod bulk_io;
 mod disk;
 mod failpoints;
@@ -19,6 +20,7 @@ mod task;
 mod volatile_file;
 
 pub use aligned_buffer::{AlignedBuffer, BLOCK_BYTES};
+pub use backoff::Backoff;
 pub use bulk_io::{BulkIo, BulkReader, BulkWriter, CachePolicy};
 pub use disk::{
     BulkClass, DirectoryEntry, Disk, DiskSpace, File, IoPriority, OpenMode, OpenOptions,
