@@ -15,14 +15,19 @@ const CUMULATIVE_FRACTIONS: [f32; 6] = [0.0005, 0.0015, 0.004, 0.01, 0.025, 0.06
 /// fraction of lists that it probes. See `journal/vector-rare-topics.md`.
 const PROBED_FRACTION_FACTOR: f32 = 16.0;
 
+/// The relative difference up to which lengths count as alike. The 8-bit sample alone causes more
+/// than half of it.
+pub fn compute_length_tolerance(dimension: usize) -> f32 {
+    0.03 / (dimension as f32).sqrt()
+}
+
 /// The squared length above which a vector belongs to each length list, in descending order.
 /// Empty if the lengths are all alike.
 pub fn compute_length_thresholds(mut squared_lengths: Vec<f32>, dimension: usize) -> Vec<f32> {
     squared_lengths.sort_unstable_by(|left, right| right.total_cmp(left));
     let get_quantile =
         |fraction: f32| squared_lengths[(fraction * squared_lengths.len() as f32) as usize];
-    // The 8-bit sample alone separates these quantiles by about `0.034 / sqrt(dimension)`.
-    let max_ratio = 1.0 + 0.06 / (dimension as f32).sqrt();
+    let max_ratio = 1.0 + 2.0 * compute_length_tolerance(dimension);
     if get_quantile(0.01) > max_ratio * get_quantile(0.5) {
         CUMULATIVE_FRACTIONS.map(get_quantile).to_vec()
     } else {

@@ -1,5 +1,6 @@
 //! Candidate search over all local postings of a request.
 
+mod centroid_range;
 mod effort;
 mod pool;
 mod probe;

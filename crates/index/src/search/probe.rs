@@ -1,6 +1,7 @@
 //! Probes lists in growing rounds, until further lists stop contributing good rows.
 
 use super::AbandonReason;
+use super::centroid_range::CentroidRange;
 use super::runs::RunReader;
 use super::scanner::Scanner;
 use crate::ProbePlan;
@@ -23,34 +24,13 @@ const MAX_RANDOM_LEAD: f32 = 1.05;
 /// the best, in standard deviations of an estimate times the square root of the dimension.
 const MAX_REACHABLE_GAP: f32 = 5.0;
 
-/// Probing continues until centroid scores have fallen by this many standard deviations of an estimate.
-const MIN_CENTROID_GAP: f32 = 2.0;
-
-/// The extreme centroid scores of the probed lists, without the length lists.
-struct CentroidRange {
-    min_score: f32,
-    max_score: f32,
-}
-
-impl CentroidRange {
-    /// `score` may be off by `rounding_error`.
-    fn add_score(&mut self, score: f32, rounding_error: f32) {
-        self.min_score = self.min_score.min(score + rounding_error);
-        self.max_score = self.max_score.max(score - rounding_error);
-    }
-
-    fn get_gap(&self) -> f32 {
-        self.max_score - self.min_score
-    }
-}
-
 pub struct Prober<'a, 'b> {
     scanner: &'b mut Scanner<'a>,
     /// The unused part of the coordinator's plan.
     planned_lists: std::slice::Iter<'b, ScoredList>,
     ranker: Option<ListRanker<'a>>,
     run_reader: RunReader<'a>,
-    centroid_range: CentroidRange,
+    centroid_range: CentroidRange<'a>,
     max_cost_ns: u64,
 }
 
@@ -61,14 +41,11 @@ impl<'a, 'b> Prober<'a, 'b> {
         max_cost_ns: u64,
     ) -> Self {
         Self {
+            centroid_range: CentroidRange::new(scanner.codebook, scanner.query),
             run_reader: RunReader::new(scanner),
             scanner,
             planned_lists: plan.map(|plan| plan.lists.iter()).unwrap_or_default(),
             ranker: None,
-            centroid_range: CentroidRange {
-                min_score: f32::INFINITY,
-                max_score: f32::NEG_INFINITY,
-            },
             max_cost_ns,
         }
     }
@@ -87,7 +64,8 @@ impl<'a, 'b> Prober<'a, 'b> {
             if !self.probe_until_converged()? {
                 return Ok(false);
             }
-            if scan_factor > effort_factor || !self.may_miss_isolated_match() {
+            let unfiltered_factor = scan_factor / self.scanner.sources.get_selectivity();
+            if unfiltered_factor > effort_factor || !self.may_miss_isolated_match() {
                 return self.multiply_probes(effort_factor);
             }
         }
@@ -100,19 +78,16 @@ impl<'a, 'b> Prober<'a, 'b> {
     /// in any list.
     fn may_miss_isolated_match(&self) -> bool {
         let pool = &self.scanner.pool;
-        // A node with few shards has a smaller sample, and fewer rows per cluster.
-        let max_lead = MAX_RANDOM_LEAD * (50.0 / pool.sample_count as f32).cbrt();
+        // The lead grows as clusters lose rows: to a filter, or to other nodes, which also
+        // reduces `sample_count`.
+        let selectivity =
+            self.scanner.sources.get_selectivity() * (1.0 - self.get_rejected_fraction());
+        let max_lead = MAX_RANDOM_LEAD * (50.0 / pool.sample_count as f32 / selectivity).cbrt();
         let dimension = self.scanner.query.values.len() as f32;
         pool.sample_lead < max_lead
             && self.scanner.probe_table.probes.len() < self.scanner.codebook.get_list_count()
-            && self.centroid_range.get_gap()
+            && self.centroid_range.get_score_gap()
                 < MAX_REACHABLE_GAP * pool.sample_deviation * dimension.sqrt()
-    }
-
-    /// Whether the last lists are clearly worse than the first. Otherwise their order is arbitrary,
-    /// as under a codebook of other data, and lists without good rows say nothing about later ones.
-    fn has_centroid_gap(&self) -> bool {
-        self.centroid_range.get_gap() >= MIN_CENTROID_GAP * self.scanner.pool.sample_deviation
     }
 
     /// Returns false if scanning all matches is cheaper.
@@ -155,7 +130,12 @@ impl<'a, 'b> Prober<'a, 'b> {
                 .min(MAX_LATE_RATIO);
             // A sudden fall of the ratio is more often sampling noise than convergence.
             let is_converged = late_ratio <= tolerance && previous_ratio <= 1.5 * MAX_LATE_RATIO;
-            if (is_converged && self.has_centroid_gap()) || probe_count == list_count {
+            if (is_converged
+                && self
+                    .centroid_range
+                    .is_order_significant(self.scanner.pool.sample_deviation))
+                || probe_count == list_count
+            {
                 return Ok(true);
             }
             previous_ratio = late_ratio;
@@ -179,6 +159,11 @@ impl<'a, 'b> Prober<'a, 'b> {
         let spread =
             list_count.powf(0.25) * (pool.merged_sample_count / matches_per_list).powf(0.33);
         MIN_PROBE_COUNT.max((0.12 * spread / pool.effort.late_fraction) as usize)
+    }
+
+    /// The fraction of the tested rows that the lazy filter rejected.
+    fn get_rejected_fraction(&self) -> f32 {
+        self.scanner.filter_rejection_count as f32 / self.scanner.filter_call_count.max(1) as f32
     }
 
     fn estimate_entry_ns(&self) -> f32 {
@@ -226,9 +211,7 @@ impl<'a, 'b> Prober<'a, 'b> {
         if let Some(filter) = self.scanner.filter {
             // Knowing the matches would avoid the work that was spent on rejected rows.
             let call_count = self.scanner.filter_call_count as f32;
-            let rejected_fraction =
-                self.scanner.filter_rejection_count as f32 / call_count.max(1.0);
-            let avoidable_ns = rejected_fraction * (probing_ns + 30.0 * call_count);
+            let avoidable_ns = self.get_rejected_fraction() * (probing_ns + 30.0 * call_count);
             if avoidable_ns.max(probing_ns - scan_ns) > filter.materialization_cost_ns as f32 {
                 return Err(AbandonReason::FilterTooSelective);
             }
@@ -270,16 +253,7 @@ impl<'a, 'b> Prober<'a, 'b> {
                     .insert(ListRanker::new(&codebook.table, query))
                     .take_lists(probe_count)
             };
-            for list in &lists {
-                // Rounding a centroid to 8 bits changes a dot product by up to about one step. Its
-                // effect on a distance is already in the deviations, through the residuals.
-                let rounding_error = if query.is_dot {
-                    codebook.table.lists.vectors.get_step(list.list.into())
-                } else {
-                    0.0
-                };
-                self.centroid_range.add_score(list.score, rounding_error);
-            }
+            self.centroid_range.add_lists(&lists);
         }
         added_lists
     }

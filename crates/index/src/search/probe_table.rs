@@ -4,7 +4,7 @@ use liveshard_rows::run_vectorized;
 
 use crate::Codebook;
 use crate::centroids::{ListId, ScoredList};
-use crate::codes::SIGN_CODE_VARIANCE;
+use crate::codes::{EntryTrailer, SIGN_CODE_VARIANCE};
 use crate::space::Query;
 
 /// The upper bound of an estimated centroid score uses this fraction of `Effort::confidence`.
@@ -82,6 +82,29 @@ impl<'a> ProbeTable<'a> {
         self.probes[usize::from(self.probe_indexes[usize::from(list)])]
     }
 
+    /// The probe of an entry's list, with the entry's own distance from its anchor. The anchor of a
+    /// vector that is longer than its centroid is shorter than any dot product query.
+    #[inline(always)]
+    pub fn get_entry_probe(&self, entry: EntryTrailer) -> Probe {
+        let mut probe = self.get_probe(entry.list);
+        if self.query.is_dot {
+            let ratio = entry.scale / self.codebook.table.lists.lengths[usize::from(entry.list)];
+            // The squared length of the residual, relative to that of the centroid.
+            let squared_ratio =
+                (1.0 - SIGN_CODE_VARIANCE) * self.query.values.len() as f32 * ratio * ratio;
+            probe.anchor_squared_distance = probe
+                .anchor_squared_distance
+                .max(0.25 * squared_ratio.min(1.0));
+            probe.unit_deviation = self.compute_unit_deviation(probe.anchor_squared_distance);
+        }
+        probe
+    }
+
+    #[inline(always)]
+    fn compute_unit_deviation(&self, anchor_squared_distance: f32) -> f32 {
+        (SIGN_CODE_VARIANCE * anchor_squared_distance + self.rounding_variance).sqrt()
+    }
+
     /// Returns false if the list, whose score is exact, already has a probe.
     pub fn add_probe(&mut self, list: ScoredList) -> bool {
         let is_new = self.reserve_probe(list.list, false);
@@ -131,8 +154,7 @@ impl<'a> ProbeTable<'a> {
             centroid_score: centroid_score + margin,
             centroid_margin: margin,
             anchor_squared_distance,
-            unit_deviation: (SIGN_CODE_VARIANCE * anchor_squared_distance + self.rounding_variance)
-                .sqrt(),
+            unit_deviation: self.compute_unit_deviation(anchor_squared_distance),
         }
     }
 

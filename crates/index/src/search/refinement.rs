@@ -83,7 +83,7 @@ impl Scanner<'_> {
             let code_dot = sums
                 .iter()
                 .fold(0.0, |dot, &sum| 2.0 * dot + query.to_sign_dot(sum));
-            let probe = self.probe_table.get_probe(entry.list);
+            let probe = self.probe_table.get_entry_probe(entry);
             let code_deviation = variance.sqrt() * probe.anchor_squared_distance.sqrt();
             estimate.score = probe.centroid_score + scale * code_dot + bias;
             estimate.deviation = combine_deviations(

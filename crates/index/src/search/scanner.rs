@@ -50,8 +50,8 @@ fn estimate_score(query: &Query, probe: Probe, trailer: EntryTrailer, sum: i32) 
     )
 }
 
-/// Stores for each entry at least the upper bound of its `estimate_score`. This runs for every
-/// scanned entry, so it has as few operations as possible.
+/// Stores for each entry at least the upper bound of its `estimate_score` under its list's probe.
+/// This runs for every scanned entry, so it has as few operations as possible.
 // Only as an argument of a function is `bounds` known not to overlap the other data.
 #[inline(never)]
 fn bound_scores<'a>(
@@ -216,7 +216,7 @@ impl<'a> Scanner<'a> {
         self.probe_table
             .score_exactly(trailers.iter().map(|trailer| trailer.list));
         let create_estimate = |(&index, trailer): (&usize, EntryTrailer)| {
-            let probe = self.probe_table.get_probe(trailer.list);
+            let probe = self.probe_table.get_entry_probe(trailer);
             let (score, deviation) = estimate_score(self.query, probe, trailer, sums[index]);
             Estimate {
                 score,

@@ -32,7 +32,7 @@ fn assert_recall(distance: Distance, old_vectors: &[Vec<f32>], vectors: Vec<Vec<
         old_vectors.len(),
     );
     let fixture = Fixture::with_codebook(Dataset::new(distance, vectors, QUERY_COUNT), codebook);
-    for step in [1, 21] {
+    for step in [1, 2, 21] {
         fixture.assert_default_recall(
             &Vec::from_iter((0..fixture.all_ids.len()).step_by(step)),
             10,
@@ -141,6 +141,28 @@ fn scan_finds_the_best_dot_products_of_tight_clusters_and_of_any_lengths() {
             10,
         );
         assert!(recall >= 0.99, "recall is {recall}");
+    }
+}
+
+#[test]
+fn the_best_dot_product_is_found_among_outliers_far_from_the_origin() {
+    for seed in 0..12 {
+        let vectors = generate_vectors(Distribution::Unnormalized, 5000, 16, seed);
+        let vectors = add_centers(vectors, &generate_noise(1, 16, 70.0, seed));
+        let fixture = Fixture::new(Dataset::new(Distance::Dot, vectors, QUERY_COUNT), 4000);
+        fixture.assert_default_recall(&fixture.all_ids, 1);
+    }
+}
+
+/// All lengths are alike, and yet they differ more than the directions.
+#[test]
+fn recall_holds_when_one_coordinate_is_a_timestamp() {
+    for (seed, distance) in (0..8).zip([DISTANCES, [Distance::Dot; 4]].concat()) {
+        let mut vectors = generate_noise(20_000, 16, 1.0, seed);
+        for (vector, day) in vectors.iter_mut().zip((0..30).cycle()) {
+            vector[0] = 1.7e9 + 86_400.0 * day as f32;
+        }
+        assert_recall(distance, &vectors.clone(), vectors);
     }
 }
 
