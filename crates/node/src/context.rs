@@ -14,6 +14,7 @@ use liveshard_transfer::Reconciler;
 use liveshard_transport::{Rpc, Transport};
 
 use crate::{
+    codebook::MeasuredRecalls,
     read::{DelegatePermits, ReadQueue, ReadRouter, RemoteParts, SearchCoalescer, SearchLoad},
     snapshot::LeasedNames,
     transfer_pacing::ReadLatencies,
@@ -35,6 +36,7 @@ pub(crate) struct Context {
     pub search_coalescer: SearchCoalescer,
     pub search_load: SearchLoad,
     pub delegate_permits: DelegatePermits,
+    pub measured_recalls: MeasuredRecalls,
     pub leader_hints: LeaderHints,
     pub read_latencies: ReadLatencies,
 }

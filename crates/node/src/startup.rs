@@ -120,6 +120,7 @@ pub(crate) async fn start_components(
         search_coalescer: read::SearchCoalescer::default(),
         search_load: read::SearchLoad::default(),
         delegate_permits: Default::default(),
+        measured_recalls: Default::default(),
         leader_hints: write::LeaderHints::default(),
         read_latencies: ReadLatencies::default(),
         runtime,

@@ -9,7 +9,7 @@ use std::{
 use futures::future::join_all;
 use liveshard_model::{
     CollectionClusterInfo, CollectionId, CollectionInfo, CollectionStatus, MapVersion, NodeId,
-    ReplicaState, Result, ShardKey, Statistics, TransferId, TransferProgress, VectorName,
+    ReplicaState, Result, ShardKey, Statistics, TransferId, TransferProgress,
 };
 use liveshard_shard_map::Collection;
 use liveshard_transport::{Rpc, TrafficClass};
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::{
-    codebook::is_codebook_outgrown,
+    codebook::{collect_estimated_recalls, is_codebook_outgrown},
     context::Context,
     read::{CollectStatistics, read_all_shards},
     target::{Target, TargetResult, require_collection},
@@ -123,8 +123,11 @@ pub(crate) async fn get_collection_info(context: &Context, name: &str) -> Result
             collection_id: collection.id,
             map_version: map.version,
         },
-    )
-    .await;
+    );
+    let (indexing_reports, estimated_recalls) = futures::join!(
+        indexing_reports,
+        collect_estimated_recalls(context, collection)
+    );
     let statistics = read_statistics(context, collection).await.ok();
     let is_training_pending = |statistics: &Statistics| {
         statistics
@@ -143,22 +146,11 @@ pub(crate) async fn get_collection_info(context: &Context, name: &str) -> Result
         }
         Some(_) => CollectionStatus::Green,
     };
-    let get_estimated_recall = |vector_name: &VectorName| {
-        let stored = context.get_codebook(collection, vector_name)?;
-        Some((
-            vector_name.clone(),
-            stored.get_codebook().get_estimated_recall(),
-        ))
-    };
     Ok(CollectionInfo {
         status,
         config: collection.config.clone(),
         statistics,
-        estimated_recalls: collection
-            .codebooks
-            .keys()
-            .filter_map(get_estimated_recall)
-            .collect(),
+        estimated_recalls,
     })
 }
 

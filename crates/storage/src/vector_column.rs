@@ -80,6 +80,11 @@ impl VectorColumn {
         &self.rows
     }
 
+    /// A counter that each written vector increments. Only its differences are meaningful.
+    pub fn get_written_count(&self) -> u64 {
+        self.log.active_buffer.sequences.end
+    }
+
     /// The rows that a search must score exactly, because they are in no postings.
     pub fn get_unindexed_rows(&self) -> &RowSet {
         &self.unindexed_rows

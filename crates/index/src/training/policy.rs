@@ -2,11 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::kmeans::group_by_cluster;
 use crate::Codebook;
 use crate::encoding::find_nearest_lists;
+use crate::kernels::compute_squared_distance;
 
 /// The number of vectors that `Codebook::has_drifted` needs.
 pub const DRIFT_SAMPLE_SIZE: usize = 512;
+
+/// A cluster with up to this many pairs in a drift sample may be too small for a list of its own.
+const MAX_CHANCE_PAIR_COUNT: usize = 8;
 
 /// Smaller collections are scanned exactly.
 const MIN_TRAINED_VECTOR_COUNT: u64 = 2000;
@@ -67,7 +72,43 @@ impl Codebook {
         let (trained, current) = (self.distortion, self.measure_distortion(vectors));
         let sampling_error = (trained.mean_variance + current.mean_variance).sqrt();
         // The `spread` term covers a distortion near zero, as with few distinct vectors.
-        current.mean > 1.1 * trained.mean + 3.0 * sampling_error + 0.01 * trained.spread
+        let tolerance = 3.0 * sampling_error + 0.01 * trained.spread;
+        // A fall must be large, since the vectors of the training sample are nearer than others.
+        current.mean > 1.1 * trained.mean + tolerance
+            || (current.mean < 0.5 * trained.mean - tolerance && !vectors.is_empty())
+            || self.has_unresolved_cluster(vectors)
+    }
+
+    /// Whether many of `vectors` share a list, and are much nearer to each other than to its
+    /// centroid. Their codes cannot tell them apart, although their distortion may be the usual one.
+    fn has_unresolved_cluster(&self, vectors: &[f32]) -> bool {
+        let points = Vec::from_iter(
+            (vectors.chunks(self.space.params.dimension))
+                .map(|vector| self.space.prepare_point(vector)),
+        );
+        let lists = Vec::from_iter(
+            points
+                .iter()
+                .map(|point| usize::from(find_nearest_lists(&self.table, point)[0].list)),
+        );
+        let mut unresolved_count = 0;
+        for members in group_by_cluster(&lists) {
+            let centroid = self.table.lists.vectors.decode_vector(lists[members[0]]);
+            let is_unresolved = |pair: &&[usize]| {
+                let (point, other) = (&points[pair[0]], &points[pair[1]]);
+                let separation = compute_squared_distance(&point.values, &other.values);
+                // Retraining helps neither copies, nor against the rounding of centroids to 8 bits.
+                separation > 0.0
+                    && compute_squared_distance(&point.values, &centroid)
+                        > 10.0 * separation + 0.01 * point.squared_norm
+            };
+            unresolved_count += members
+                .windows(2)
+                .filter(is_unresolved)
+                .count()
+                .saturating_sub(MAX_CHANCE_PAIR_COUNT);
+        }
+        unresolved_count > points.len() / 20
     }
 
     pub(super) fn measure_distortion(&self, vectors: &[f32]) -> Distortion {

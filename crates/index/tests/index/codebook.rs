@@ -3,6 +3,7 @@
     reason = "determinism is tested on real threads"
 )]
 
+use clap::ValueEnum;
 use liveshard_index::{DRIFT_SAMPLE_SIZE, JobRunner, TrainingSample, is_training_due};
 use liveshard_model::VectorParams;
 
@@ -53,6 +54,31 @@ fn drift_is_reported_only_for_another_distribution() {
         let mut vectors = generate_vectors(Distribution::Clustered, DRIFT_SAMPLE_SIZE / 2, 128, 8);
         vectors.extend_from_slice(&dataset.vectors[..DRIFT_SAMPLE_SIZE / 2]);
         assert!(codebook.has_drifted(&vectors.concat()), "{distribution:?}");
+    }
+}
+
+#[test]
+fn contraction_is_drift_but_the_training_sample_is_not() {
+    for &distribution in Distribution::value_variants() {
+        let dataset = generate_dataset(distribution, Distance::Euclid, 2000, 64);
+        let sample = dataset.vectors[..DRIFT_SAMPLE_SIZE].concat();
+        assert!(
+            !train_on_prefix(&dataset, 2000).has_drifted(&sample),
+            "{distribution:?}"
+        );
+    }
+    let dataset = generate_dataset(Distribution::Uniform, Distance::Euclid, 4000, 64);
+    let codebook = train_on_prefix(&dataset, 4000);
+    // Only the first contraction changes the distortion.
+    for (target, factor, count) in [
+        (&vec![0.5; 64], 0.4, DRIFT_SAMPLE_SIZE),
+        (&dataset.queries[0], 1e-3, DRIFT_SAMPLE_SIZE / 5),
+    ] {
+        let mut sample = dataset.vectors[..DRIFT_SAMPLE_SIZE].concat();
+        for (value, target) in sample[..64 * count].iter_mut().zip(target.iter().cycle()) {
+            *value = target + factor * (*value - 0.5);
+        }
+        assert!(codebook.has_drifted(&sample), "factor {factor}");
     }
 }
 

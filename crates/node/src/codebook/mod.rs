@@ -5,18 +5,22 @@
 
 mod distribution;
 mod encoding;
+mod recall;
 mod sampling;
+mod schedule;
 mod training;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) use encoding::encode_points;
+pub(crate) use recall::{MeasuredRecalls, collect_estimated_recalls};
 pub(crate) use training::is_codebook_outgrown;
 
 use crate::{context::Context, read::register_operation};
 
 pub(crate) fn start_tasks(context: &Arc<Context>) {
     register_operation::<sampling::SampleVectors>(context);
+    recall::register_handler(context);
     context
         .runtime
         .spawn_task(distribution::fetch_missing_codebooks(context.clone()))
@@ -54,5 +58,9 @@ async fn supervise_trainers(context: Arc<Context>) {
                 )
             })
             .collect();
+        context
+            .measured_recalls
+            .lock()
+            .retain(|collection_id, _| trainers.contains_key(collection_id));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use liveshard_model::{Result, ShardId, Vector, VectorName};
 use liveshard_query::GroupedViews;
 use liveshard_runtime::{Pool, Runtime};
@@ -89,4 +89,15 @@ pub(super) fn sample_vectors<'a>(
         }
     }
     stream::iter(reads).buffered(CONCURRENT_BATCH_COUNT)
+}
+
+/// Concatenates the batches of `sample_vectors`, for a small `vector_count`.
+pub(super) async fn collect_sample(
+    context: &Context,
+    collection: &Arc<Collection>,
+    vector_name: &str,
+    vector_count: usize,
+) -> TargetResult<Vec<f32>> {
+    let batches = sample_vectors(context, collection, vector_name, vector_count);
+    batches.map_ok(|batch| batch.to_vec()).try_concat().await
 }

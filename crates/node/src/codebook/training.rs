@@ -10,18 +10,22 @@ use liveshard_index::{
     DRIFT_SAMPLE_SIZE, JobRunner, TrainingSample, is_training_due, train_codebook,
 };
 use liveshard_model::{CollectionId, Error, VectorName};
+use liveshard_replica::ShardReplica;
 use liveshard_runtime::{Pool, Runtime};
 use liveshard_shard_map::{CodebookInfo, Collection, Command};
 use liveshard_storage::StoredCodebook;
 use tokio::time::{Instant, sleep};
 
-use super::sampling::sample_vectors;
+use super::{
+    recall::{RETRAINING_RECALL, TARGET_RECALL, refresh_recall},
+    sampling::{collect_sample, sample_vectors},
+    schedule::{CheckSchedule, WriteCounters},
+};
 use crate::{context::Context, status::read_statistics, target::TargetResult};
 
 /// The interval doubles from the minimum while the collection's size is unchanged.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(4);
-const DRIFT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// A codebook that the trainer cannot fetch for this long is considered lost.
 const LOST_CODEBOOK_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -52,7 +56,7 @@ pub(super) async fn run_trainer(context: Arc<Context>, collection_id: Collection
         vector_counts: BTreeMap::new(),
         missing_since: BTreeMap::new(),
         last_growths: BTreeMap::new(),
-        last_drift_check_time: Instant::now(),
+        schedules: BTreeMap::new(),
     };
     loop {
         sleep(trainer.check_interval).await;
@@ -67,12 +71,27 @@ pub(super) async fn run_trainer(context: Arc<Context>, collection_id: Collection
             return;
         };
         let first_replica = context.get_local_replica(collection.shards[0].key);
-        if !first_replica.is_some_and(|replica| replica.get_group().get_status().is_leader) {
+        let Some(written_counts) = first_replica
+            .filter(|replica| replica.get_group().get_status().is_leader)
+            .map(|replica| get_written_counts(&replica))
+        else {
             trainer.missing_since.clear();
-        } else if let Err(error) = trainer.check_codebooks(&collection).await {
+            trainer.schedules.clear();
+            context.measured_recalls.lock().remove(&collection_id);
+            continue;
+        };
+        if let Err(error) = trainer.check_codebooks(&collection, &written_counts).await {
             tracing::warn!(%collection_id, %error, "cannot update the codebooks");
         }
     }
+}
+
+fn get_written_counts(replica: &ShardReplica) -> BTreeMap<VectorName, u64> {
+    let view = replica.get_store().load_view();
+    let columns = view.iterate_vector_columns();
+    columns
+        .map(|column| (column.get_name().into(), column.get_written_count()))
+        .collect()
 }
 
 struct Trainer<'a> {
@@ -82,7 +101,15 @@ struct Trainer<'a> {
     missing_since: BTreeMap<VectorName, Instant>,
     /// The vector count and the time after the last growth by `BULK_LOAD_GROWTH`.
     last_growths: BTreeMap<VectorName, (u64, Instant)>,
-    last_drift_check_time: Instant,
+    schedules: BTreeMap<VectorName, Schedules>,
+}
+
+#[derive(Default)]
+struct Schedules {
+    drift: CheckSchedule,
+    recall: CheckSchedule,
+    /// Whether the recall has not reached its target since this node's last training.
+    is_retraining_ineffective: bool,
 }
 
 impl Trainer<'_> {
@@ -100,51 +127,91 @@ impl Trainer<'_> {
         last_growth.1.elapsed() < BULK_LOAD_INTERVAL
     }
 
-    async fn check_codebooks(&mut self, collection: &Arc<Collection>) -> TargetResult<()> {
+    async fn check_codebooks(
+        &mut self,
+        collection: &Arc<Collection>,
+        written_counts: &BTreeMap<VectorName, u64>,
+    ) -> TargetResult<()> {
         let statistics = read_statistics(self.context, collection).await?;
         if self.vector_counts != statistics.vector_counts {
             self.vector_counts.clone_from(&statistics.vector_counts);
             self.check_interval = MIN_CHECK_INTERVAL;
-        }
-        let is_drift_check_due = self.last_drift_check_time.elapsed() >= DRIFT_CHECK_INTERVAL;
-        if is_drift_check_due {
-            self.last_drift_check_time = Instant::now();
         }
         for (vector_name, &vector_count) in statistics
             .vector_counts
             .iter()
             .filter(|(_, count)| **count > 0)
         {
-            let codebook = self.context.get_codebook(collection, vector_name);
-            let is_due = if codebook.is_none() && collection.codebooks.contains_key(vector_name) {
-                self.missing_since
-                    .entry(vector_name.clone())
-                    .or_insert_with(Instant::now)
-                    .elapsed()
-                    >= LOST_CODEBOOK_TIMEOUT
-            } else {
-                self.missing_since.remove(vector_name);
-                let is_deferred = self.detect_bulk_load(vector_name, vector_count)
-                    && collection
-                        .codebooks
-                        .get(vector_name)
-                        .is_some_and(|codebook| {
-                            vector_count / MAX_DEFERRED_GROWTH < codebook.trained_vector_count
-                        });
-                // Waiting for the previous reindexing keeps the live versions at two.
-                !is_deferred
-                    && !statistics.is_indexing
-                    && (is_codebook_outgrown(collection, vector_name, vector_count)
-                        || match codebook.filter(|_| is_drift_check_due) {
-                            Some(codebook) => {
-                                has_drifted(self.context, collection, vector_name, codebook).await?
-                            }
-                            None => false,
-                        })
+            // Ids are hashed to shards, so the first shard receives its share of any writes.
+            let written_count = written_counts
+                .get(vector_name)
+                .map_or(0, |count| count * collection.shards.len() as u64);
+            let counters = WriteCounters {
+                vector_count,
+                written_count,
             };
-            if is_due {
-                replace_codebook(self.context, collection, vector_name, vector_count).await?;
+            self.check_codebook(collection, vector_name, counters, statistics.is_indexing)
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn check_codebook(
+        &mut self,
+        collection: &Arc<Collection>,
+        vector_name: &VectorName,
+        counters: WriteCounters,
+        is_indexing: bool,
+    ) -> TargetResult<()> {
+        let (context, vector_count) = (self.context, counters.vector_count);
+        let info = collection.codebooks.get(vector_name);
+        let codebook = context.get_codebook(collection, vector_name);
+        if codebook.is_none() && info.is_some() {
+            let missing_since = self
+                .missing_since
+                .entry(vector_name.clone())
+                .or_insert_with(Instant::now);
+            if missing_since.elapsed() >= LOST_CODEBOOK_TIMEOUT {
+                replace_codebook(context, collection, vector_name, vector_count).await?;
+                self.schedules.remove(vector_name);
             }
+            return Ok(());
+        }
+        self.missing_since.remove(vector_name);
+        let is_deferred = self.detect_bulk_load(vector_name, vector_count)
+            && info
+                .is_some_and(|info| vector_count / MAX_DEFERRED_GROWTH < info.trained_vector_count);
+        // Waiting for the previous reindexing keeps the live versions at two.
+        if is_deferred || is_indexing {
+            return Ok(());
+        }
+        let schedules = self.schedules.entry(vector_name.clone()).or_default();
+        let start_time = Instant::now();
+        let mut is_due = is_codebook_outgrown(collection, vector_name, vector_count);
+        if !is_due && let Some(codebook) = codebook {
+            // Fewer vectors than a first codebook requires are cheap to scan under any codebook.
+            if schedules.drift.is_due(counters) && is_training_due(vector_count, None) {
+                is_due = has_drifted(context, collection, vector_name, codebook).await?;
+                if !is_due {
+                    schedules.drift.record_check(counters, start_time.elapsed());
+                }
+            }
+            if !is_due && schedules.recall.is_due(counters) {
+                let result = refresh_recall(context, collection, vector_name, vector_count).await;
+                // A failure may be due to overload, which an immediate retry would add to.
+                schedules
+                    .recall
+                    .record_check(counters, start_time.elapsed());
+                let recall = result?;
+                is_due = recall < RETRAINING_RECALL && !schedules.is_retraining_ineffective;
+                schedules.is_retraining_ineffective &= recall < TARGET_RECALL;
+            }
+        }
+        if is_due {
+            replace_codebook(context, collection, vector_name, vector_count).await?;
+            schedules.drift.record_check(counters, Duration::ZERO);
+            schedules.recall = CheckSchedule::default();
+            schedules.is_retraining_ineffective = true;
         }
         Ok(())
     }
@@ -156,16 +223,8 @@ async fn has_drifted(
     vector_name: &str,
     codebook: Arc<StoredCodebook>,
 ) -> TargetResult<bool> {
-    let batches: Vec<_> = sample_vectors(context, collection, vector_name, DRIFT_SAMPLE_SIZE)
-        .try_collect()
-        .await?;
-    let job = move || {
-        let vectors: Vec<f32> = batches
-            .iter()
-            .flat_map(|batch| batch.iter().copied())
-            .collect();
-        codebook.get_codebook().has_drifted(&vectors)
-    };
+    let vectors = collect_sample(context, collection, vector_name, DRIFT_SAMPLE_SIZE).await?;
+    let job = move || codebook.get_codebook().has_drifted(&vectors);
     Ok(context.runtime.run_blocking(Pool::Background, job).await)
 }
 

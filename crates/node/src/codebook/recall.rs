@@ -1,0 +1,141 @@
+//! Measures the recall of the current index with real searches, and reports it to other nodes.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use liveshard_model::{
+    CollectionId, ContentHash, QueryRequest, QueryTarget, ScoredRecord, SearchEffort, VectorInput,
+    VectorName,
+};
+use liveshard_shard_map::Collection;
+use liveshard_transport::{Rpc, TrafficClass};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::sampling::collect_sample;
+use crate::{
+    context::Context,
+    read::query_points,
+    status::collect_reports,
+    target::{Target, TargetResult},
+};
+
+/// Below this recall, the calibration of the codebook no longer fits the data.
+pub(super) const RETRAINING_RECALL: f32 = 0.91;
+pub(super) const TARGET_RECALL: f32 = 0.95;
+
+const QUERY_COUNT: usize = 64;
+const LIMIT: usize = 10;
+
+/// Up to this many vectors, results are compared with exact ones. Above, with `REFERENCE_EFFORT`.
+const MAX_EXACT_VECTOR_COUNT: u64 = 10_000;
+const REFERENCE_EFFORT: SearchEffort = SearchEffort::Scaled(800);
+
+/// The latest recall of each vector name, with the codebook under which it was measured.
+type Measurements = BTreeMap<VectorName, (ContentHash, f32)>;
+
+/// Has an entry only while this node is the collection's trainer.
+pub(crate) type MeasuredRecalls = Mutex<BTreeMap<CollectionId, Measurements>>;
+
+#[derive(Serialize, Deserialize)]
+struct GetMeasuredRecalls(CollectionId);
+
+impl Rpc for GetMeasuredRecalls {
+    const NAME: &'static str = "node.get_measured_recalls";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = Measurements;
+}
+
+pub(super) fn register_handler(context: &Arc<Context>) {
+    context.register_handler(|context, GetMeasuredRecalls(collection_id)| async move {
+        let recalls = context.measured_recalls.lock();
+        recalls.get(&collection_id).cloned().unwrap_or_default()
+    });
+}
+
+/// The trainer's latest measurements, or else the recalls that the training measured on its sample.
+pub(crate) async fn collect_estimated_recalls(
+    context: &Context,
+    collection: &Collection,
+) -> BTreeMap<VectorName, f32> {
+    if collection.codebooks.is_empty() {
+        return BTreeMap::new();
+    }
+    let node_ids = collection.shards[0].list_node_ids().into_iter().collect();
+    let reports = collect_reports(context, node_ids, GetMeasuredRecalls(collection.id)).await;
+    let get_recall = |vector_name: &VectorName| {
+        let stored = context.get_codebook(collection, vector_name)?;
+        let measured_recall = (reports.iter().filter_map(|report| report.get(vector_name)))
+            .find_map(|&(hash, recall)| (hash == stored.get_hash()).then_some(recall));
+        let recall = measured_recall.unwrap_or(stored.get_codebook().get_estimated_recall());
+        Some((vector_name.clone(), recall))
+    };
+    collection.codebooks.keys().filter_map(get_recall).collect()
+}
+
+/// Measures the recall under the current codebook, stores it for other nodes, and returns it.
+pub(super) async fn refresh_recall(
+    context: &Context,
+    collection: &Arc<Collection>,
+    vector_name: &VectorName,
+    vector_count: u64,
+) -> TargetResult<f32> {
+    let mut recall = measure_recall(context, collection, vector_name, vector_count).await?;
+    // Retraining is expensive, so one unlucky sample must not cause it.
+    if recall < RETRAINING_RECALL {
+        recall = recall.max(measure_recall(context, collection, vector_name, vector_count).await?);
+    }
+    let measurement = (collection.codebooks[vector_name].hash, recall);
+    let mut recalls = context.measured_recalls.lock();
+    recalls
+        .entry(collection.id)
+        .or_default()
+        .insert(vector_name.clone(), measurement);
+    Ok(recall)
+}
+
+/// Searches for the neighbors of stored vectors, one at a time so that client requests do not wait.
+async fn measure_recall(
+    context: &Context,
+    collection: &Arc<Collection>,
+    vector_name: &VectorName,
+    vector_count: u64,
+) -> TargetResult<f32> {
+    let reference_effort = if vector_count <= MAX_EXACT_VECTOR_COUNT {
+        SearchEffort::Exact
+    } else {
+        REFERENCE_EFFORT
+    };
+    let params = collection.config.vectors[vector_name];
+    let sign = if params.distance.is_similarity() {
+        1.0
+    } else {
+        -1.0
+    };
+    let vectors = collect_sample(context, collection, vector_name, QUERY_COUNT).await?;
+    let (mut missed_count, mut expected_count) = (0, 0);
+    for vector in vectors.chunks(params.dimension).take(QUERY_COUNT) {
+        let search_neighbors = async |effort| -> TargetResult<Vec<ScoredRecord>> {
+            let query = QueryTarget::Nearest(VectorInput::Vector(vector.to_vec().into()));
+            let request = QueryRequest {
+                vector_name: vector_name.clone(),
+                effort,
+                // One hit is normally the stored vector itself.
+                ..QueryRequest::new(query, LIMIT + 1)
+            };
+            let target = Target::from_collection(collection.clone());
+            Ok(query_points(context, target, vec![request])
+                .await?
+                .remove(0))
+        };
+        let expected_hits = search_neighbors(reference_effort).await?;
+        let hits = search_neighbors(SearchEffort::Default).await?;
+        if let Some(last_hit) = expected_hits.get(LIMIT) {
+            let worse_hits = hits
+                .iter()
+                .filter(|hit| sign * hit.score < sign * last_hit.score);
+            missed_count += worse_hits.count().min(LIMIT);
+            expected_count += LIMIT;
+        }
+    }
+    Ok(1.0 - missed_count as f32 / expected_count.max(1) as f32)
+}
