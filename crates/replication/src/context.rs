@@ -22,7 +22,7 @@ pub struct ReplicationOptions {
     /// The log bytes that a group retains behind its checkpoint for an absent voter.
     pub voter_retention_bytes: u64,
     /// The same limit while a member copies a checkpoint or is in maintenance. It also bounds the
-    /// size to which such a group lets the shared WAL grow.
+    /// size to which such a group lets the shared WAL grow, as does half of the free disk space.
     pub transfer_retention_bytes: u64,
 }
 
@@ -32,7 +32,7 @@ impl Default for ReplicationOptions {
             rebuild_delay: Duration::from_secs(60),
             assumes_current_disk: false,
             voter_retention_bytes: 256 << 20,
-            transfer_retention_bytes: 8 << 30,
+            transfer_retention_bytes: 256 << 30,
         }
     }
 }
