@@ -16,9 +16,10 @@ use tokio::{
 
 use crate::{
     Membership, ReplicaReport,
+    forgotten_voters::CurrentMap,
     identity::Predecessor,
     join::JoinRequest,
-    lost_nodes::LostNodes,
+    lost_nodes::RemovalRequests,
     map_store::wait_for_map,
     metadata::{Client, METADATA_TIMEOUT, ReplicaHost},
     reports,
@@ -31,7 +32,7 @@ const LOCATION_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub struct Cluster {
     pub(crate) membership: Arc<Membership>,
     pub(crate) client: Arc<Client>,
-    pub(crate) lost_nodes: Arc<LostNodes>,
+    pub(crate) removal_requests: Arc<RemovalRequests>,
 }
 
 /// Why the node cannot continue under its id.
@@ -48,18 +49,16 @@ impl Cluster {
     /// Starts the tasks of the metadata group, which run until the node stops. Waits for no peer.
     pub fn start(membership: Membership, replication: Replication) -> Self {
         let membership = Arc::new(membership);
-        let lost_nodes = Arc::new(LostNodes::new(membership.store.clone()));
-        let predicate_nodes = lost_nodes.clone();
-        replication.set_lost_node_predicate(move |node_id| predicate_nodes.is_node_lost(node_id));
-        let (predicate_membership, predicate_nodes) = (membership.clone(), lost_nodes.clone());
-        replication.set_voter_predicate(move |member, configuration| {
-            predicate_membership.has_all_voters(member, configuration, &predicate_nodes)
+        let removal_requests = Arc::<RemovalRequests>::default();
+        replication.set_map_evidence(CurrentMap {
+            membership: membership.clone(),
+            removal_requests: removal_requests.clone(),
         });
         let client = Arc::new(Client::new(membership.clone(), replication));
         let cluster = Self {
             membership: membership.clone(),
             client: client.clone(),
-            lost_nodes,
+            removal_requests,
         };
         cluster.identify_earlier_replicas();
         let runtime = &membership.runtime;
@@ -74,6 +73,7 @@ impl Cluster {
             .spawn_task(cluster.clone().search_for_forgotten_members())
             .detach();
         cluster.register_recovery_handlers();
+        cluster.register_removal_handler();
         cluster.register_description_handler();
         let server = cluster.clone();
         membership
@@ -241,14 +241,15 @@ impl Cluster {
             .find_node_by_token(request.join.join_token)
             .is_none()
         {
-            if self.membership.has_read_current_map.load(Ordering::SeqCst) {
+            let is_map_current = self.membership.has_read_current_map.load(Ordering::SeqCst);
+            let (map, command) = (self.load_map(), Command::JoinNode(request.join.clone()));
+            let replaced_ids = match apply_command(&map, &command) {
+                Ok(_) => map.list_predecessors(&request.join)?,
                 // The node repeats a refused join, which must not fill the metadata log.
-                apply_command(&self.load_map(), &Command::JoinNode(request.join.clone()))?;
-            }
-            for node_id in self.load_map().list_predecessors(&request.join)? {
-                self.lost_nodes.record_removal_request(node_id);
-            }
-            self.submit_command(Command::JoinNode(request.join)).await?;
+                Err(error) if is_map_current => return Err(error),
+                Err(_) => Vec::new(),
+            };
+            self.submit_removal(command, replaced_ids).await?;
         }
         Ok(self.load_map())
     }

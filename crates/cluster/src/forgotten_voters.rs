@@ -1,45 +1,65 @@
 //! Keeps a restarted replica passive while its group may have voters that it does not know (G8). An
 //! old disk has forgotten those that were added since. See `journal/old-disks.md`.
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use itertools::Itertools;
-use liveshard_replication::{Configuration, Member};
+use liveshard_model::NodeId;
+use liveshard_replication::{Configuration, MapEvidence, Member};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Cluster, Membership,
     discovery::{PROBE_INTERVAL, Probe, ProbeResponse, probe_address},
     join::FORMER_MEMBER_TIMEOUT,
-    lost_nodes::LostNodes,
+    lost_nodes::{RemovalRequests, is_removal_committed},
     metadata::to_member,
 };
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
-impl Membership {
-    /// Whether `configuration` has every voter that can report to the local replica `member`.
-    ///
+pub(crate) struct CurrentMap {
+    pub membership: Arc<Membership>,
+    pub removal_requests: Arc<RemovalRequests>,
+}
+
+impl CurrentMap {
+    fn is_metadata_replica(&self, member: Member) -> bool {
+        let map = self.membership.store.load_received_map();
+        map.metadata_group
+            .find_member(member.node_id)
+            .map(to_member)
+            == Some(member)
+    }
+}
+
+impl MapEvidence for CurrentMap {
+    fn is_node_removed(&self, member: Member, node_id: NodeId) -> bool {
+        is_removal_committed(&self.membership.load_map(), node_id)
+            || (self.is_metadata_replica(member) && self.removal_requests.has_request(node_id))
+    }
+
     /// A shard relies on the current map. The metadata group, which would have to supply that map,
     /// relies on the maps of peers, and its sole voter on `search_for_forgotten_members`.
-    pub(crate) fn has_all_voters(
-        &self,
-        member: Member,
-        configuration: &Configuration,
-        lost_nodes: &LostNodes,
-    ) -> bool {
-        let has_read_current_map = self.has_read_current_map.load(Ordering::SeqCst);
-        let (map, is_sole_voter) = (self.load_map(), configuration.list_voters().eq([member]));
-        let metadata_member = map.metadata_group.find_member(self.node_id);
-        let voters = if metadata_member.map(to_member) == Some(member)
+    fn has_all_voters(&self, member: Member, configuration: &Configuration) -> bool {
+        let membership = &self.membership;
+        let has_read_current_map = membership.has_read_current_map.load(Ordering::SeqCst);
+        let (map, is_sole_voter) = (
+            membership.load_map(),
+            configuration.list_voters().eq([member]),
+        );
+        let voters = if self.is_metadata_replica(member)
             && (!is_sole_voter
                 || has_read_current_map
-                || self.knows_all_members.load(Ordering::SeqCst))
+                || membership.knows_all_members.load(Ordering::SeqCst))
         {
             &map.metadata_group.voters
         } else if has_read_current_map
-            && let Some((_, shard, _)) = (map.iter_node_members(self.node_id))
+            && let Some((_, shard, _)) = (map.iter_node_members(member.node_id))
                 .find(|(_, _, replica)| to_member(*replica) == member)
         {
             &shard.replicas
@@ -49,7 +69,7 @@ impl Membership {
         (configuration.origin).is_some_and(|origin| origin.map_version > map.version)
             || voters.iter().all(|&voter| {
                 configuration.has_voter(to_member(voter))
-                    || (!is_sole_voter && lost_nodes.is_node_lost(voter.node_id))
+                    || (!is_sole_voter && self.is_node_removed(member, voter.node_id))
             })
     }
 }
@@ -102,7 +122,10 @@ impl Cluster {
         });
         let mut objections = join_all(probes).await.into_iter().flatten().collect_vec();
         for &node_id in map.nodes.keys() {
-            if !self.is_node_reachable(node_id) && !self.lost_nodes.is_node_lost(node_id) {
+            if !self.is_node_reachable(node_id)
+                && !is_removal_committed(&map, node_id)
+                && !self.removal_requests.has_request(node_id)
+            {
                 objections.push(format!("Peer {node_id} is unreachable"));
             }
         }

@@ -1,42 +1,128 @@
 //! The nodes whose logs and votes will never return, so that no restarted replica waits for them (G8).
+//!
+//! A shard relies only on a committed removal. The metadata group must commit that removal, so its
+//! replicas also rely on the request. Only a request that has passed its checks is announced to
+//! them, and a replica that has continued during a forced removal commits that removal itself.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, time::Duration};
 
-use liveshard_model::NodeId;
-use liveshard_shard_map::NodeState;
+use futures::future::join_all;
+use liveshard_model::{MapVersion, NodeId, Result};
+use liveshard_shard_map::{Command, NodeState, ShardMap};
+use liveshard_transport::{Rpc, TrafficClass};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{map_store::MapStore, metadata::METADATA_TIMEOUT};
+use crate::Cluster;
 
-pub(crate) struct LostNodes {
-    store: Arc<MapStore>,
-    /// When the latest request to remove or replace each member times out.
-    request_deadlines: Mutex<BTreeMap<NodeId, Instant>>,
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a metadata replica may rely on one announcement.
+const ANNOUNCEMENT_LIFETIME: Duration = ANNOUNCEMENT_INTERVAL.saturating_mul(2);
+
+/// Tells a metadata voter that a command which removes `node_id` is being submitted.
+#[derive(Serialize, Deserialize)]
+struct AnnounceRemoval {
+    node_id: NodeId,
+    /// False for a replacing join, which the joining node repeats until it commits.
+    is_forced: bool,
 }
 
-impl LostNodes {
-    pub fn new(store: Arc<MapStore>) -> Self {
-        Self {
-            store,
-            request_deadlines: Mutex::default(),
-        }
-    }
+impl Rpc for AnnounceRemoval {
+    const NAME: &'static str = "cluster.announce_removal";
+    const CLASS: TrafficClass = TrafficClass::Control;
+    type Response = ();
+}
 
-    /// Counts `node_id` as lost while a request to remove or replace it runs. The metadata voters
-    /// that must commit the request may themselves be waiting for that node.
-    pub fn record_removal_request(&self, node_id: NodeId) {
-        let (now, mut deadlines) = (Instant::now(), self.request_deadlines.lock());
+/// When the latest announcement of each uncommitted removal expires.
+#[derive(Default)]
+pub(crate) struct RemovalRequests(Mutex<BTreeMap<NodeId, Instant>>);
+
+impl RemovalRequests {
+    fn record_request(&self, node_id: NodeId) {
+        let (now, mut deadlines) = (Instant::now(), self.0.lock());
         deadlines.retain(|_, deadline| now < *deadline);
-        deadlines.insert(node_id, now + METADATA_TIMEOUT);
+        deadlines.insert(node_id, now + ANNOUNCEMENT_LIFETIME);
     }
 
-    pub fn is_node_lost(&self, node_id: NodeId) -> bool {
-        let map = self.store.load_map();
-        let deadline = self.request_deadlines.lock().get(&node_id).copied();
-        match map.nodes.get(&node_id) {
-            Some(node) => node.state == NodeState::Leaving || Some(Instant::now()) < deadline,
-            None => map.is_node_removed(node_id),
+    pub fn has_request(&self, node_id: NodeId) -> bool {
+        Some(&Instant::now()) < self.0.lock().get(&node_id)
+    }
+}
+
+pub(crate) fn is_removal_committed(map: &ShardMap, node_id: NodeId) -> bool {
+    map.is_node_removed(node_id)
+        || (map.nodes.get(&node_id)).is_some_and(|node| node.state == NodeState::Leaving)
+}
+
+impl Cluster {
+    pub(crate) fn register_removal_handler(&self) {
+        let cluster = self.clone();
+        let handle_announcement = move |_, AnnounceRemoval { node_id, is_forced }| {
+            if cluster.is_metadata_replica_passive() && !cluster.is_node_reachable(node_id) {
+                cluster.removal_requests.record_request(node_id);
+                if is_forced {
+                    let completion = cluster.clone().complete_forced_removal(node_id);
+                    cluster.membership.runtime.spawn_task(completion).detach();
+                }
+            }
+            std::future::ready(())
+        };
+        (self.membership.transport).register_handler(handle_announcement);
+    }
+
+    /// Submits `command`, which removes `node_ids` and has passed its checks. Meanwhile, metadata
+    /// replicas do not wait for those nodes.
+    pub(crate) async fn submit_removal(
+        &self,
+        command: Command,
+        node_ids: Vec<NodeId>,
+    ) -> Result<MapVersion> {
+        let is_forced = matches!(command, Command::RemoveNode { .. });
+        let announce_removals = async {
+            loop {
+                let announcements = (node_ids.iter())
+                    .map(|&node_id| self.announce_removal(AnnounceRemoval { node_id, is_forced }));
+                tokio::join!(join_all(announcements), sleep(ANNOUNCEMENT_INTERVAL));
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.submit_command(command) => result,
+            never = announce_removals => never,
         }
+    }
+
+    async fn announce_removal(&self, announcement: AnnounceRemoval) {
+        let (map, transport) = (self.load_map(), &self.membership.transport);
+        let calls = (map.metadata_group.iter_members())
+            .map(|member| transport.call(member.node_id, &announcement));
+        // The next announcement replaces one that fails.
+        let _ = timeout(ANNOUNCEMENT_INTERVAL, join_all(calls)).await;
+    }
+
+    /// If the metadata replica has continued without `node_id`, that node must not return with a
+    /// longer log, even if the requester has failed or timed out.
+    async fn complete_forced_removal(self, node_id: NodeId) {
+        sleep(ANNOUNCEMENT_LIFETIME + ANNOUNCEMENT_INTERVAL).await;
+        while !self.is_metadata_replica_passive()
+            && !is_removal_committed(&self.load_map(), node_id)
+        {
+            let command = Command::RemoveNode {
+                node_id,
+                force: true,
+            };
+            if let Err(error) = self.submit_command(command).await {
+                tracing::warn!(%node_id, %error, "cannot complete the removal of the peer yet");
+                sleep(ANNOUNCEMENT_LIFETIME).await;
+            }
+        }
+    }
+
+    fn is_metadata_replica_passive(&self) -> bool {
+        let map = self.membership.store.load_received_map();
+        (map.metadata_group.find_member(self.get_node_id()))
+            .and_then(|member| self.client.replication.find_group(member.replica_id))
+            .is_some_and(|group| group.get_status().is_recovering)
     }
 }

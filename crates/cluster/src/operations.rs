@@ -82,15 +82,19 @@ impl Cluster {
 
     /// Returns once the node has left the map. Removing an unknown node succeeds.
     pub async fn remove_node(&self, node_id: NodeId, force: bool) -> Result<()> {
-        if force {
-            self.lost_nodes.record_removal_request(node_id);
-            let map = self.prepare_planning().await?;
-            self.run_planner(&map, Observations::default(), |planner| {
-                planner.check_forced_removal(node_id)
-            })?;
+        let command = Command::RemoveNode { node_id, force };
+        if force && self.is_node_unreachable(node_id).await {
+            // No live majority includes this node, so no map can refuse the removal.
+            self.submit_removal(command, vec![node_id]).await?;
+        } else {
+            if force {
+                let map = self.prepare_planning().await?;
+                self.run_planner(&map, Observations::default(), |planner| {
+                    planner.check_forced_removal(node_id)
+                })?;
+            }
+            self.submit_command(command).await?;
         }
-        self.submit_command(Command::RemoveNode { node_id, force })
-            .await?;
         let removed = self.wait_for_map(|map| !map.nodes.contains_key(&node_id));
         timeout(METADATA_TIMEOUT, removed).await.map(drop).map_err(|_| {
             Error::UnknownOutcome(format!(
@@ -103,13 +107,20 @@ impl Cluster {
     /// Returns the current map once the reachability of its nodes is known.
     pub async fn prepare_planning(&self) -> Result<Arc<ShardMap>> {
         let map = self.read_linearizable_map().await?;
-        let is_status_known = |node_id: &NodeId| {
-            let status = self.membership.transport.get_peer_status(*node_id);
-            status.is_reachable
-                || (status.last_heard).is_some_and(|time| time.elapsed() > CONNECT_TIMEOUT)
-        };
+        let is_status_known = |&node_id| self.is_status_known(node_id);
         poll_until(CONNECT_TIMEOUT, || map.nodes.keys().all(is_status_known)).await;
         Ok(self.load_map())
+    }
+
+    async fn is_node_unreachable(&self, node_id: NodeId) -> bool {
+        poll_until(CONNECT_TIMEOUT, || self.is_status_known(node_id)).await;
+        self.load_map().nodes.contains_key(&node_id) && !self.is_node_reachable(node_id)
+    }
+
+    fn is_status_known(&self, node_id: NodeId) -> bool {
+        let status = self.membership.transport.get_peer_status(node_id);
+        status.is_reachable
+            || (status.last_heard).is_some_and(|time| time.elapsed() > CONNECT_TIMEOUT)
     }
 
     fn run_planner<T>(

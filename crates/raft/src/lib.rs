@@ -15,6 +15,7 @@ mod message;
 mod progress;
 mod raft;
 mod read_quorum;
+mod waivers;
 
 pub use configuration::{Change, ChangeStep, Configuration, Decision, Member, Origin, Stage};
 pub use entry::{Entry, LogId, LoggedConfiguration, Payload};
@@ -23,3 +24,4 @@ pub use message::{Append, Body, Condition, Message, Report};
 pub use progress::MAX_APPEND_BYTES;
 pub use raft::{AUDIT_INTERVAL, Effect, HardState, Raft, Rejection, Startup, TICK_INTERVAL};
 pub use read_quorum::{Answer, Observation, ReadQuorum, ReadState, Ticket};
+pub use waivers::{Absence, Evidence, list_waived_voters};

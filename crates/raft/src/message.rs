@@ -68,6 +68,11 @@ pub enum Body {
         report: Report,
     },
     Absent,
+    /// Answers a report request on behalf of a replica that is not running. Cluster version 2.
+    StoredLog {
+        nonce: u64,
+        last_id: LogId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

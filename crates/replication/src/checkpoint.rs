@@ -1,6 +1,6 @@
 //! The replication state in a checkpoint, and the log that the WAL holds beside it.
 
-use std::{ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use liveshard_model::ReplicaId;
@@ -76,13 +76,7 @@ pub(crate) async fn load_replica(
         wal.wait_until_durable(wal.get_submitted_sequence()).await;
     }
     let mut stored = stored.unwrap_or_default();
-    let hard_state = stored
-        .hard_state
-        .map(|encoded| HARD_STATE_FORMAT.decode_value(&encoded));
-    let hard_state = hard_state
-        .transpose()
-        .map_err(to_start_error)?
-        .unwrap_or_default();
+    let hard_state = decode_hard_state(stored.hard_state).map_err(to_start_error)?;
 
     let LogId { term, index } = state.applied_id;
     let offset = index
@@ -123,6 +117,22 @@ pub(crate) async fn load_replica(
         hard_state,
         log: Log::new(purged_id, &stored.entry_terms, index, configurations),
     })
+}
+
+fn decode_hard_state(encoded: Option<Bytes>) -> io::Result<HardState> {
+    let hard_state = encoded.map(|encoded| HARD_STATE_FORMAT.decode_value(&encoded));
+    Ok(hard_state.transpose()?.unwrap_or_default())
+}
+
+/// Returns the term and the last id that the WAL holds for `replica_id`.
+pub(crate) fn read_log_end(wal: &Wal, replica_id: ReplicaId) -> io::Result<(u64, LogId)> {
+    let stored = wal.get_group_state(replica_id).unwrap_or_default();
+    let last_id = LogId {
+        term: *stored.entry_terms.last().unwrap_or(&stored.purged.term),
+        index: stored.purged.index + stored.entry_terms.len() as u64,
+    };
+    let term = decode_hard_state(stored.hard_state)?.term;
+    Ok((term.max(last_id.term), last_id))
 }
 
 /// Returns a non-empty prefix of `indexes`.

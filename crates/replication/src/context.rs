@@ -12,8 +12,8 @@ use crate::{barrier::ReadBarrier, outbox::Outbox, stamps::Stamps};
 
 #[derive(Clone, Debug)]
 pub struct ReplicationOptions {
-    /// How long a restarted replica waits for a voter that is neither running nor opening, once its
-    /// node is up and has accepted the WAL stamp (G8).
+    /// How long a replica whose disk is current waits for a reachable voter to accept the WAL stamp
+    /// (G8). A replica whose disk may be old has no timeout.
     pub rebuild_delay: Duration,
     /// Lets the replicas of a rebooted machine continue without a voter that is down. It is off
     /// because an old disk can then lose acknowledged writes. Turn it on where no disk is ever

@@ -7,7 +7,7 @@ use std::{
 };
 
 use liveshard_model::NodeId;
-use liveshard_raft::{AUDIT_INTERVAL, LogId, Member, Message, TICK_INTERVAL};
+use liveshard_raft::{AUDIT_INTERVAL, Body, LogId, Member, Message, TICK_INTERVAL};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -66,6 +66,10 @@ impl Replication {
                 node_id,
             };
             let needs_absence_reply = message != Message::ABSENT;
+            let report_nonce = match message.body {
+                Body::ReportRequest { nonce } => Some(nonce),
+                _ => None,
+            };
             let delivery = self.find_group(to).and_then(|group| {
                 group.step_driver(|driver| {
                     driver.set_log_capacity(is_log_full, space_level);
@@ -79,6 +83,9 @@ impl Replication {
             });
             if delivery.is_none() && needs_absence_reply {
                 context.outbox.queue_message(to, sender, Message::ABSENT);
+                if let Some(nonce) = report_nonce {
+                    self.report_stored_log(to, sender, nonce);
+                }
             }
         }
     }
@@ -192,51 +199,16 @@ impl Replication {
             context.stamps.advance_rollback(|| self.has_repaired_logs());
             let is_audit = tick_number == TICKS_PER_AUDIT;
             self.record_intact_replicas(&groups);
-            let down_nodes = self.waive_awaited_nodes(&groups);
+            groups.iter().for_each(|group| self.refresh_waivers(group));
             if warning_time.elapsed() >= WARNING_INTERVAL {
                 warning_time = Instant::now();
-                warn_about_awaited_nodes(&groups, &down_nodes);
+                warn_about_awaited_nodes(&self.list_awaited_nodes());
             }
-            context
-                .stamps
-                .announce_stamp(down_nodes, is_audit, || has_recovering_replica(&groups));
+            (context.stamps).announce_stamp(is_audit, || has_recovering_replica(&groups));
             if is_audit {
                 self.audit_groups(&groups);
             }
         }
-    }
-
-    /// Lets recovering replicas proceed where the stamps allow. Returns the down nodes they await.
-    fn waive_awaited_nodes(&self, groups: &[Group]) -> BTreeSet<NodeId> {
-        let context = &self.0.context;
-        let mut down_nodes = BTreeSet::new();
-        for group in groups {
-            let awaited_voters = group.0.driver.lock().raft.list_awaited_voters();
-            let has_all_voters = || {
-                let configuration = group
-                    .0
-                    .driver
-                    .lock()
-                    .raft
-                    .get_newest_configuration()
-                    .clone();
-                (self.0.has_all_voters.get())
-                    .is_some_and(|predicate| predicate(group.0.member, &configuration))
-            };
-            for voter @ Member { node_id, .. } in awaited_voters {
-                if context.stamps.request_waiver(
-                    group.0.member.replica_id,
-                    voter,
-                    group.0.start_time.elapsed(),
-                    has_all_voters,
-                ) {
-                    group.step_driver(|driver| driver.raft.waive_node(node_id));
-                } else if context.transport.get_peer_status(node_id).is_down {
-                    down_nodes.insert(node_id);
-                }
-            }
-        }
-        down_nodes
     }
 
     /// All groups audit at once, so that their probes share one batch per peer.
@@ -265,9 +237,9 @@ fn has_recovering_replica(groups: &[Group]) -> bool {
     groups.iter().any(|group| group.get_status().is_recovering)
 }
 
-fn warn_about_awaited_nodes(groups: &[Group], down_nodes: &BTreeSet<NodeId>) {
-    if !down_nodes.is_empty() && has_recovering_replica(groups) {
-        let peer_ids: Vec<_> = down_nodes.iter().map(|node_id| node_id.0).collect();
+fn warn_about_awaited_nodes(node_ids: &BTreeSet<NodeId>) {
+    if !node_ids.is_empty() {
+        let peer_ids: Vec<_> = node_ids.iter().map(|node_id| node_id.0).collect();
         tracing::warn!(
             ?peer_ids,
             "replicas wait for unreachable peers to confirm that this disk is current. Start those \

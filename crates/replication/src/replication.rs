@@ -12,7 +12,7 @@ use std::{
 
 use futures::{FutureExt, future::Shared};
 use liveshard_model::{NodeId, ReplicaId};
-use liveshard_raft::{Condition, Configuration, LogId, Member, Raft, Startup};
+use liveshard_raft::{Condition, LogId, Member, Raft, Startup};
 use liveshard_runtime::{Runtime, Task};
 use liveshard_transport::Transport;
 use liveshard_wal::Wal;
@@ -20,7 +20,8 @@ use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    BarrierError, Group, InitialState, ReplicationOptions, RequestLease, StartError, StateMachine,
+    BarrierError, Group, InitialState, MapEvidence, ReplicationOptions, RequestLease, StartError,
+    StateMachine,
     applier::Applier,
     barrier::ReadBarrier,
     checkpoint::load_replica,
@@ -32,8 +33,6 @@ use crate::{
     stamps::Stamps,
 };
 
-type VoterPredicate = Box<dyn Fn(Member, &Configuration) -> bool + Send + Sync>;
-
 /// All groups of one node. Clones share them.
 #[derive(Clone)]
 pub struct Replication(pub(crate) Arc<Registry>);
@@ -43,7 +42,7 @@ pub(crate) struct Registry {
     pub context: Arc<Context>,
     pub peer_view: Mutex<PeerView>,
     pub is_shutting_down: AtomicBool,
-    pub has_all_voters: OnceLock<VoterPredicate>,
+    pub map_evidence: OnceLock<Box<dyn MapEvidence>>,
     groups: RwLock<BTreeMap<ReplicaId, RunningGroup>>,
     /// The progress of the old-disk check (G8) for each replica of an earlier process. It survives
     /// the restart of a group that installs a checkpoint.
@@ -91,7 +90,7 @@ impl Replication {
             }),
             peer_view: Mutex::default(),
             is_shutting_down: AtomicBool::new(false),
-            has_all_voters: OnceLock::new(),
+            map_evidence: OnceLock::new(),
             groups: RwLock::default(),
             last_earlier_replica_id: Mutex::default(),
             request_ids: RequestIdAllocator::default(),
@@ -303,29 +302,6 @@ impl Replication {
         self.0.context.stamps.mark_as_behind();
     }
 
-    /// A restarted replica does not wait for a voter whose node is down and `is_node_lost`, here or
-    /// on a peer. Call it once. `is_node_lost` must not block.
-    pub fn set_lost_node_predicate(
-        &self,
-        is_node_lost: impl Fn(NodeId) -> bool + Send + Sync + 'static,
-    ) {
-        let predicate = &self.0.context.stamps.is_node_lost;
-        assert!(
-            predicate.set(Box::new(is_node_lost)).is_ok(),
-            "the predicate is set once"
-        );
-    }
-
-    /// A restarted replica whose disk may be old continues without a voter's report only if
-    /// `has_all_voters` holds for it and its newest configuration (G8). Call it once. It must not block.
-    pub fn set_voter_predicate(
-        &self,
-        has_all_voters: impl Fn(Member, &Configuration) -> bool + Send + Sync + 'static,
-    ) {
-        let result = self.0.has_all_voters.set(Box::new(has_all_voters));
-        assert!(result.is_ok(), "the predicate is set once");
-    }
-
     /// Returns the highest id of a peer that this data directory has reached since the machine booted.
     pub fn get_last_recorded_peer_id(&self) -> Option<NodeId> {
         self.0
@@ -342,8 +318,8 @@ impl Replication {
         (self.list_stored_groups().into_iter()).any(|id| stamps.is_replica_intact(id))
     }
 
-    /// Until the returned guard is dropped, peers that may have an old disk wait for the report of
-    /// `replica_id` without a timeout (G8).
+    /// Until the returned guard is dropped, peers of release 0.1.0 do not time out their wait for
+    /// the report of `replica_id` (G8).
     pub fn mark_replica_as_opening(&self, replica_id: ReplicaId) -> impl Drop + use<> {
         let stamps = self.0.context.stamps.clone();
         stamps.opening_replica_ids.lock().insert(replica_id);

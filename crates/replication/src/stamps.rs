@@ -13,7 +13,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     path::Path,
-    sync::{Arc, OnceLock, atomic::AtomicBool},
+    sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -65,7 +65,7 @@ enum Rollback {
 #[derive(Serialize, Deserialize)]
 struct Announcement {
     stamp: Stamp,
-    /// The nodes for whose reports the sender's replicas wait.
+    /// Only release 0.1.0 uses this field.
     awaited_nodes: BTreeSet<NodeId>,
 }
 
@@ -80,9 +80,9 @@ pub(crate) struct Verdict {
     is_behind: bool,
     /// The highest id of another process of the recipient that the sender has heard since its start.
     last_other_process_id: Option<u64>,
-    /// The awaited nodes that the sender knows to be lost.
+    /// Only release 0.1.0 uses this field. It includes uncommitted removals.
     lost_nodes: BTreeSet<NodeId>,
-    /// The replicas whose files the sender is reading.
+    /// The replicas whose files the sender is reading, for recipients of release 0.1.0.
     opening_replica_ids: BTreeSet<ReplicaId>,
 }
 
@@ -123,9 +123,6 @@ impl PeerRecord {
 struct Verification {
     /// The peers that have accepted this process's stamp, each with its latest verdict.
     witnesses: BTreeMap<NodeId, Verdict>,
-    /// Since when each awaited witness has been up without interruption.
-    return_times: BTreeMap<NodeId, Instant>,
-    awaited_nodes: BTreeSet<NodeId>,
     announced_sequence: WalSequence,
     /// Whether a replica may have relied on the stamps instead of a voter's report.
     has_waived_node: bool,
@@ -138,8 +135,6 @@ pub(crate) struct Stamps {
     start_time: Instant,
     /// `None` if the machine has no usable shared memory.
     pub boot_record: Option<BootRecord>,
-    /// Whether the logs and votes of a node will never return.
-    pub is_node_lost: OnceLock<Box<dyn Fn(NodeId) -> bool + Send + Sync>>,
     pub opening_replica_ids: Mutex<BTreeSet<ReplicaId>>,
     process_id: u64,
     start_sequence: WalSequence,
@@ -182,7 +177,6 @@ impl Stamps {
             options: options.clone(),
             start_time: Instant::now(),
             boot_record: boot_record.ok(),
-            is_node_lost: OnceLock::new(),
             opening_replica_ids: Mutex::default(),
             process_id: file.process_id,
             start_sequence: wal.get_durable_sequence(),
@@ -259,29 +253,21 @@ impl Stamps {
     }
 
     /// Sends the own stamp to each peer that has not accepted one yet. Sends it to all peers if
-    /// `awaited_nodes` has changed, or if `is_audit` and the peers may have news or lack some.
-    pub fn announce_stamp(
-        &self,
-        awaited_nodes: BTreeSet<NodeId>,
-        is_audit: bool,
-        has_recovering_replica: impl FnOnce() -> bool,
-    ) {
+    /// `is_audit` and the peers may have news or lack some.
+    pub fn announce_stamp(&self, is_audit: bool, has_recovering_replica: impl FnOnce() -> bool) {
         let stamp = self.get_own_stamp();
         let mut recipients = self.transport.list_peers();
         let mut verification = self.verification.lock();
         let has_news = stamp.durable_sequence > verification.announced_sequence;
-        if awaited_nodes != verification.awaited_nodes
-            || (is_audit && (has_news || !awaited_nodes.is_empty() || has_recovering_replica()))
-        {
+        if is_audit && (has_news || has_recovering_replica()) {
             verification.announced_sequence = stamp.durable_sequence;
-            verification.awaited_nodes = awaited_nodes.clone();
         } else {
             recipients.retain(|node_id| !verification.witnesses.contains_key(node_id));
         }
         drop(verification);
         let announcement = Announcement {
             stamp,
-            awaited_nodes,
+            awaited_nodes: BTreeSet::new(),
         };
         for node_id in recipients {
             self.transport.send_message(node_id, &announcement);
@@ -309,15 +295,13 @@ impl Stamps {
         if !self.accept_stamp(from, announcement.stamp) {
             return;
         }
-        let mut lost_nodes = announcement.awaited_nodes;
-        lost_nodes.retain(|node_id| self.is_lost(*node_id));
         let process_id = announcement.stamp.process_id;
         let heard_ids = self.file.lock().peers[&from].heard_process_ids;
         let verdict = Verdict {
             process_id,
             last_other_process_id: heard_ids.into_iter().flatten().find(|&id| id != process_id),
             is_behind: false,
-            lost_nodes,
+            lost_nodes: BTreeSet::new(),
             opening_replica_ids: self.opening_replica_ids.lock().clone(),
         };
         self.transport.send_message(from, &verdict);

@@ -49,12 +49,22 @@ async fn roll_back_beside_dead_witness(
     simulation: &Simulation,
     stop_host: fn(&SimulatedNode),
 ) -> (Workload, LogMonitor, [Host; 3]) {
-    let (cluster, workload, [witness, old, lagging]) = start_cluster(simulation).await;
-    let (monitor, network) = (LogMonitor::start(&cluster), simulation.get_network());
+    let (cluster, workload, hosts) = start_cluster(simulation).await;
+    let monitor = roll_back_write(&cluster, &workload, &hosts, stop_host).await;
+    (workload, monitor, hosts)
+}
+
+async fn roll_back_write(
+    cluster: &TestCluster,
+    workload: &Workload,
+    [witness, old, lagging]: &[Host; 3],
+    stop_host: fn(&SimulatedNode),
+) -> LogMonitor {
+    let (monitor, network) = (LogMonitor::start(cluster), cluster.simulation.get_network());
     network.isolate_nodes([&lagging.machine]);
     sleep(GUARANTEE_TIMEOUT).await;
     let image = old.machine.get_disk().save_image();
-    write_key(&workload, &witness).await;
+    write_key(workload, witness).await;
 
     witness.machine.cut_power();
     monitor.record_disk_loss(old.get_node_id());
@@ -63,8 +73,8 @@ async fn roll_back_beside_dead_witness(
     network.reset_connections(&old.machine, &lagging.machine);
     network.heal_partitions();
     old.restart_process();
-    assert_remains_unavailable(&workload, [&old, &lagging]).await;
-    (workload, monitor, [witness, old, lagging])
+    assert_remains_unavailable(workload, [old, lagging]).await;
+    monitor
 }
 
 #[test]
@@ -200,4 +210,79 @@ fn image_from_an_orderly_shutdown_is_not_accepted_twice() {
             workload.finish_and_check().await;
         });
     }
+}
+
+fn corrupt_replica_files(host: &Host) {
+    let disk = host.machine.get_disk();
+    for path in disk.list_files("replicas") {
+        disk.flip_bit(path, 20);
+    }
+}
+
+#[test]
+fn old_disk_loses_no_write_while_its_only_witness_cannot_open_the_replica() {
+    run_seeds(async |simulation| {
+        let (workload, _monitor, [witness, old, lagging]) =
+            roll_back_beside_dead_witness(&simulation, SimulatedNode::cut_power).await;
+        let installs = (witness.machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest");
+        corrupt_replica_files(&witness);
+        witness.restart_process();
+        assert_remains_unavailable(&workload, [&old, &lagging]).await;
+        drop(installs);
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn rebooted_host_continues_if_a_replica_that_cannot_open_has_no_newer_entry() {
+    run_seeds(async |simulation| {
+        let (workload, [corrupt, rebooted, _]) = reboot_beside_dead_host(&simulation).await;
+        let installs = (corrupt.machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest");
+        corrupt_replica_files(&corrupt);
+        corrupt.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        write_key(&workload, &rebooted).await;
+        drop(installs);
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn refused_join_does_not_end_the_wait_for_its_predecessor() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, hosts) = start_cluster(&simulation).await;
+        Workload::create_collection(&cluster, "unreplicated", 3, 1).await;
+        let _monitor = roll_back_write(&cluster, &workload, &hosts, SimulatedNode::cut_power).await;
+        let [witness, old, lagging] = &hosts;
+        let image = witness.machine.get_disk().save_image();
+        witness.restart_with_empty_disk();
+        assert_remains_unavailable(&workload, [old, lagging]).await;
+        witness.machine.cut_power();
+        witness.machine.get_disk().restore_image(&image);
+        witness.restart_process();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn refused_removal_does_not_end_the_wait_for_the_node() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, hosts) = start_cluster(&simulation).await;
+        Workload::create_collection(&cluster, "unreplicated", 3, 1).await;
+        let _monitor = roll_back_write(&cluster, &workload, &hosts, SimulatedNode::cut_power).await;
+        let ([witness, old, lagging], network) = (&hosts, simulation.get_network());
+        let node_id = witness.get_node_id();
+        let opening = (witness.machine.get_failpoints()).hold_failpoint("transfer.open_replica");
+        witness.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        network.block_link(&witness.machine, &old.machine);
+        sleep(GUARANTEE_TIMEOUT).await;
+        let removal =
+            lagging.run_request(|node| async move { node.remove_node(node_id, true).await });
+        assert_error_contains(removal.await, "would lose its majority");
+        assert_remains_unavailable(&workload, [old, lagging]).await;
+        drop(opening);
+        network.heal_partitions();
+        workload.finish_and_check().await;
+    });
 }

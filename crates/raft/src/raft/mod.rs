@@ -219,7 +219,10 @@ impl Raft {
             Body::Report { nonce, report } if nonce == self.nonce => {
                 self.handle_report(from, term, report)
             }
-            Body::Report { .. } => {}
+            Body::StoredLog { nonce, last_id } if nonce == self.nonce => {
+                self.handle_stored_log(from, term, last_id)
+            }
+            Body::Report { .. } | Body::StoredLog { .. } => {}
             _ if self.is_recovering() => self.request_missing_report(from),
             // A pre-vote changes no term, so a partitioned or removed replica disrupts nothing.
             Body::PreVote {

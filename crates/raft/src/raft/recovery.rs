@@ -5,7 +5,10 @@
 //! every such quorum. It then abstains through the highest reported term, and votes for no log
 //! below the reported ones until its own log has caught up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use liveshard_model::NodeId;
 
@@ -18,6 +21,8 @@ const POLL_INTERVAL_TICKS: u32 = 4;
 pub(super) struct Recovery {
     /// The term and the latest report of each replica that has answered since this start.
     reports: BTreeMap<Member, (u64, Report)>,
+    /// The term and the last id of each replica whose node has answered on its behalf.
+    stored_logs: BTreeMap<Member, (u64, LogId)>,
     waived_nodes: BTreeSet<NodeId>,
     /// Any log that ends at or above this id has every committed entry that this replica may have
     /// forgotten. `None` while reports are missing.
@@ -31,6 +36,10 @@ impl Recovery {
             vote_floor,
             ..Self::default()
         }
+    }
+
+    fn lacks_report(&self, voter: Member) -> bool {
+        !self.reports.contains_key(&voter) && !self.waived_nodes.contains(&voter.node_id)
     }
 }
 
@@ -71,7 +80,44 @@ impl Raft {
             .collect()
     }
 
-    /// Recovers without `node_id`. The caller has other evidence that the disk is current.
+    /// Returns the other voters that keep this replica passive.
+    pub fn list_blocking_voters(&self) -> Vec<Member> {
+        let recovery = self.recovery.as_ref().filter(|_| self.is_recovering());
+        let mut voters = self.list_awaited_voters();
+        voters.retain(|voter| {
+            *voter != self.member && recovery.is_some_and(|recovery| recovery.lacks_report(*voter))
+        });
+        voters
+    }
+
+    /// Counts the stored log of `voter` as its report, if a known log is at least as up to date and
+    /// so has the newest configuration. The caller has established that no voter is unknown: a
+    /// replica that has handed over to a successor stores no log.
+    pub fn accept_stored_log(&mut self, voter: Member) {
+        let configuration = Arc::new(self.get_newest_configuration().clone());
+        let Some(recovery) = &mut self.recovery else {
+            return;
+        };
+        let known_ids = recovery.reports.values().map(|(_, report)| report.last_id);
+        if let Some(&(term, last_id)) = recovery.stored_logs.get(&voter)
+            && last_id <= known_ids.fold(self.log.get_last_id(), LogId::max)
+        {
+            let report = Report {
+                last_id,
+                leader_commit_id: None,
+                configuration,
+            };
+            recovery.reports.entry(voter).or_insert((term, report));
+        }
+    }
+
+    pub fn clear_waivers(&mut self) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.waived_nodes.clear();
+        }
+    }
+
+    /// Recovers without `node_id`, as [`crate::list_waived_voters`] allows.
     pub fn waive_node(&mut self, node_id: NodeId) {
         if let Some(recovery) = &mut self.recovery {
             recovery.waived_nodes.insert(node_id);
@@ -139,6 +185,12 @@ impl Raft {
         }
     }
 
+    pub(super) fn handle_stored_log(&mut self, from: Member, term: u64, last_id: LogId) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.stored_logs.insert(from, (term, last_id));
+        }
+    }
+
     /// Polling continues below the floor, because a reporter can crash and lose the unsynced
     /// entries that define it.
     pub(super) fn tick_recovery(&mut self) {
@@ -175,18 +227,11 @@ impl Raft {
 
     /// Returns the highest term and the vote floor, once enough voters have reported.
     fn compute_floors(&self) -> Option<(u64, LogId)> {
-        let Recovery {
-            reports,
-            waived_nodes,
-            ..
-        } = self.recovery.as_ref()?;
-        let configuration = self.get_newest_configuration();
-        let is_waived = |voter: Member| waived_nodes.contains(&voter.node_id);
-        let is_missing = |voter| {
-            self.is_witness(configuration, voter)
-                && !reports.contains_key(&voter)
-                && !is_waived(voter)
-        };
+        let recovery = self.recovery.as_ref()?;
+        let (reports, configuration) = (&recovery.reports, self.get_newest_configuration());
+        let is_waived = |voter: Member| recovery.waived_nodes.contains(&voter.node_id);
+        let is_missing =
+            |voter| self.is_witness(configuration, voter) && recovery.lacks_report(voter);
         let term = reports
             .values()
             .map(|(term, _)| *term)

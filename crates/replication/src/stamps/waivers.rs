@@ -1,16 +1,14 @@
 //! Decides when a restarted replica may continue without a voter's report (G8). See
 //! `journal/old-disks.md`.
 
-use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
+use std::{collections::BTreeSet, sync::atomic::Ordering};
 
 use liveshard_model::{NodeId, ReplicaId};
-use liveshard_raft::Member;
 use liveshard_runtime::Runtime;
 use liveshard_wal::WalSequence;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
-use super::{Stamps, Verification, save_file};
+use super::{Stamps, save_file};
 
 /// Left by a process that stopped in order while exactly one peer was dead.
 ///
@@ -26,56 +24,28 @@ pub(super) struct ShutdownMark {
 }
 
 impl Stamps {
-    /// Returns whether `replica_id`, which has waited for `wait_time`, may recover without `voter`.
-    /// No wait suffices for a voter that is down or opening: it may have the only copy of
-    /// acknowledged writes.
-    pub fn request_waiver(
-        &self,
-        replica_id: ReplicaId,
-        voter: Member,
-        wait_time: Duration,
-        has_all_voters: impl FnOnce() -> bool,
-    ) -> bool {
-        let node_id = voter.node_id;
-        let is_intact = self.is_replica_intact(replica_id);
-        let is_confirmed = is_intact
-            || self.has_matching_mark(replica_id)
-            || self.has_confirmed_mark(replica_id, node_id, &self.verification.lock());
-        if !is_confirmed && !has_all_voters() {
-            return false;
-        }
+    /// Returns whether enough peers have accepted the stamp for a replica to continue without the
+    /// voter on `node_id`. If so, a later rejection of the stamp makes this node rejoin.
+    pub fn request_waiver(&self, node_id: NodeId) -> bool {
         let peers = self.transport.list_peers();
-        let is_down = |node_id| self.transport.get_peer_status(node_id).is_down;
         let mut verification = self.verification.lock();
         let mut silent_peers = peers.clone();
         silent_peers.retain(|peer| !verification.witnesses.contains_key(peer));
-        let is_waived = if self.found_behind.is_cancelled() || self.is_catching_up() {
-            false
-        } else if node_id == self.transport.get_node_id() {
+        let is_accepted = if node_id == self.transport.get_node_id() {
             // To an isolated node all peers are down, so their silence alone proves nothing.
-            2 * silent_peers.len() <= peers.len() + 1 && silent_peers.into_iter().all(is_down)
+            2 * silent_peers.len() <= peers.len() + 1
+                && (silent_peers.iter()).all(|&peer| self.transport.get_peer_status(peer).is_down)
         } else {
-            let is_dispensable = if is_down(node_id) {
-                verification.return_times.remove(&node_id);
-                is_intact
-                    || verification
-                        .witnesses
-                        .values()
-                        .any(|verdict| verdict.lost_nodes.contains(&node_id))
-                    || self.is_lost(node_id)
-                    || self.has_confirmed_mark(replica_id, node_id, &verification)
-            } else if let Some(verdict) = verification.witnesses.get(&node_id) {
-                let is_opening = verdict.opening_replica_ids.contains(&voter.replica_id);
-                let return_time = verification.return_times.entry(node_id);
-                let up_time = return_time.or_insert_with(Instant::now).elapsed();
-                is_intact || (!is_opening && wait_time.min(up_time) >= self.options.rebuild_delay)
-            } else {
-                is_intact && wait_time >= self.options.rebuild_delay
-            };
-            is_dispensable && 2 * silent_peers.len() <= peers.len()
+            2 * silent_peers.len() <= peers.len()
         };
+        let is_waived = is_accepted && !self.found_behind.is_cancelled() && !self.is_catching_up();
         verification.has_waived_node |= is_waived;
         is_waived
+    }
+
+    /// Whether `node_id` has accepted the stamp of this process.
+    pub fn has_verdict(&self, node_id: NodeId) -> bool {
+        self.verification.lock().witnesses.contains_key(&node_id)
     }
 
     fn has_matching_mark(&self, replica_id: ReplicaId) -> bool {
@@ -83,12 +53,8 @@ impl Stamps {
             && (self.shutdown_mark.iter()).any(|mark| mark.intact_replica_ids.contains(&replica_id))
     }
 
-    fn has_confirmed_mark(
-        &self,
-        replica_id: ReplicaId,
-        node_id: NodeId,
-        verification: &Verification,
-    ) -> bool {
+    pub fn has_confirmed_mark(&self, replica_id: ReplicaId, node_id: NodeId) -> bool {
+        let verification = self.verification.lock();
         let Some(mark) = &self.shutdown_mark else {
             return false;
         };
@@ -134,9 +100,5 @@ impl Stamps {
         self.options.assumes_current_disk
             || (self.boot_record.as_ref())
                 .is_some_and(|record| record.is_replica_intact(replica_id))
-    }
-
-    pub(super) fn is_lost(&self, node_id: NodeId) -> bool {
-        (self.is_node_lost.get()).is_some_and(|is_node_lost| is_node_lost(node_id))
     }
 }

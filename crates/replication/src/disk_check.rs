@@ -1,0 +1,107 @@
+//! Collects the evidence by which restarted replicas continue without a voter's report (G8).
+
+use std::collections::BTreeSet;
+
+use liveshard_model::{ClusterVersion, NodeId, ReplicaId};
+use liveshard_raft::{
+    Absence, Body, Configuration, Evidence, Member, Message, Raft, list_waived_voters,
+};
+
+use crate::{Group, Replication, checkpoint::read_log_end};
+
+/// What the shard map says about the local replicas. No method may block or call into a group.
+pub trait MapEvidence: Send + Sync + 'static {
+    /// Whether `configuration` has every voter that can report to the local replica `member`.
+    fn has_all_voters(&self, member: Member, configuration: &Configuration) -> bool;
+
+    /// Whether the local replica `member` may rely on the removal of `node_id`.
+    fn is_node_removed(&self, member: Member, node_id: NodeId) -> bool;
+}
+
+impl Replication {
+    /// Call it once, before the first group starts.
+    pub fn set_map_evidence(&self, evidence: impl MapEvidence) {
+        let result = self.0.map_evidence.set(Box::new(evidence));
+        assert!(result.is_ok(), "the map evidence is set once");
+    }
+
+    /// Returns the other nodes for whose reports passive replicas wait.
+    pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
+        let mut node_ids = BTreeSet::new();
+        for group in self.list_groups() {
+            let voters = group.0.driver.lock().raft.list_blocking_voters();
+            node_ids.extend(voters.iter().map(|voter| voter.node_id));
+        }
+        node_ids
+    }
+
+    /// Replaces the waivers of `group`, so that none outlasts its evidence.
+    pub(crate) fn refresh_waivers(&self, group: &Group) {
+        if group.0.driver.lock().raft.list_awaited_voters().is_empty() {
+            return;
+        }
+        group.step_driver(|driver| {
+            let raft = &mut driver.raft;
+            let evidence = self.collect_evidence(group, raft);
+            let waived_voters = list_waived_voters(&evidence);
+            raft.clear_waivers();
+            for voter in raft.list_awaited_voters() {
+                if waived_voters.contains(&voter)
+                    && self.0.context.stamps.request_waiver(voter.node_id)
+                {
+                    raft.waive_node(voter.node_id);
+                } else if evidence.has_all_voters {
+                    raft.accept_stored_log(voter);
+                }
+            }
+        });
+    }
+
+    fn collect_evidence(&self, group: &Group, raft: &Raft) -> Evidence {
+        let (member, stamps) = (group.0.member, &self.0.context.stamps);
+        let absences: std::collections::BTreeMap<_, _> = (raft.list_awaited_voters().into_iter())
+            .filter_map(|voter| Some((voter, self.classify_absence(group, voter)?)))
+            .collect();
+        let is_marked =
+            |voter: &Member| stamps.has_confirmed_mark(member.replica_id, voter.node_id);
+        Evidence {
+            is_disk_current: stamps.is_replica_intact(member.replica_id)
+                || absences.keys().all(is_marked),
+            has_all_voters: (self.0.map_evidence.get())
+                .is_some_and(|map| map.has_all_voters(member, raft.get_newest_configuration())),
+            absences,
+        }
+    }
+
+    fn classify_absence(&self, group: &Group, voter: Member) -> Option<Absence> {
+        let (context, member) = (&self.0.context, group.0.member);
+        if voter == member {
+            return Some(Absence::SoleVoter);
+        }
+        let is_down = context.transport.get_peer_status(voter.node_id).is_down;
+        if is_down && self.is_node_removed(member, voter.node_id) {
+            return Some(Absence::Removed);
+        }
+        // The verdict of a reachable voter can still disprove `assumes_current_disk`.
+        let is_verdict_pending = !is_down
+            && !context.stamps.has_verdict(voter.node_id)
+            && group.0.start_time.elapsed() < context.options.rebuild_delay;
+        (!is_verdict_pending).then_some(Absence::Temporary)
+    }
+
+    pub(crate) fn is_node_removed(&self, member: Member, node_id: NodeId) -> bool {
+        (self.0.map_evidence.get()).is_some_and(|map| map.is_node_removed(member, node_id))
+    }
+
+    /// Answers a report request for `replica_id`, which is not running. Its log and its vote are in
+    /// the WAL, even if its files cannot be opened.
+    pub(crate) fn report_stored_log(&self, replica_id: ReplicaId, to: Member, nonce: u64) {
+        let context = &self.0.context;
+        if context.runtime.get_cluster_version() >= ClusterVersion::V2
+            && let Ok((term, last_id)) = read_log_end(&context.wal, replica_id)
+        {
+            let body = Body::StoredLog { nonce, last_id };
+            (context.outbox).queue_message(replica_id, to, Message { term, body });
+        }
+    }
+}
