@@ -247,6 +247,11 @@ impl Cluster {
                 Ok(_) => map.list_predecessors(&request.join)?,
                 // The node repeats a refused join, which must not fill the metadata log.
                 Err(error) if is_map_current => return Err(error),
+                // A stale map must not block the join for good, and a group of five voters tolerates
+                // an old disk beside the lost one.
+                Err(_) if map.metadata_group.voters.len() >= 5 => {
+                    map.list_predecessors(&request.join)?
+                }
                 Err(_) => Vec::new(),
             };
             self.submit_removal(command, replaced_ids).await?;

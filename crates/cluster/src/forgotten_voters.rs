@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::join_all;
 use itertools::Itertools;
-use liveshard_model::NodeId;
+use liveshard_model::{NodeId, ReplicaId};
 use liveshard_replication::{Configuration, MapEvidence, Member};
 use tokio::time::{Instant, sleep};
 
@@ -38,6 +38,11 @@ impl CurrentMap {
 }
 
 impl MapEvidence for CurrentMap {
+    fn is_replica_current(&self, replica_id: ReplicaId) -> bool {
+        self.membership.has_read_current_map.load(Ordering::SeqCst)
+            && !self.membership.load_map().is_replica_retired(replica_id)
+    }
+
     fn is_node_removed(&self, member: Member, node_id: NodeId) -> bool {
         is_removal_committed(&self.membership.load_map(), node_id)
             || (self.is_metadata_replica(member) && self.removal_requests.has_request(node_id))

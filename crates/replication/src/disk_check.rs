@@ -16,6 +16,9 @@ pub trait MapEvidence: Send + Sync + 'static {
 
     /// Whether the local replica `member` may rely on the removal of `node_id`.
     fn is_node_removed(&self, member: Member, node_id: NodeId) -> bool;
+
+    /// Whether the current map is known not to have retired `replica_id`.
+    fn is_replica_current(&self, replica_id: ReplicaId) -> bool;
 }
 
 impl Replication {
@@ -97,7 +100,11 @@ impl Replication {
     /// the WAL, even if its files cannot be opened.
     pub(crate) fn report_stored_log(&self, replica_id: ReplicaId, to: Member, nonce: u64) {
         let context = &self.0.context;
+        // The log of a retired replica is deleted, not empty.
+        let is_log_complete = context.wal.list_groups().contains(&replica_id)
+            || (self.0.map_evidence.get()).is_some_and(|map| map.is_replica_current(replica_id));
         if context.runtime.get_cluster_version() >= ClusterVersion::V2
+            && is_log_complete
             && let Ok((term, last_id)) = read_log_end(&context.wal, replica_id)
         {
             let body = Body::StoredLog { nonce, last_id };
