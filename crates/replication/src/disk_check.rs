@@ -22,7 +22,7 @@ pub trait MapEvidence: Send + Sync + 'static {
 }
 
 impl Replication {
-    /// Call it once, before the first group starts.
+    /// Call it once, before the first group starts, unless the groups have no shard map.
     pub fn set_map_evidence(&self, evidence: impl MapEvidence) {
         let result = self.0.map_evidence.set(Box::new(evidence));
         assert!(result.is_ok(), "the map evidence is set once");
@@ -71,7 +71,7 @@ impl Replication {
             is_disk_current: stamps.is_replica_intact(member.replica_id)
                 || absences.keys().all(is_marked),
             has_all_voters: (self.0.map_evidence.get())
-                .is_some_and(|map| map.has_all_voters(member, raft.get_newest_configuration())),
+                .is_none_or(|map| map.has_all_voters(member, raft.get_newest_configuration())),
             absences,
         }
     }

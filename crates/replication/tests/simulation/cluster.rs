@@ -156,7 +156,6 @@ impl Cluster {
                 .unwrap()
         };
         let replication = self.nodes[node_index].run_task(start_replication).await;
-        replication.set_voter_predicate(|_, _| true);
         self.replications
             .borrow_mut()
             .insert(node_index, replication);
