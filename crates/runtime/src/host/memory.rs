@@ -1,74 +1,114 @@
 //! The memory that the process can still allocate.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, sync::LazyLock};
 
-use procfs::{Current, Meminfo, process::Process};
+use procfs::{
+    Current, Meminfo, ProcessCGroup,
+    process::{MountInfo, Process},
+};
 
-const CGROUP_ROOT: &str = "/sys/fs/cgroup";
+static CGROUP_MOUNTS: LazyLock<Vec<MountInfo>> = LazyLock::new(|| {
+    let mounts = Process::myself().and_then(|process| process.mountinfo());
+    let mounts = mounts.into_iter().flatten();
+    mounts
+        .filter(|mount| mount.fs_type.starts_with("cgroup"))
+        .collect()
+});
 
 /// Returns 0 if `/proc` cannot be read.
 pub(super) fn read_available_memory_bytes() -> u64 {
     let machine_bytes = Meminfo::current().ok().and_then(|info| info.mem_available);
     let cgroups = Process::myself().and_then(|process| process.cgroups());
-    let cgroup_bytes = cgroups.into_iter().flatten().filter_map(|cgroup| {
-        read_cgroup_headroom(
-            Path::new(CGROUP_ROOT),
-            &cgroup.controllers,
-            &cgroup.pathname,
-        )
+    let cgroup_bytes = cgroups.into_iter().flatten().flat_map(|cgroup| {
+        (CGROUP_MOUNTS.iter()).filter_map(move |mount| read_cgroup_headroom(mount, &cgroup))
     });
     cgroup_bytes.fold(machine_bytes.unwrap_or(0), u64::min)
 }
 
-/// Returns the least difference between a limit and the anonymous memory, over the cgroup at `path`
-/// and its ancestors. A container may see only its own cgroup, as `root`.
-fn read_cgroup_headroom(root: &Path, controllers: &[String], path: &str) -> Option<u64> {
-    let (root, limit_file_names, statistic): (_, &[_], _) = if controllers.is_empty() {
-        (root.to_owned(), &["memory.max", "memory.high"], "anon ")
-    } else if controllers.iter().any(|name| name == "memory") {
-        (
-            root.join("memory"),
-            &["memory.limit_in_bytes"],
-            "total_rss ",
-        )
-    } else {
-        return None;
+/// Returns the least difference between a limit and the anonymous memory, over `cgroup` and its
+/// ancestors in `mount`. A container may have mounted only a subtree of the hierarchy.
+fn read_cgroup_headroom(mount: &MountInfo, cgroup: &ProcessCGroup) -> Option<u64> {
+    let (limit_file_names, statistic): (&[_], _) = match mount.fs_type.as_str() {
+        "cgroup2" if cgroup.hierarchy == 0 => (&["memory.max", "memory.high"], "anon "),
+        "cgroup"
+            if cgroup.controllers.iter().any(|name| name == "memory")
+                && mount.super_options.contains_key("memory") =>
+        {
+            (&["memory.limit_in_bytes"], "total_rss ")
+        }
+        _ => return None,
     };
-    let headrooms = Path::new(path.trim_start_matches('/'))
+    let path = Path::new(&cgroup.pathname).strip_prefix(&mount.root);
+    let headrooms = path
+        .unwrap_or(Path::new(""))
         .ancestors()
         .filter_map(|ancestor| {
-            let read_file = |name| fs::read_to_string(root.join(ancestor).join(name)).ok();
+            let directory = mount.mount_point.join(ancestor);
+            let read_file = |name| fs::read_to_string(directory.join(name)).unwrap_or_default();
             let limit_bytes: u64 = (limit_file_names.iter())
-                .filter_map(|&name| read_file(name)?.trim().parse().ok())
+                .filter_map(|&name| read_file(name).trim().parse().ok())
                 .min()?;
-            let anonymous_bytes = (read_file("memory.stat")?.lines())
-                .find_map(|line| line.strip_prefix(statistic)?.parse().ok())?;
-            Some(limit_bytes.saturating_sub(anonymous_bytes))
+            let anonymous_bytes = (read_file("memory.stat").lines())
+                .find_map(|line| line.strip_prefix(statistic)?.parse().ok());
+            Some(limit_bytes.saturating_sub(anonymous_bytes.unwrap_or(0)))
         });
     headrooms.min()
 }
 
 #[cfg(test)]
 mod tests {
+    use procfs::{FromBufRead, ProcessCGroups};
+
     use super::*;
+
+    /// `mount_root` and `file_system` are fields of `/proc/self/mountinfo`, and `membership` is a
+    /// line of `/proc/self/cgroup`.
+    fn compute_headroom(
+        mount_root: &str,
+        file_system: &str,
+        membership: &str,
+        files: &[(&str, &str)],
+    ) -> Option<u64> {
+        let directory = tempfile::tempdir().unwrap();
+        for (path, content) in files {
+            let path = directory.path().join(path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, content).unwrap();
+        }
+        let mount_point = directory.path().display();
+        let line = format!("2 1 0:1 {mount_root} {mount_point} rw - {file_system}");
+        let cgroups = ProcessCGroups::from_buf_read(membership.as_bytes()).unwrap();
+        read_cgroup_headroom(&MountInfo::from_line(&line).unwrap(), &cgroups.0[0])
+    }
 
     #[test]
     fn limit_of_an_ancestor_below_the_root_applies() {
-        let root = tempfile::tempdir().unwrap();
-        for (path, limit, anonymous_bytes) in [("slice", "1000", 300), ("slice/unit", "max", 100)] {
-            let directory = root.path().join(path);
-            fs::create_dir(&directory).unwrap();
-            fs::write(directory.join("memory.max"), limit).unwrap();
-            fs::write(
-                directory.join("memory.stat"),
-                format!("anon {anonymous_bytes}\n"),
-            )
-            .unwrap();
+        let files = [
+            ("slice/memory.max", "1000\n"),
+            ("slice/memory.stat", "anon_thp 7\nanon 300\n"),
+            ("slice/unit/memory.max", "max\n"),
+            ("slice/unit/memory.stat", "anon 100\n"),
+            ("slice/throttled/memory.high", "500\n"),
+        ];
+        for (membership, expected_bytes) in [
+            ("0::/slice/unit", Some(700)),
+            ("0::/slice/throttled", Some(500)),
+            ("0::/", None),
+        ] {
+            let actual_bytes = compute_headroom("/", "cgroup2 none rw", membership, &files);
+            assert_eq!(actual_bytes, expected_bytes, "{membership}");
         }
-        assert_eq!(
-            read_cgroup_headroom(root.path(), &[], "/slice/unit"),
-            Some(700)
-        );
-        assert_eq!(read_cgroup_headroom(root.path(), &[], "/"), None);
+    }
+
+    #[test]
+    fn limit_below_a_mounted_subtree_applies() {
+        let files = [
+            ("memory.limit_in_bytes", "9000\n"),
+            ("unit/memory.limit_in_bytes", "1000\n"),
+            ("unit/memory.stat", "rss 1\ntotal_rss 300\n"),
+        ];
+        let (file_system, membership) = ("cgroup none rw,memory", "4:memory:/container/unit");
+        let actual_bytes = compute_headroom("/container", file_system, membership, &files);
+        assert_eq!(actual_bytes, Some(700));
     }
 }
