@@ -46,3 +46,13 @@ constant salt passed every test, so a test with an imitated batch header was add
   the loss of the newest files. Only the WAL sequence that peers remember can reveal either.
 - Releasing files needs a commit. If the disk is full and the preallocated space is used up, space
   must be freed outside the log.
+
+## A bad sector in a running node
+
+A failed read of an old entry stopped the node, and its restart then found a corrupt log, so one sector cost a rebuild of all
+replicas. Two repairs were compared by reasoning. Fetching the entry from another replica needs a new message, and leaves the
+sector for the next recovery to find. Instead, a file whose read has failed for 1 s exceeds every retention budget: all groups
+checkpoint and purge through it, the writer leaves it, and it is deleted instead of recycled.
+
+A follower that needed the entry is then behind the purged log, and installs a checkpoint. A replica that has not applied the
+entry cannot purge it, so it asks for a checkpoint itself. A leader whose unreadable entry is uncommitted resigns.

@@ -126,7 +126,7 @@ impl Log {
         self.cached_bytes
     }
 
-    pub(crate) fn get_id(&self, index: u64) -> LogId {
+    pub fn get_id(&self, index: u64) -> LogId {
         let indexes = self.get_purged_index()..=self.last_index;
         assert!(
             indexes.contains(&index),

@@ -1,10 +1,11 @@
 //! The apply loop of one group.
 
-use std::{io, time::Duration};
+use std::{io, ops::Range};
 
 use futures::FutureExt;
 use liveshard_raft::{Entry, LogId, MAX_APPEND_BYTES};
-use liveshard_runtime::Task;
+use liveshard_runtime::{Backoff, Task};
+use liveshard_wal::WalError;
 
 use crate::{
     Applied, Group, ProposeError, StateMachine,
@@ -12,15 +13,15 @@ use crate::{
     deduplication::decode_command,
 };
 
-const CHECKPOINT_RETRY_DELAY: Duration = Duration::from_secs(1);
-
 pub(crate) type Outcome = Result<Applied, ProposeError>;
 
 pub(crate) struct Applier {
     group: Group,
     state_machine: Box<dyn StateMachine>,
     state: ReplicationState,
-    checkpoint_task: Option<Task<()>>,
+    checkpoint_task: Option<Task<Backoff>>,
+    /// The checkpoint task returns the next value.
+    checkpoint_backoff: Backoff,
 }
 
 impl Applier {
@@ -34,6 +35,7 @@ impl Applier {
             state_machine,
             state,
             checkpoint_task: None,
+            checkpoint_backoff: Backoff::for_background(),
         }
     }
 
@@ -53,8 +55,10 @@ impl Applier {
                 let entries = log.get_cached_entries(indexes.clone(), MAX_APPEND_BYTES);
                 (indexes, entries, driver.retention.is_checkpoint_requested())
             };
-            self.checkpoint_task
-                .take_if(|task| task.now_or_never().is_some());
+            if let Some(backoff) = (self.checkpoint_task.as_mut()).and_then(FutureExt::now_or_never)
+            {
+                (self.checkpoint_task, self.checkpoint_backoff) = (None, backoff);
+            }
             if self.checkpoint_task.is_none()
                 && (is_checkpoint_requested || self.state_machine.is_checkpoint_due())
             {
@@ -70,9 +74,10 @@ impl Applier {
                 tokio::task::yield_now().await;
             }
             if entries.is_empty() {
-                let result =
-                    read_entries(&shared.context.wal, shared.member.replica_id, indexes).await;
-                entries = result.unwrap_or_else(|error| self.group.stop_node(error));
+                let Some(stored_entries) = self.read_committed_entries(indexes).await else {
+                    continue;
+                };
+                entries = stored_entries;
             }
             // The owner of a stopped group may close its store to interrupt a command.
             if let Err(error) = self.apply_batch(entries).await
@@ -88,13 +93,28 @@ impl Applier {
         }
     }
 
+    /// If the entries are unreadable, asks the group's owner for a checkpoint that covers them. The
+    /// WAL delays each failure, so the caller may retry at once.
+    async fn read_committed_entries(&mut self, indexes: Range<u64>) -> Option<Vec<Entry>> {
+        let (shared, last_index) = (&self.group.0, indexes.end - 1);
+        let result = read_entries(&shared.context.wal, shared.member.replica_id, indexes).await;
+        if let Err(error @ WalError::MissingEntry { .. }) = &result {
+            self.group.stop_node(error);
+        }
+        self.group.step_driver(|driver| {
+            let index = driver.unreadable_index.unwrap_or(last_index);
+            driver.unreadable_index = result.is_err().then_some(index);
+        });
+        result.ok()
+    }
+
     async fn wait_for_work(&mut self) {
         let work_available = self.group.0.apply_work_available.notified();
         match &mut self.checkpoint_task {
             None => work_available.await,
             Some(task) => tokio::select! {
                 () = work_available => {}
-                () = task => self.checkpoint_task = None,
+                backoff = task => (self.checkpoint_task, self.checkpoint_backoff) = (None, backoff),
             },
         }
     }
@@ -138,18 +158,22 @@ impl Applier {
         let checkpoint = self
             .state_machine
             .start_checkpoint(index, replication_state);
-        let group = self.group.clone();
+        let (group, mut backoff) = (self.group.clone(), self.checkpoint_backoff.clone());
         let finish_checkpoint = async move {
             match checkpoint.await {
-                Ok(()) => group.record_checkpoint(index),
+                Ok(()) => {
+                    backoff.record_success();
+                    group.record_checkpoint(index);
+                }
                 Err(_) if group.get_status().is_stopped => {}
                 Err(error) => {
                     let replica_id = group.get_member().replica_id;
                     tracing::warn!(%replica_id, index, %error, "checkpoint failed");
-                    tokio::time::sleep(CHECKPOINT_RETRY_DELAY).await;
+                    backoff.wait_for_retry().await;
                     group.request_checkpoint(index);
                 }
             }
+            backoff
         };
         self.checkpoint_task = Some(self.group.0.context.runtime.spawn_task(finish_checkpoint));
     }

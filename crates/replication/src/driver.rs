@@ -26,6 +26,10 @@ pub(crate) struct Driver {
     /// The appended commands of this replica that are not applied yet, in log order.
     pub proposals: VecDeque<(LogId, oneshot::Sender<Outcome>)>,
     pub is_stopped: bool,
+    /// Set while the apply loop cannot read an entry at or before this committed index.
+    pub unreadable_index: Option<u64>,
+    /// An entry that this replica could not read for a follower.
+    unsendable_id: Option<LogId>,
     /// The WAL sequence of each write that the core counts as pending.
     unsynced_writes: VecDeque<WalSequence>,
     applied_configuration: LoggedConfiguration,
@@ -75,6 +79,8 @@ impl Driver {
             },
             proposals: VecDeque::new(),
             is_stopped: false,
+            unreadable_index: None,
+            unsendable_id: None,
             unsynced_writes: VecDeque::new(),
             applied_configuration: state.configuration.clone(),
             published_read_state: None,
@@ -98,13 +104,17 @@ impl Driver {
         let raft = &self.raft;
         if self.is_stopped
             || raft.is_recovering()
-            || raft.get_required_checkpoint_index().is_some()
+            || self.get_required_checkpoint_index().is_some()
             || !raft.get_configuration().has_member(member)
         {
             Some(BarrierError::NotServing)
         } else {
             (!raft.has_live_quorum()).then_some(BarrierError::NoQuorum)
         }
+    }
+
+    fn get_required_checkpoint_index(&self) -> Option<u64> {
+        (self.raft.get_required_checkpoint_index()).max(self.unreadable_index)
     }
 
     pub fn has_full_disk(&self) -> bool {
@@ -121,6 +131,13 @@ impl Driver {
     fn is_stalled(&self) -> bool {
         self.sync_timer.tick_count.max(self.apply_timer.tick_count) >= STALL_TICKS
             || self.has_full_disk()
+            || self.is_commit_blocked()
+    }
+
+    /// Whether only another leader can commit or replace an entry of this log.
+    fn is_commit_blocked(&self) -> bool {
+        let log = self.raft.get_log();
+        (self.unsendable_id).is_some_and(|id| id.index > log.get_commit_index() && log.has_id(id))
     }
 
     /// A former leader still answers its committed proposals, unless its apply loop is the problem.
@@ -289,14 +306,22 @@ impl Group {
     }
 
     async fn load_entries(self, to: Member, indexes: Range<u64>) {
-        let entries =
-            match read_entries(&self.0.context.wal, self.0.member.replica_id, indexes).await {
-                Ok(entries) => entries,
-                // The log was purged or truncated meanwhile, which the core already knows.
-                Err(WalError::MissingEntry { .. }) => Vec::new(),
-                Err(error) => self.stop_node(error),
-            };
-        self.step_driver(|driver| driver.raft.send_loaded_entries(to, entries));
+        let first_index = indexes.start;
+        let result = read_entries(&self.0.context.wal, self.0.member.replica_id, indexes).await;
+        self.step_driver(|driver| {
+            // A missing entry was purged or truncated meanwhile, which the core already knows. A
+            // damaged one is purged after the next checkpoint, which `to` then installs.
+            let is_damaged = matches!(result, Err(WalError::Io(_) | WalError::Corrupt(_)));
+            driver
+                .raft
+                .send_loaded_entries(to, result.unwrap_or_default());
+            let log = driver.raft.get_log();
+            let uncommitted_indexes = log.get_commit_index() + 1..=log.get_last_index();
+            if is_damaged && driver.raft.is_leader() && uncommitted_indexes.contains(&first_index) {
+                driver.unsendable_id = Some(log.get_id(first_index));
+                driver.raft.resign_leadership();
+            }
+        });
     }
 
     fn publish_read_state(&self, driver: &mut Driver) {
@@ -333,7 +358,7 @@ impl Group {
             is_recovering: raft.is_recovering(),
             effective_configuration: raft.get_configuration().clone(),
             applied_configuration: applied_configuration.clone(),
-            required_checkpoint_index: raft.get_required_checkpoint_index(),
+            required_checkpoint_index: driver.get_required_checkpoint_index(),
             is_stopped: driver.is_stopped,
         };
         if status != *previous {

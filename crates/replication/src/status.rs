@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use liveshard_raft::{Configuration, Member};
 
+use crate::checkpoint::{REPLICATION_STATE_FORMAT, ReplicationState};
+
 /// The slowly changing state of a replica. Ordinary writes do not change it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct GroupStatus {
@@ -20,11 +22,22 @@ pub struct GroupStatus {
     /// The last configuration that is committed, applied here and durable here. A transfer reports
     /// its joint configuration, and is retired, by the stage of this one.
     pub applied_configuration: Arc<Configuration>,
-    /// Set while the replica is behind the leader's purged log. The owner fetches a checkpoint at
-    /// this index or later, stops the group, installs the checkpoint, and starts the group again
-    /// with the same member.
+    /// Set while the replica is behind the leader's purged log, or cannot read committed entries.
+    /// The owner fetches a checkpoint at this index or later, stops the group, installs the
+    /// checkpoint, and starts the group again with the same member.
     pub required_checkpoint_index: Option<u64>,
     pub is_stopped: bool,
+}
+
+impl GroupStatus {
+    /// Whether the checkpoint with `replication_state` reaches `required_checkpoint_index`.
+    pub fn accepts_checkpoint(&self, replication_state: &[u8]) -> bool {
+        let state = REPLICATION_STATE_FORMAT
+            .decode_value(replication_state)
+            .ok();
+        (state.zip(self.required_checkpoint_index))
+            .is_some_and(|(state, index): (ReplicationState, _)| state.applied_id.index >= index)
+    }
 }
 
 /// The log indexes of a replica.

@@ -134,6 +134,8 @@ impl Wal {
 
     /// Returns the longest prefix of the non-empty range `indexes` that exists at the first poll,
     /// durable or not, and fits in `max_bytes`. The first entry is returned regardless of its size.
+    ///
+    /// After an I/O or checksum error, [`Self::get_pinning_groups`] reports all entries of that file.
     pub async fn read_entries(
         &self,
         replica_id: ReplicaId,
@@ -141,7 +143,7 @@ impl Wal {
         max_bytes: usize,
     ) -> Result<Vec<Entry>, WalError> {
         let plan = ReadPlan::new(&self.shared.state.lock(), replica_id, indexes, max_bytes)?;
-        plan.read_entries().await
+        plan.read_entries(&self.shared.state).await
     }
 
     pub fn get_submitted_sequence(&self) -> WalSequence {

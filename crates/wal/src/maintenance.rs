@@ -4,10 +4,9 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
-use liveshard_runtime::{AlignedBuffer, BLOCK_BYTES, File, IoPriority, OpenMode};
+use liveshard_runtime::{AlignedBuffer, BLOCK_BYTES, Backoff, File, IoPriority, OpenMode};
 
 use crate::{
     format::{DIRECTORY, FileHeader, Mutation, Record, format_log_path},
@@ -17,7 +16,6 @@ use crate::{
 /// Released files beyond this count are deleted instead of kept for reuse.
 const MAX_FREE_FILE_COUNT: usize = 4;
 const ZERO_FILL_CHUNK_BYTES: u64 = 1 << 20;
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Maintenance {
     shared: Arc<Shared>,
@@ -38,27 +36,27 @@ impl Maintenance {
     }
 
     pub async fn run_maintenance_loop(mut self) {
+        let mut backoff = Backoff::for_background();
         loop {
             let unused_handles = self.shared.state.lock().take_unused_handles();
             drop(unused_handles);
-            if let Err(error) = self.release_files().await {
-                self.shared
-                    .runtime
-                    .stop_node(format!("releasing a WAL file failed: {error}"));
-            }
-            let result = self.ensure_spare_file().await;
+            let release_result = self.release_files().await;
+            let spare_result = self.ensure_spare_file().await;
             self.trim_free_files();
-            self.shared.state.lock().is_spare_out_of_space = result.is_err();
-            match result {
-                Ok(()) => self.shared.maintenance_wakeup.notified().await,
+            self.shared.state.lock().is_spare_out_of_space = spare_result.is_err();
+            match release_result.and(spare_result) {
+                Ok(()) => {
+                    backoff.record_success();
+                    self.shared.maintenance_wakeup.notified().await;
+                }
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                    tracing::warn!(%error, "no disk space for the next WAL file");
-                    tokio::time::sleep(RETRY_DELAY).await;
+                    tracing::warn!(%error, "no disk space to release or prepare a WAL file");
+                    backoff.wait_for_retry().await;
                 }
                 Err(error) => self
                     .shared
                     .runtime
-                    .stop_node(format!("preparing a WAL file failed: {error}")),
+                    .stop_node(format!("releasing or preparing a WAL file failed: {error}")),
             }
         }
     }
@@ -153,16 +151,17 @@ impl Maintenance {
             let free_path = self.generate_free_path();
             self.rename_durably(&format_log_path(file_number), &free_path)
                 .await?;
-            let file = self
-                .shared
-                .state
-                .lock()
-                .files
-                .remove(&file_number)
-                .expect("file numbers are consecutive");
+            let (file, may_be_damaged) = {
+                let mut state = self.shared.state.lock();
+                let file = state
+                    .files
+                    .remove(&file_number)
+                    .expect("file numbers are consecutive");
+                (file, Some(file_number) <= state.damaged_file_number)
+            };
             let has_reader = Arc::strong_count(&file.bulk_handle) > 1;
             drop(file);
-            if has_reader {
+            if has_reader || may_be_damaged {
                 self.shared
                     .runtime
                     .get_reclaimer()
@@ -202,7 +201,11 @@ impl Maintenance {
     async fn rename_durably(&self, source: &Path, target: &Path) -> io::Result<()> {
         let disk = self.shared.runtime.get_disk();
         disk.rename_path(source, target).await?;
-        disk.sync_parent_directory(target).await
+        if let Err(error) = disk.sync_parent_directory(target).await {
+            let reason = format!("syncing the WAL directory failed: {error}");
+            self.shared.runtime.stop_node(reason);
+        }
+        Ok(())
     }
 }
 

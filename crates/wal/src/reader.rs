@@ -1,10 +1,11 @@
 //! Reads entries back from the log files.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use liveshard_model::ReplicaId;
-use liveshard_runtime::File;
+use liveshard_runtime::{Backoff, File};
+use parking_lot::Mutex;
 
 use crate::{Entry, WalError, group::DataLocation, state::State};
 
@@ -13,6 +14,9 @@ const MAX_GAP_BYTES: u64 = 32 << 10;
 
 /// Bounds the buffer of one read, which includes padding and the entries of other groups.
 const MAX_SPAN_BYTES: u64 = 4 << 20;
+
+/// A file counts as damaged once a read of it has failed for this long.
+const READ_BACKOFF: Backoff = Backoff::for_background().with_timeout(Duration::from_secs(1));
 
 /// A snapshot of the locations of consecutive entries. Its file handles keep the files from being
 /// recycled.
@@ -23,6 +27,7 @@ pub(crate) struct ReadPlan {
 }
 
 struct Span {
+    file_number: u64,
     file: Arc<dyn File>,
     range: Range<u64>,
     /// The index, term and location of each entry.
@@ -73,32 +78,20 @@ impl ReadPlan {
         Ok(plan)
     }
 
-    pub async fn read_entries(self) -> Result<Vec<Entry>, WalError> {
+    /// Records a damaged file in `state`.
+    pub async fn read_entries(self, state: &Mutex<State>) -> Result<Vec<Entry>, WalError> {
         let mut entries = Vec::new();
         for span in self.spans {
-            let content = span
-                .file
-                .read_at(
-                    span.range.start,
-                    (span.range.end - span.range.start) as usize,
-                )
-                .await?;
-            for (index, term, location) in span.entries {
-                let data = &content[(location.offset - span.range.start) as usize..]
-                    [..location.length as usize];
-                let checksum = crc32fast::hash(data);
-                if checksum != location.checksum {
-                    return Err(WalError::Corrupt(format!(
-                        "entry {index} of replica {} in file {} has checksum {checksum:#010x}, expected {:#010x}",
-                        self.replica_id, location.file_number, location.checksum
-                    )));
+            let read =
+                READ_BACKOFF.retry_operation(|| span.read_entries(self.replica_id), |_| true);
+            entries.extend(read.await.inspect_err(|error| {
+                let (file_number, mut state) = (span.file_number, state.lock());
+                if state.damaged_file_number < Some(file_number) {
+                    state.damaged_file_number = Some(file_number);
+                    drop(state);
+                    tracing::error!(file_number, %error, "a WAL file is damaged; checkpoints will replace its entries");
                 }
-                entries.push(Entry {
-                    index,
-                    term,
-                    data: Bytes::copy_from_slice(data),
-                });
-            }
+            })?);
         }
         entries.extend(self.pending_entries);
         Ok(entries)
@@ -113,7 +106,7 @@ impl ReadPlan {
     ) {
         let range = location.offset..location.offset + u64::from(location.length);
         if let Some(span) = self.spans.last_mut()
-            && Arc::ptr_eq(&span.file, file)
+            && span.file_number == location.file_number
             && range.start - span.range.end <= MAX_GAP_BYTES
             && range.end - span.range.start <= MAX_SPAN_BYTES
         {
@@ -121,10 +114,31 @@ impl ReadPlan {
             span.entries.push((index, term, location));
         } else {
             self.spans.push(Span {
+                file_number: location.file_number,
                 file: file.clone(),
                 range,
                 entries: vec![(index, term, location)],
             });
         }
+    }
+}
+
+impl Span {
+    async fn read_entries(&self, replica_id: ReplicaId) -> Result<Vec<Entry>, WalError> {
+        let Range { start, end } = self.range;
+        let content = self.file.read_at(start, (end - start) as usize).await?;
+        let verify_entry = |&(index, term, location): &(u64, u64, DataLocation)| {
+            let data = &content[(location.offset - start) as usize..][..location.length as usize];
+            let checksum = crc32fast::hash(data);
+            if checksum != location.checksum {
+                return Err(WalError::Corrupt(format!(
+                    "entry {index} of replica {replica_id} in file {} has checksum {checksum:#010x}, expected {:#010x}",
+                    self.file_number, location.checksum
+                )));
+            }
+            let data = Bytes::copy_from_slice(data);
+            Ok(Entry { index, term, data })
+        };
+        self.entries.iter().map(verify_entry).collect()
     }
 }

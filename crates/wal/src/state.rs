@@ -96,6 +96,8 @@ pub(crate) struct State {
     pub active_file_number: u64,
     /// The `first_file_number` of the latest checkpoint record.
     pub first_required_file_number: u64,
+    /// The newest file in which a read has failed. It and all older files exceed every budget.
+    pub damaged_file_number: Option<u64>,
     /// Whether recent batches are so large that extending a file costs less than preallocating it.
     pub has_large_batches: bool,
     pub is_commit_out_of_space: bool,
@@ -193,7 +195,7 @@ impl State {
     }
 
     /// Returns the number of the oldest file such that the files from it to the last one before
-    /// the active file total at most `budget_bytes`.
+    /// the active file total at most `budget_bytes`, and no file from it on is damaged.
     pub fn find_first_file_within(&self, budget_bytes: u64) -> u64 {
         let mut total_bytes = 0;
         let kept_files = self
@@ -204,6 +206,7 @@ impl State {
                 total_bytes += file.length;
                 total_bytes <= budget_bytes
             });
-        self.active_file_number - kept_files.count() as u64
+        let first_intact_number = self.damaged_file_number.map_or(0, |number| number + 1);
+        first_intact_number.max(self.active_file_number - kept_files.count() as u64)
     }
 }

@@ -5,6 +5,8 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use liveshard_runtime::Backoff;
+
 use crate::{
     format::{Batch, FIRST_BATCH_OFFSET, Record},
     state::{LogFile, Shared},
@@ -20,8 +22,6 @@ const LARGE_BATCH_BYTES: usize = 128 << 10;
 /// After this idle time, an empty batch is written, so that damage to the last records is reported
 /// as corruption instead of being discarded as a torn tail.
 const SEAL_DELAY: Duration = Duration::from_secs(1);
-
-const FULL_DISK_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Writer {
     shared: Arc<Shared>,
@@ -70,6 +70,7 @@ impl Writer {
             records,
         };
         // Submitted records cannot be dropped, so a full disk is retried until space is freed.
+        let mut backoff = Backoff::for_foreground();
         while let Err(error) = self.write_batch(&batch, record_bytes).await {
             if error.kind() != io::ErrorKind::StorageFull {
                 self.shared
@@ -79,7 +80,7 @@ impl Writer {
             if !std::mem::replace(&mut self.shared.state.lock().is_commit_out_of_space, true) {
                 tracing::error!(%error, "WAL commits are suspended until disk space is freed");
             }
-            tokio::time::sleep(FULL_DISK_RETRY_DELAY).await;
+            backoff.wait_for_retry().await;
         }
         self.next_batch_number += 1;
         if !batch.records.is_empty() {
@@ -125,8 +126,8 @@ impl Writer {
         Ok(())
     }
 
-    /// Switches to the spare file if the active one is full. A commit never waits for a spare: it
-    /// extends the active file instead. No file is left without a batch.
+    /// Switches to the spare file if the active one is full or damaged. A commit never waits for a
+    /// spare: it extends the active file instead. No file is left without a batch.
     fn select_file(&mut self, record_bytes: usize) -> LogFile {
         let mut state = self.shared.state.lock();
         state.has_large_batches = self.mean_batch_bytes >= LARGE_BATCH_BYTES;
@@ -134,7 +135,8 @@ impl Writer {
         if state.has_large_batches && !state.is_commit_out_of_space {
             limit_bytes = limit_bytes.max(self.shared.options.max_file_bytes);
         }
-        if self.offset + record_bytes as u64 >= limit_bytes
+        let is_damaged = state.damaged_file_number == Some(state.active_file_number);
+        if (is_damaged || self.offset + record_bytes as u64 >= limit_bytes)
             && self.offset > FIRST_BATCH_OFFSET
             && state.has_spare_file()
         {

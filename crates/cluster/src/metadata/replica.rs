@@ -1,10 +1,10 @@
 //! Installs, runs and destroys the node's metadata replica as the map directs.
 
-use std::{error::Error, sync::Arc, time::Duration};
+use std::{error::Error, io, sync::Arc};
 
 use liveshard_replication::{Decision, Group, GroupStatus, InitialState};
+use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, TransferStage};
-use tokio::time::sleep;
 
 use super::{
     Checkpoint, Client, Voter,
@@ -16,8 +16,6 @@ use super::{
 use crate::{
     Membership, controller::run_controller, map_store::wait_for_map, upgrade::drive_upgrade,
 };
-
-const INSTALL_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 type FatalError = Box<dyn Error + Send + Sync>;
 
@@ -41,7 +39,12 @@ impl ReplicaHost {
     /// Runs until the node stops.
     pub async fn run_replicas(self) {
         loop {
-            if let Err(error) = self.run_replica().await {
+            let is_disk_full = |error: &FatalError| {
+                (error.downcast_ref().map(io::Error::kind)) == Some(io::ErrorKind::StorageFull)
+            };
+            let run =
+                Backoff::for_background().retry_operation(|| self.run_replica(), is_disk_full);
+            if let Err(error) = run.await {
                 (self.membership.runtime)
                     .stop_node(format!("the metadata replica failed: {error}"));
             }
@@ -72,7 +75,7 @@ impl ReplicaHost {
             Some(checkpoint) => {
                 // After a process crash, the file can be visible without being durable. It must be
                 // durable before the log is purged through its index.
-                Checkpoint::sync_directory(runtime).await?;
+                Checkpoint::sync_directory(runtime).await;
                 store.receive_snapshot(checkpoint.map.clone());
                 checkpoint.replica
             }
@@ -102,7 +105,7 @@ impl ReplicaHost {
             })
             .await
         };
-        let mut replacement = None;
+        let (mut replacement, mut backoff) = (None, Backoff::for_background());
         loop {
             let (checkpoint, is_stored) = tokio::select! {
                 biased;
@@ -114,7 +117,7 @@ impl ReplicaHost {
             };
             if !is_stored && let Err(error) = checkpoint.write_file(runtime).await {
                 tracing::warn!(%error, "cannot store the metadata checkpoint");
-                sleep(INSTALL_RETRY_DELAY).await;
+                backoff.wait_for_retry().await;
                 replacement = Some(checkpoint);
                 continue;
             }
@@ -141,8 +144,9 @@ impl ReplicaHost {
 
     /// A read error may be transient, and without this replica there may be no leader to fetch from.
     async fn wait_for_readable_checkpoint(&self) {
+        let mut backoff = Backoff::for_background();
         loop {
-            sleep(INSTALL_RETRY_DELAY).await;
+            backoff.wait_for_retry().await;
             if Checkpoint::read_file(&self.membership.runtime)
                 .await
                 .is_ok()
@@ -152,16 +156,19 @@ impl ReplicaHost {
         }
     }
 
-    /// Resolves once `group` is behind the leader's purged log. The replica keeps voting during the
+    /// Resolves once `group` has the checkpoint that it requires. The replica keeps voting during the
     /// fetch, because the leader can fail and its successor may need that vote.
     async fn fetch_required_checkpoint(&self, replica: Replica, group: &Group) -> Checkpoint {
         let is_required = |status: &GroupStatus| status.required_checkpoint_index.is_some();
+        let mut backoff = Backoff::for_background();
         loop {
             drop(group.subscribe_status().wait_for(is_required).await);
             let checkpoint = self.fetch_checkpoint(replica).await;
-            if is_required(&group.get_status()) {
+            let replication_state = checkpoint.replication_state.as_deref().unwrap_or_default();
+            if group.get_status().accepts_checkpoint(replication_state) {
                 return checkpoint;
             }
+            backoff.wait_for_retry().await;
         }
     }
 
@@ -173,12 +180,13 @@ impl ReplicaHost {
             replica,
             is_first_install: !stored_ids.contains(&replica.replica_id),
         };
+        let mut backoff = Backoff::for_background();
         loop {
             match self.client.call_leader(&request).await {
                 Ok(checkpoint) => return checkpoint,
                 Err(error) => tracing::warn!(%error, "cannot fetch the metadata checkpoint"),
             }
-            sleep(INSTALL_RETRY_DELAY).await;
+            backoff.wait_for_retry().await;
         }
     }
 

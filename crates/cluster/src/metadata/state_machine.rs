@@ -57,11 +57,15 @@ impl Checkpoint {
         self.write_to_path(runtime, PATH).await
     }
 
-    pub async fn sync_directory(runtime: &Runtime) -> io::Result<()> {
-        runtime
+    /// Stops the node on an error, after which a retry would prove nothing.
+    pub async fn sync_directory(runtime: &Runtime) {
+        if let Err(error) = runtime
             .get_disk()
             .sync_directory(Path::new(DIRECTORY))
             .await
+        {
+            runtime.stop_node(format!("cannot sync {DIRECTORY}: {error}"));
+        }
     }
 
     pub async fn read_recovered_file(runtime: &Runtime) -> io::Result<Option<Self>> {
@@ -83,7 +87,7 @@ impl Checkpoint {
             let disk = runtime.get_disk();
             disk.rename_path(Path::new(RECOVERED_PATH), Path::new(PATH))
                 .await?;
-            disk.sync_directory(Path::new(DIRECTORY)).await?;
+            Self::sync_directory(runtime).await;
         }
         Ok(checkpoint)
     }
@@ -99,7 +103,10 @@ impl Checkpoint {
     pub async fn remove_file(runtime: &Runtime) -> io::Result<()> {
         let disk = runtime.get_disk();
         match disk.remove_file(Path::new(PATH)).await {
-            Ok(()) => disk.sync_directory(Path::new(DIRECTORY)).await,
+            Ok(()) => {
+                Self::sync_directory(runtime).await;
+                Ok(())
+            }
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             Err(error) => Err(error),
         }

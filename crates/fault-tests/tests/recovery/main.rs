@@ -1,6 +1,7 @@
 //! Recovery from corrupt files, lost majorities, full disks and planned downtime.
 
 mod corruption;
+mod damaged_wal;
 mod forgotten_voters;
 mod founding;
 mod full_disk;
