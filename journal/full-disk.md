@@ -56,6 +56,21 @@ A run of three processes on 160 MiB file systems found one more: above the reser
 the inputs of its last compactions, and the scrub did not see their outputs. Compaction now makes an idle
 checkpoint due at any level.
 
+## Quotas
+
+`EDQUOT` stopped the node. Treating it as `ENOSPC` is not enough: `statvfs` does not show the quota of a user or a group, so the
+level stays `Sufficient`, the reserve file is never released, and deletions cannot be logged.
+
+| Option | Assessment |
+| --- | --- |
+| Read the limit with `quotactl` | Exact and known in advance, but it does not cover NFS or Btrfs. |
+| Measure the free space with `fallocate` at each poll | Each measurement briefly takes the whole rest, and it gives no total from which to size the reserve. |
+| Take the size of the data directory at the error as the size of the disk | Chosen. One wrapper of `Disk` does it, also in the simulator, and no caller changes. |
+
+The limit is forgotten once an allocation beyond it succeeds. A process starts with one small allocation, so that it releases the
+reserve file before its first write. Because the limit is unknown until it is reached, the first error is like another program
+taking all free space.
+
 ## Limit
 
 `deleting_points_makes_full_disks_writable` passed 59 of the seeds 0 to 59. In the other, a follower below

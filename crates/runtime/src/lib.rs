@@ -13,6 +13,7 @@ mod file_format;
 mod host;
 mod memory_budget;
 mod network;
+mod quota;
 mod reclaimer;
 pub mod request_scope;
 mod runtime;
@@ -28,6 +29,7 @@ pub use disk::{
 pub use failpoints::{Failpoint, Failpoints};
 pub use file_format::FileFormat;
 pub use network::{Connection, Listener, Network, ReadHalf, WriteHalf};
+pub use quota::{QuotaAwareDisk, QuotaProbe};
 pub use reclaimer::Reclaimer;
 pub use request_scope::RequestScope;
 pub use runtime::{Executor, MAX_INLINE_COST_NS, Platform, Pool, Runtime};

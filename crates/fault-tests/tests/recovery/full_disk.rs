@@ -1,11 +1,12 @@
 //! Disks that the cluster's own data or another program fills.
 
-use std::time::Duration;
+use std::{io::ErrorKind, time::Duration};
 
 use itertools::Itertools;
 use liveshard_fault_tests::GUARANTEE_TIMEOUT;
 use liveshard_history::Write;
-use liveshard_model::{Error, Result, Service};
+use liveshard_model::{Error, PointChange, PointId, PointSelector, Result, Service, WriteRequest};
+use liveshard_simulator::{DiskOperation, SimulatedDisk};
 use tokio::time::sleep;
 
 use super::*;
@@ -13,6 +14,15 @@ use super::*;
 const CAPACITY_BYTES: u64 = 1 << 20;
 const FIRST_KEY: u64 = 100;
 const BATCH_POINT_COUNT: u64 = 50;
+
+/// `SimulatedDisk::set_capacity` or `SimulatedDisk::set_quota`.
+type LimitSetter = fn(&SimulatedDisk, Option<u64>);
+
+fn run_with_each_limit(test: impl AsyncFn(Simulation, LimitSetter)) {
+    for set_limit in [SimulatedDisk::set_capacity, SimulatedDisk::set_quota] {
+        run_seeds(async |simulation| test(simulation, set_limit).await);
+    }
+}
 
 async fn upsert_batch(workload: &Workload, host: &Host, first_key: u64) -> Result<u64> {
     let keys = (first_key..first_key + BATCH_POINT_COUNT).collect_vec();
@@ -25,10 +35,11 @@ async fn upsert_batch(workload: &Workload, host: &Host, first_key: u64) -> Resul
 async fn fill_cluster(
     simulation: &Simulation,
     host_count: usize,
+    set_limit: LimitSetter,
 ) -> (TestCluster, Workload, Range<u64>) {
     let cluster = TestCluster::new(simulation, host_count);
     for host in cluster.list_hosts() {
-        host.machine.get_disk().set_capacity(Some(CAPACITY_BYTES));
+        set_limit(host.machine.get_disk(), Some(CAPACITY_BYTES));
         host.restart_process();
     }
     sleep(Duration::from_secs(5)).await;
@@ -69,8 +80,8 @@ async fn delete_collection(cluster: &TestCluster) {
 #[test]
 fn deleting_points_makes_full_disks_writable() {
     for host_count in [1, 3] {
-        run_seeds(async |simulation| {
-            let (cluster, workload, keys) = fill_cluster(&simulation, host_count).await;
+        run_with_each_limit(async |simulation, set_limit| {
+            let (cluster, workload, keys) = fill_cluster(&simulation, host_count, set_limit).await;
             // Every file keeps live records, so only compaction frees space.
             for keys in keys.clone().step_by(2).collect_vec().chunks(500) {
                 workload
@@ -92,9 +103,54 @@ fn deleting_points_makes_full_disks_writable() {
 }
 
 #[test]
+fn full_disks_accept_a_batch_of_deletions_and_then_a_raised_limit() {
+    run_with_each_limit(async |simulation, set_limit| {
+        let (cluster, workload, keys) = fill_cluster(&simulation, 3, set_limit).await;
+        let (host, deleted_keys) = (cluster.choose_host(), [keys.start, keys.start + 1]);
+        let deletions = deleted_keys.map(|key| WriteRequest::Change {
+            selector: PointSelector::Ids(vec![PointId::Integer(key)]),
+            change: PointChange::Delete,
+        });
+        let batch = WriteRequest::Batch(deletions.into());
+        let write = host.run_request(async |node| node.write_points(NAME, batch).await);
+        write.await.unwrap();
+        let points = workload.retrieve_keys(&host, &deleted_keys).await;
+        assert!(points.unwrap().is_empty());
+
+        for host in cluster.list_hosts() {
+            set_limit(host.machine.get_disk(), None);
+        }
+        sleep(Duration::from_secs(10)).await;
+        for first_key in (keys.end..2 * keys.end).step_by(BATCH_POINT_COUNT as usize) {
+            upsert_batch(&workload, &host, first_key).await.unwrap();
+        }
+    });
+}
+
+/// Without a free inode or directory block, creations and renames fail although bytes are free.
+#[test]
+fn lack_of_space_for_metadata_stops_no_node() {
+    for kind in [ErrorKind::StorageFull, ErrorKind::QuotaExceeded] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, 3).await;
+            let (workload, host) = (load_collection(&cluster, 3).await, cluster.choose_host());
+            workload.start_clients(3);
+            sleep(Duration::from_secs(2)).await;
+            let disk = host.machine.get_disk();
+            disk.set_failure_kind(kind);
+            disk.set_failure_probability(DiskOperation::Metadata, 0.1);
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!(host.machine.get_stop_reason(), None);
+            disk.set_failure_probability(DiskOperation::Metadata, 0.0);
+            workload.finish_and_check().await;
+        });
+    }
+}
+
+#[test]
 fn deleting_a_collection_makes_full_disks_writable() {
-    run_seeds(async |simulation| {
-        let (cluster, ..) = fill_cluster(&simulation, 3).await;
+    run_with_each_limit(async |simulation, set_limit| {
+        let (cluster, ..) = fill_cluster(&simulation, 3, set_limit).await;
         delete_collection(&cluster).await;
         finish_without_errors(&load_collection(&cluster, 3).await).await;
     });
@@ -102,10 +158,12 @@ fn deleting_a_collection_makes_full_disks_writable() {
 
 #[test]
 fn nodes_without_any_free_byte_restart_read_and_delete() {
-    run_seeds(async |simulation| {
+    run_with_each_limit(async |simulation, set_limit| {
         let cluster = TestCluster::start(&simulation, 3).await;
         let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
-        hosts.iter().for_each(fill_disk);
+        for disk in hosts.iter().map(|host| host.machine.get_disk()) {
+            set_limit(disk, Some(disk.get_used_bytes()));
+        }
         hosts[..simulation.generate_in_range(0..=3)]
             .iter()
             .for_each(Host::restart_process);

@@ -1,22 +1,29 @@
 //! A data directory on a real file system.
 
 use std::{
+    collections::HashSet,
     fs::{self, TryLockError},
     io::{self, ErrorKind},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use async_trait::async_trait;
+use rustix::fs::{FallocateFlags, fallocate};
 
 use super::{
     descriptors::DescriptorCache,
     file::{HostFile, IoContext},
 };
-use crate::{DirectoryEntry, Disk, DiskSpace, File, OpenOptions, disk::add_path_to_error};
+use crate::{
+    DirectoryEntry, Disk, DiskSpace, File, OpenOptions, QuotaProbe,
+    disk::{add_path_to_error, ignore_not_found},
+};
 
 /// Locked with `flock`, which the kernel releases when the process ends.
 const LOCK_FILE_NAME: &str = "lock";
+const PROBE_FILE_NAME: &str = "quota-probe";
 
 pub(super) struct HostDisk {
     root: PathBuf,
@@ -101,6 +108,50 @@ fn list_directory(path: &Path) -> io::Result<Vec<DirectoryEntry>> {
     Ok(entries)
 }
 
+/// Adds the allocated size of each file below `path` that is not yet in `inodes` to `used_bytes`.
+fn add_used_bytes(path: &Path, inodes: &mut HashSet<u64>, used_bytes: &mut u64) -> io::Result<()> {
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        ignore_not_found(entry.metadata().and_then(|metadata| {
+            if inodes.insert(metadata.ino()) {
+                *used_bytes += metadata.blocks() * 512;
+            }
+            if metadata.is_dir() {
+                add_used_bytes(&entry.path(), inodes, used_bytes)?;
+            }
+            Ok(())
+        }))?;
+    }
+    Ok(())
+}
+
+fn probe_allocation(path: &Path, byte_count: u64) -> io::Result<()> {
+    let file = fs::File::create(path)?;
+    fs::remove_file(path)?;
+    match fallocate(&file, FallocateFlags::empty(), 0, byte_count) {
+        // Without `fallocate`, only the node's own writes can test the quota.
+        Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+        result => Ok(result?),
+    }
+}
+
+#[async_trait]
+impl QuotaProbe for HostDisk {
+    async fn measure_used_bytes(&self) -> io::Result<u64> {
+        self.run_operation(Path::new(""), |path| {
+            let mut used_bytes = 0;
+            add_used_bytes(path, &mut HashSet::new(), &mut used_bytes).map(|()| used_bytes)
+        })
+        .await
+    }
+
+    async fn probe_allocation(&self, byte_count: u64) -> io::Result<()> {
+        let path = Path::new(PROBE_FILE_NAME);
+        self.run_operation(path, move |path| probe_allocation(path, byte_count))
+            .await
+    }
+}
+
 #[async_trait]
 impl Disk for HostDisk {
     async fn open_file_with(&self, path: &Path, options: OpenOptions) -> io::Result<Arc<dyn File>> {
@@ -159,5 +210,23 @@ impl Disk for HostDisk {
             free_bytes: statistics.f_bavail * statistics.f_frsize,
             total_bytes: statistics.f_blocks * statistics.f_frsize,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn usage_counts_a_linked_file_once_and_no_probe() -> io::Result<()> {
+        let directory = tempfile::tempdir()?;
+        let disk = HostDisk::open(directory.path(), 1, 16)?;
+        let (path, content) = (Path::new("replica/file"), vec![1; 1 << 20]);
+        disk.create_directory(Path::new("replica")).await?;
+        disk.write_atomically(path, content.into()).await?;
+        disk.create_hard_link(path, Path::new("link")).await?;
+        disk.probe_allocation(1 << 20).await?;
+        assert_eq!(disk.measure_used_bytes().await? >> 20, 1);
+        Ok(())
     }
 }

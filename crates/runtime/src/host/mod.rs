@@ -20,7 +20,7 @@ use std::{io, path::Path, sync::Arc};
 use rustix::process::{Resource, getrlimit};
 
 use self::{disk::HostDisk, network::HostNetwork, platform::HostPlatform};
-use crate::{Failpoints, Runtime};
+use crate::{Failpoints, QuotaAwareDisk, Runtime};
 
 impl Runtime {
     /// Creates `data_directory` if necessary and locks it; fails with
@@ -30,15 +30,11 @@ impl Runtime {
         let core_count = std::thread::available_parallelism()?.get();
         // The other descriptors are for connections and for files that are being written.
         let max_read_descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4;
-        let disk = Arc::new(HostDisk::open(
-            data_directory,
-            core_count,
-            max_read_descriptors as usize,
-        )?);
+        let disk = HostDisk::open(data_directory, core_count, max_read_descriptors as usize)?;
         let platform = Arc::new(HostPlatform::new(core_count)?);
         Ok(Self::new(
             platform,
-            disk,
+            Arc::new(QuotaAwareDisk::new(disk)),
             Arc::new(HostNetwork),
             Failpoints::default(),
         ))

@@ -10,6 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use liveshard_runtime::{
     BLOCK_BYTES, DirectoryEntry, Disk, DiskSpace, File, IoPriority, OpenMode, OpenOptions,
+    QuotaProbe,
 };
 use parking_lot::MutexGuard;
 
@@ -134,6 +135,17 @@ impl Disk for DiskHandle {
     }
 }
 
+#[async_trait]
+impl QuotaProbe for DiskHandle {
+    async fn measure_used_bytes(&self) -> io::Result<u64> {
+        Ok(self.lock_state()?.file_system.get_used_bytes())
+    }
+
+    async fn probe_allocation(&self, byte_count: u64) -> io::Result<()> {
+        Ok(self.lock_state()?.check_growth(byte_count)?)
+    }
+}
+
 struct FileHandle {
     disk: DiskHandle,
     inode_id: InodeId,
@@ -154,20 +166,10 @@ impl FileHandle {
         let device = &self.disk.device;
         device.admit_operation(DiskOperation::Write).await?;
         {
-            let State {
-                file_system,
-                capacity_bytes,
-                ..
-            } = &mut *self.disk.lock_state()?;
-            let growth_bytes =
-                end_offset.saturating_sub(file_system.get_content(self.inode_id).len()) as u64;
-            if growth_bytes > 0
-                && capacity_bytes
-                    .is_some_and(|limit| file_system.get_used_bytes() + growth_bytes > limit)
-            {
-                return Err(ErrorKind::StorageFull.into());
-            }
-            file_system.change_file(self.inode_id, change);
+            let mut state = self.disk.lock_state()?;
+            let length = state.file_system.get_content(self.inode_id).len();
+            state.check_growth(end_offset.saturating_sub(length) as u64)?;
+            state.file_system.change_file(self.inode_id, change);
         }
         device
             .wait_for_completion(

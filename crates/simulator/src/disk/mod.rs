@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_runtime::{Disk, IoPriority};
+use liveshard_runtime::{Disk, IoPriority, QuotaAwareDisk};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
@@ -51,6 +51,8 @@ struct State {
     file_system: FileSystem,
     is_attached: bool,
     capacity_bytes: Option<u64>,
+    quota_bytes: Option<u64>,
+    failure_kind: io::ErrorKind,
     latency_ms: RangeInclusive<u64>,
     sync_latency_ms: RangeInclusive<u64>,
     bytes_per_second: Option<u64>,
@@ -61,12 +63,29 @@ struct State {
     byte_counts: [u64; OPERATION_COUNT],
 }
 
+impl State {
+    fn check_growth(&self, growth_bytes: u64) -> Result<(), io::ErrorKind> {
+        let is_exceeded = |limit_bytes| {
+            growth_bytes > 0 && self.file_system.get_used_bytes() + growth_bytes > limit_bytes
+        };
+        if self.capacity_bytes.is_some_and(is_exceeded) {
+            Err(io::ErrorKind::StorageFull)
+        } else if self.quota_bytes.is_some_and(is_exceeded) {
+            Err(io::ErrorKind::QuotaExceeded)
+        } else {
+            Ok(())
+        }
+    }
+}
+
 impl SimulatedDisk {
     pub(crate) fn new(environment: Arc<Environment>) -> Self {
         let state = State {
             file_system: FileSystem::default(),
             is_attached: false,
             capacity_bytes: None,
+            quota_bytes: None,
+            failure_kind: io::ErrorKind::Other,
             latency_ms: 0..=0,
             sync_latency_ms: 0..=2,
             bytes_per_second: None,
@@ -100,6 +119,16 @@ impl SimulatedDisk {
     /// Growth of the files beyond `capacity_bytes` fails with [`io::ErrorKind::StorageFull`].
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.0.state.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Like a capacity, but the error is `EDQUOT`, and `statvfs` does not show the limit.
+    pub fn set_quota(&self, quota_bytes: Option<u64>) {
+        self.0.state.lock().quota_bytes = quota_bytes;
+    }
+
+    /// Sets the kind of the errors that [`Self::set_failure_probability`] injects.
+    pub fn set_failure_kind(&self, kind: io::ErrorKind) {
+        self.0.state.lock().failure_kind = kind;
     }
 
     /// Makes each `operation` fail without effect, with the given `probability`.
@@ -191,10 +220,10 @@ impl SimulatedDisk {
 
     pub(crate) fn attach_process(&self, process: Arc<Process>) -> Arc<dyn Disk> {
         self.0.state.lock().is_attached = true;
-        Arc::new(DiskHandle {
+        Arc::new(QuotaAwareDisk::new(DiskHandle {
             device: self.0.clone(),
             process,
-        })
+        }))
     }
 
     pub(crate) fn close_files(&self) {
@@ -227,7 +256,11 @@ impl Device {
         }
         let probability = self.state.lock().failure_probabilities[index];
         if probability > 0.0 && self.environment.generate_bool(probability) {
-            return Err(io::Error::other(format!("injected {operation:?} failure")));
+            let kind = self.state.lock().failure_kind;
+            return Err(io::Error::new(
+                kind,
+                format!("injected {operation:?} failure"),
+            ));
         }
         Ok(())
     }
