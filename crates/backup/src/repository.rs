@@ -9,13 +9,12 @@ use std::{
 };
 
 use async_trait::async_trait;
-use backon::{ConstantBuilder, Retryable};
 use bytes::Bytes;
 use liveshard_cluster::Cluster;
 use liveshard_model::{
     ContentHash, Error, MapVersion, NodeId, Result, ShardId, ShardKey, SnapshotId,
 };
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Backoff, Runtime};
 use liveshard_shard_map::{FileLocation, SnapshotContents};
 use liveshard_storage::{Checkpoint, FileDescriptor};
 use liveshard_transfer::{ChunkSource, ShardSnapshot, SnapshotSources};
@@ -32,9 +31,7 @@ const MANIFEST_CHUNK_BYTES: u32 = 1 << 20;
 /// A failed node ends a call much sooner. This allows for the largest file on a throttled disk.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
 /// Outlasts the restart of a holder.
-const RETRY_POLICY: ConstantBuilder = ConstantBuilder::new()
-    .with_delay(Duration::from_millis(500))
-    .with_max_times(30);
+const CALL_BACKOFF: Backoff = Backoff::for_background().with_timeout(Duration::from_secs(15));
 
 /// Clones are cheap and share all state.
 #[derive(Clone)]
@@ -244,9 +241,11 @@ impl Repository {
         holder_id: NodeId,
         request: &impl Rpc<Response = Result<T>>,
     ) -> Result<T> {
-        (|| self.call_holder(holder_id, request))
-            .retry(RETRY_POLICY)
-            .when(|error| matches!(error, Error::Unavailable(_)))
+        CALL_BACKOFF
+            .retry_operation(
+                || self.call_holder(holder_id, request),
+                |error| matches!(error, Error::Unavailable(_)),
+            )
             .await?
     }
 

@@ -11,12 +11,12 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use liveshard_model::{ClusterId, Error, Result};
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Backoff, Runtime};
 use liveshard_shard_map::{JoinNode, ShardMap};
 use liveshard_transport::{Rpc, TrafficClass, Transport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::{
     ClusterOptions, InitReceiver,
@@ -27,7 +27,6 @@ use crate::{
 
 /// How long a node that has no other peer to ask waits for the probes of former members.
 pub(crate) const FORMER_MEMBER_TIMEOUT: Duration = PROBE_INTERVAL.saturating_mul(4);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long an init request waits for the peers of `join_addresses`.
 const INIT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -114,6 +113,7 @@ impl Joiner {
         let mut start_time = Instant::now();
         let mut log_time = start_time;
         let mut init_request = None;
+        let mut backoff = Backoff::for_foreground();
         loop {
             if init_request.is_none()
                 && let Ok(request) = init_receiver.0.try_recv()
@@ -168,7 +168,7 @@ impl Joiner {
                 log_time = Instant::now();
                 tracing::warn!(reason, "waiting to join a cluster");
             }
-            sleep(RETRY_DELAY).await;
+            backoff.wait_for_retry().await;
         }
     }
 

@@ -1,8 +1,9 @@
 //! Handles a node whose log and votes cannot be trusted (G8).
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::sync::atomic::Ordering;
 
 use liveshard_model::{Error, ReplicaId, Result};
+use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, ShardMap};
 use tokio::time::sleep;
 
@@ -12,7 +13,6 @@ use crate::{
     identity::{Identity, Predecessor},
 };
 
-const MAP_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// One probe can fail because of a connection reset or a pause.
 const MAX_SUCCESSOR_PROBE_COUNT: usize = 20;
 
@@ -30,15 +30,11 @@ impl Cluster {
         let (cluster, replication) = (self.clone(), self.client.replication.clone());
         replication.set_last_earlier_replica_id(ReplicaId(u64::MAX));
         let read_last_id = async move {
-            loop {
-                match cluster.read_linearizable_map().await {
-                    Ok(map) => {
-                        (cluster.membership.has_read_current_map).store(true, Ordering::SeqCst);
-                        return replication.set_last_earlier_replica_id(map.get_last_replica_id());
-                    }
-                    Err(_) => sleep(MAP_RETRY_DELAY).await,
-                }
-            }
+            let read = Backoff::for_foreground()
+                .retry_operation(|| cluster.read_linearizable_map(), |_| true);
+            let map = read.await.expect("every error is retried");
+            (cluster.membership.has_read_current_map).store(true, Ordering::SeqCst);
+            replication.set_last_earlier_replica_id(map.get_last_replica_id());
         };
         self.membership.runtime.spawn_task(read_last_id).detach();
     }
@@ -118,7 +114,11 @@ impl Membership {
 
     /// Makes the next start join the cluster of `predecessor`.
     pub(crate) async fn replace_identity(&self, predecessor: Predecessor) {
-        if let Err(error) = Identity::begin_incarnation(&self.runtime, Some(predecessor)).await {
+        let write = Backoff::for_background().retry_operation(
+            || Identity::begin_incarnation(&self.runtime, Some(predecessor.clone())),
+            |error| error.kind() == std::io::ErrorKind::StorageFull,
+        );
+        if let Err(error) = write.await {
             self.runtime
                 .stop_node(format!("cannot write the identity file: {error}"));
         }

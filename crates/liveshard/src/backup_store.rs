@@ -1,13 +1,23 @@
 //! Opens the object store that `--backup-store` names.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use async_trait::async_trait;
 use liveshard_node::BackupStore;
+use liveshard_runtime::Backoff;
 use object_store::{
-    ClientOptions,
-    aws::AmazonS3Builder,
-    client::{HttpClient, HttpConnector},
+    ClientConfigKey, ClientOptions, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    },
     local::LocalFileSystem,
     path::Path,
     prefix::PrefixStore,
@@ -17,33 +27,99 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Applies to the wait for a response, which includes the upload of one part, and then to each
 /// read of its body. An archive in the store is one response of unlimited duration.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// Below the response timeout of the commands, so that they print the store's error.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(100);
 
 /// The default connector follows redirects, to hosts that the operator did not configure (F25).
 #[derive(Debug)]
-struct NonRedirectingConnector(reqwest::Client);
+struct NonRedirectingConnector;
 
 impl HttpConnector for NonRedirectingConnector {
-    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.0.clone()))
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        // Each credential provider has its own value.
+        let allow_http = options.get_config_value(&ClientConfigKey::AllowHttp);
+        let client = reqwest::Client::builder()
+            .redirect(reqwest::redirect::Policy::none())
+            .https_only(allow_http.as_deref() != Some("true"))
+            .connect_timeout(CONNECT_TIMEOUT)
+            .read_timeout(READ_TIMEOUT)
+            .http1_only()
+            .build()
+            .map_err(|error| object_store::Error::Generic {
+                store: "S3",
+                source: error.into(),
+            })?;
+        Ok(HttpClient::new(RetryingClient {
+            client: HttpClient::new(client),
+            has_received_response: AtomicBool::new(false),
+        }))
     }
+}
+
+/// Outlasts an outage of the store. `RetryConfig` would take as long to report a wrong endpoint.
+#[derive(Debug)]
+struct RetryingClient {
+    client: HttpClient,
+    has_received_response: AtomicBool,
+}
+
+#[async_trait]
+impl HttpService for RetryingClient {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let mut backoff = Backoff::for_bulk_io().with_timeout(RETRY_TIMEOUT);
+        loop {
+            let result = self.client.execute(request.clone()).await;
+            let is_reachable = self.has_received_response.fetch_or(result.is_ok(), Relaxed);
+            let is_transient = match &result {
+                Ok(response) => matches!(response.status().as_u16(), 429 | 500 | 502..=504),
+                Err(error) => is_reachable && error.kind() == HttpErrorKind::Connect,
+            };
+            if !is_transient || backoff.is_expired() {
+                return result;
+            }
+            drop(result);
+            backoff.wait_for_retry().await;
+        }
+    }
+}
+
+/// By default, the scheme of the endpoint decides.
+fn is_http_allowed() -> Result<bool> {
+    let value = std::env::var("AWS_ALLOW_HTTP").unwrap_or_default();
+    match value.to_lowercase().as_str() {
+        "" | "true" | "1" | "on" | "yes" | "y" => Ok(true),
+        "false" | "0" | "off" | "no" | "n" => Ok(false),
+        _ => bail!("AWS_ALLOW_HTTP is {value:?}, expected true or false"),
+    }
+}
+
+fn open_bucket(bucket: &str) -> Result<AmazonS3> {
+    let (builder, is_http_allowed) = (AmazonS3Builder::from_env(), is_http_allowed()?);
+    let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
+        .iter()
+        .find_map(|key| builder.get_config_value(key))
+        .unwrap_or_default();
+    ensure!(
+        is_http_allowed || !endpoint.starts_with("http://"),
+        "the S3 endpoint is {endpoint}, but AWS_ALLOW_HTTP is false"
+    );
+    Ok(builder
+        .with_bucket_name(bucket)
+        .with_allow_http(is_http_allowed)
+        .with_http_connector(NonRedirectingConnector)
+        .with_retry(RetryConfig {
+            retry_timeout: RETRY_TIMEOUT,
+            ..RetryConfig::default()
+        })
+        .build()?)
 }
 
 /// `location` is `s3://BUCKET[/PREFIX]`, `file://DIR` or `DIR`. Sends no request.
 pub fn open_backup_store(location: &str) -> Result<BackupStore> {
     if let Some(path) = location.strip_prefix("s3://") {
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-        let client = reqwest::Client::builder()
-            .redirect(reqwest::redirect::Policy::none())
-            .connect_timeout(CONNECT_TIMEOUT)
-            .read_timeout(READ_TIMEOUT)
-            .http1_only()
-            .build()?;
-        let objects = AmazonS3Builder::from_env()
-            .with_bucket_name(bucket)
-            .with_http_connector(NonRedirectingConnector(client))
-            .build()?;
         return Ok(BackupStore::new(
-            Arc::new(PrefixStore::new(objects, Path::parse(prefix)?)),
+            Arc::new(PrefixStore::new(open_bucket(bucket)?, Path::parse(prefix)?)),
             location,
         ));
     }
@@ -61,4 +137,58 @@ pub fn open_backup_store(location: &str) -> Result<BackupStore> {
         Arc::new(objects),
         &format!("file://{}", directory.display()),
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::client::HttpRequestBody;
+    use reqwest::StatusCode;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[derive(Debug)]
+    struct MockStore {
+        outage_end_time: Instant,
+        /// `None` refuses the connection.
+        outage_status: Option<StatusCode>,
+    }
+
+    #[async_trait]
+    impl HttpService for MockStore {
+        async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+            let mut response = HttpResponse::new(String::new().into());
+            if Instant::now() < self.outage_end_time {
+                let cause = std::io::Error::from(std::io::ErrorKind::ConnectionRefused);
+                *response.status_mut() =
+                    (self.outage_status).ok_or(HttpError::new(HttpErrorKind::Connect, cause))?;
+            }
+            Ok(response)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_outlast_an_outage_but_report_a_wrong_configuration() {
+        for (outage_status, outage_seconds, has_received_response, is_success_expected) in [
+            (Some(StatusCode::SERVICE_UNAVAILABLE), 90, false, true),
+            (Some(StatusCode::SERVICE_UNAVAILABLE), 120, true, false),
+            (Some(StatusCode::FORBIDDEN), 1, true, false),
+            (None, 90, true, true),
+            (None, 1, false, false),
+        ] {
+            let outage_end_time = Instant::now() + Duration::from_secs(outage_seconds);
+            let client = RetryingClient {
+                client: HttpClient::new(MockStore {
+                    outage_end_time,
+                    outage_status,
+                }),
+                has_received_response: has_received_response.into(),
+            };
+            let result = client
+                .call(HttpRequest::new(HttpRequestBody::empty()))
+                .await;
+            let is_success = result.is_ok_and(|response| response.status().is_success());
+            assert_eq!(is_success, is_success_expected, "{client:?}");
+        }
+    }
 }

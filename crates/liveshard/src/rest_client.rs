@@ -3,8 +3,8 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use backon::{ExponentialBuilder, Retryable};
 use liveshard_api::read_pem_file;
+use liveshard_runtime::Backoff;
 use reqwest::{
     Certificate, Client, Method, RequestBuilder, StatusCode, Url, header::AUTHORIZATION,
 };
@@ -16,9 +16,7 @@ use crate::{security::validate_secret, terminal::escape_text};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the server's own timeouts, whose errors name the cause.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
-const RETRY_POLICY: ExponentialBuilder = ExponentialBuilder::new()
-    .with_min_delay(Duration::from_millis(250))
-    .with_max_times(4);
+const REQUEST_BACKOFF: Backoff = Backoff::for_background().with_timeout(Duration::from_secs(4));
 
 /// The options that every operator command shares.
 #[derive(clap::Args)]
@@ -153,7 +151,9 @@ impl RestClient {
             let attempt = request.try_clone().context("cannot build the request")?;
             self.send_request(attempt).await
         };
-        send_attempt.retry(RETRY_POLICY).when(is_retryable).await
+        REQUEST_BACKOFF
+            .retry_operation(send_attempt, is_retryable)
+            .await
     }
 
     pub async fn fetch_resource<T: DeserializeOwned>(&self, path_segments: &[&str]) -> Result<T> {

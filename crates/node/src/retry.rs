@@ -2,30 +2,27 @@
 
 use std::time::Duration;
 
+use liveshard_runtime::Backoff;
 use liveshard_shard_map::Shard;
 use liveshard_transport::Transport;
-use tokio::time::{Instant, sleep};
 
 /// Measured from a request's first failed attempt.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A peer that misses heartbeats for less than this may only be busy, so requests wait for it.
 const QUORUM_LOSS_DELAY: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
-pub(crate) struct Backoff {
-    first_failure_time: Option<Instant>,
+pub(crate) struct ShardBackoff(Backoff);
+
+impl Default for ShardBackoff {
+    fn default() -> Self {
+        Self(Backoff::for_foreground().with_timeout(RETRY_TIMEOUT))
+    }
 }
 
-impl Backoff {
+impl ShardBackoff {
     /// Waits before the next attempt on `shard`, or returns false if there must be none.
-    ///
-    /// The delay is a quarter of the time spent so far, so it adds at most that much to a stall.
     pub(crate) async fn wait_for_retry(&mut self, transport: &Transport, shard: &Shard) -> bool {
-        let elapsed = self
-            .first_failure_time
-            .get_or_insert_with(Instant::now)
-            .elapsed();
+        let elapsed = self.0.get_outage_duration();
         let is_recent = |node_id| {
             let last_heard = transport.get_peer_status(node_id).last_heard;
             last_heard.map_or(elapsed, |time| time.elapsed()) < QUORUM_LOSS_DELAY
@@ -35,10 +32,10 @@ impl Backoff {
             .iter()
             .filter(|replica| is_recent(replica.node_id))
             .count();
-        if elapsed >= RETRY_TIMEOUT || 2 * recent_count <= shard.replicas.len() {
+        if self.0.is_expired() || 2 * recent_count <= shard.replicas.len() {
             return false;
         }
-        sleep((elapsed / 4).clamp(Duration::from_millis(1), MAX_RETRY_DELAY)).await;
+        self.0.wait_for_retry().await;
         true
     }
 }

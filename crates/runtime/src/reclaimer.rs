@@ -5,7 +5,6 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use tokio::{
@@ -14,7 +13,7 @@ use tokio::{
 };
 
 use crate::{
-    BulkClass, Disk, Executor, IoPriority, OpenMode, OpenOptions, Platform, Pool, Task,
+    Backoff, BulkClass, Disk, Executor, IoPriority, OpenMode, OpenOptions, Platform, Pool, Task,
     disk::ignore_not_found,
 };
 
@@ -23,9 +22,6 @@ const TRASH_DIRECTORY: &str = "trash";
 
 /// A larger file is truncated in paced steps, because freeing its blocks at once stalls the device.
 const MAX_UNPACED_BYTES: u64 = 8 << 20;
-
-/// The interval at which failed removals are repeated.
-const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The deletion queue of a node. Other hard links and open handles of a removed file keep their
 /// content.
@@ -103,24 +99,26 @@ impl Trash {
         let mut failed_paths = BTreeSet::new();
         self.attempt_removal(TRASH_DIRECTORY.into(), &mut failed_paths)
             .await;
-        let mut retry_time = Instant::now() + RETRY_INTERVAL;
+        let mut backoff = Backoff::for_bulk_io();
+        let mut retry_time = Instant::now();
         loop {
             tokio::select! {
-                biased;
-                () = sleep_until(retry_time), if !failed_paths.is_empty() => {
-                    for path in std::mem::take(&mut failed_paths) {
-                        self.attempt_removal(path, &mut failed_paths).await;
-                    }
-                    retry_time = Instant::now() + RETRY_INTERVAL;
-                }
-                request = requests.recv() => match request {
-                    Some(Request::Remove(path)) => {
-                        self.attempt_removal(path, &mut failed_paths).await;
-                    }
-                    Some(Request::Notify(sender)) => drop(sender),
-                    None => return,
-                },
-            }
+                            biased;
+                            () = sleep_until(retry_time), if !failed_paths.is_empty() => {
+                                for path in std::mem::take(&mut failed_paths) {
+                                    self.attempt_removal(path, &mut failed_paths).await;
+                                }
+                                retry_time = Instant::now() + backoff.record_failure();
+            if failed_paths.is_empty() { backoff.record_success(); }
+                            }
+                            request = requests.recv() => match request {
+                                Some(Request::Remove(path)) => {
+                                    self.attempt_removal(path, &mut failed_paths).await;
+                                }
+                                Some(Request::Notify(sender)) => drop(sender),
+                                None => return,
+                            },
+                        }
         }
     }
 

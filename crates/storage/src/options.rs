@@ -36,8 +36,6 @@ pub struct StorageOptions {
     /// The time without writes after which postings are merged eagerly. A checkpoint is due after
     /// 10 times this duration, and a full merge after 20 times.
     pub idle_delay: Duration,
-    /// The delay before background work is retried after a disk error.
-    pub retry_delay: Duration,
 }
 
 impl Default for StorageOptions {
@@ -56,7 +54,6 @@ impl Default for StorageOptions {
             max_background_jobs: 4,
             stagger_delay: Duration::from_millis(200),
             idle_delay: Duration::from_secs(1),
-            retry_delay: Duration::from_secs(1),
         }
     }
 }
@@ -78,7 +75,6 @@ impl StorageOptions {
             max_background_jobs: 2,
             stagger_delay: Duration::from_millis(20),
             idle_delay: Duration::from_millis(200),
-            retry_delay: Duration::from_millis(100),
         }
     }
 }

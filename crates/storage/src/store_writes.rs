@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc};
 use futures::future::try_join_all;
 use liveshard_model::{Payload, PointChange, Result, limits};
 use liveshard_rows::Row;
-use liveshard_runtime::MAX_INLINE_COST_NS;
+use liveshard_runtime::{Backoff, MAX_INLINE_COST_NS};
 
 use crate::{
     ReplicaStore, ShardWrite, VectorWrite, View, WriteOutcome,
@@ -303,12 +303,13 @@ impl ReplicaStore {
         &self,
         read: impl Fn() -> F,
     ) -> Result<T> {
+        let mut backoff = Backoff::for_background();
         loop {
             // A failure makes the file a suspect, which the store's owner reports and repairs.
             if let Ok(records) = read().await {
                 return Ok(records);
             }
-            let delay = tokio::time::sleep(self.replica.get_options().retry_delay / 10);
+            let delay = backoff.wait_for_retry();
             (self.cancellation.run_until_cancelled(delay).await)
                 .ok_or_else(|| self.create_closed_error())?;
         }

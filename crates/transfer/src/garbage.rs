@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, path::Path, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use liveshard_model::{MapVersion, ReplicaId, Result};
-use liveshard_runtime::FileFormat;
+use liveshard_runtime::{Backoff, FileFormat};
 use liveshard_shard_map::ShardMap;
 use tokio::{sync::watch, time::sleep};
 
@@ -21,7 +21,6 @@ const DELETION_VERSION_FORMAT: FileFormat = FileFormat {
     version: 1,
 };
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(200);
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The reconciler starts no supervisor by a map older than `map`.
 pub(crate) struct Supervision {
@@ -51,12 +50,15 @@ pub(crate) async fn collect_garbage(
     context: Arc<Context>,
     mut supervisions: watch::Receiver<Arc<Supervision>>,
 ) {
+    let mut backoff = Backoff::for_background();
     while supervisions.changed().await.is_ok() {
         let supervision = supervisions.borrow_and_update().clone();
         if let Err(error) = delete_retired_replicas(&context, &supervision).await {
             tracing::warn!(%error, "cannot delete the retired replicas");
             supervisions.mark_changed();
-            sleep(RETRY_DELAY).await;
+            backoff.wait_for_retry().await;
+        } else {
+            backoff.record_success();
         }
         sleep(MIN_SCAN_INTERVAL).await;
     }

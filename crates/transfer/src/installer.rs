@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use liveshard_model::{Error, NodeId, Result, SpaceLevel, compute_reserve_bytes};
+use liveshard_runtime::Backoff;
 
 use liveshard_shard_map::{ShardMap, Transfer};
 use liveshard_storage::{Manifest, SpaceClaim, StoredCodebook};
@@ -22,8 +23,9 @@ use crate::{
 const MAX_FAILURE_COUNT: u32 = 6;
 /// A transfer is aborted once its sources have been unavailable for this long without progress.
 const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(600);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// `MAX_FAILURE_COUNT` failures abort a transfer only if they span this time.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(6);
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) struct Installer {
     context: Arc<Context>,
@@ -41,6 +43,7 @@ pub(crate) struct Installer {
     /// Held by a voter from a checkpoint that did not fit until it has caught up.
     space_claim: Option<SpaceClaim>,
     failure_count: u32,
+    backoff: Backoff,
     /// The fewest bytes that a failed attempt has left to stage.
     min_missing_bytes: u64,
     /// When the sources became unavailable, and the copied byte count at that time.
@@ -65,6 +68,7 @@ impl Installer {
             growth_bytes: None,
             space_claim: None,
             failure_count: 0,
+            backoff: Backoff::for_bulk_io().with_timeout(FAILURE_TIMEOUT),
             min_missing_bytes: u64::MAX,
             outage: None,
         }
@@ -135,7 +139,7 @@ impl Installer {
             let replica_id = requeued.staged_replica.replica_id;
             // The supervisor of the retired replica may still be stopping.
             while self.context.stagings.lock().contains_key(&replica_id) {
-                sleep(MIN_RETRY_DELAY).await;
+                sleep(STOP_POLL_INTERVAL).await;
             }
             let previous = Staging::new(self.context.runtime.clone(), replica_id);
             self.staging.adopt_files(&previous).await?;
@@ -197,15 +201,16 @@ impl Installer {
         self.staging.set_manifest_obsolete(false);
         self.resumed_source_id = Some(source_id);
         tokio::select! {
-            result = download => match result {
-                Err(Error::Overloaded(_)) => {
-                    self.failure_count = 0;
-                    return Ok(None);
+                    result = download => match result {
+                        Err(Error::Overloaded(_)) => {
+                            self.failure_count = 0;
+        self.backoff.record_success();
+                            return Ok(None);
+                        }
+                        result => result.inspect_err(|_| self.resumed_source_id = None)?,
+                    },
+                    error = detect_overrun => return Err(error),
                 }
-                result => result.inspect_err(|_| self.resumed_source_id = None)?,
-            },
-            error = detect_overrun => return Err(error),
-        }
         tracing::info!(transfer_id, duration = ?start_time.elapsed(), "staged the checkpoint");
         Ok(Some(manifest))
     }
@@ -236,6 +241,7 @@ impl Installer {
         self.outage = None;
         if !self.is_transfer_target() {
             self.failure_count = 0;
+            self.backoff.record_success();
         }
     }
 
@@ -261,6 +267,7 @@ impl Installer {
             .saturating_sub(progress.staged_byte_count);
         if progress.total_byte_count > 0 && missing_bytes < self.min_missing_bytes {
             (self.min_missing_bytes, self.failure_count) = (missing_bytes, 0);
+            self.backoff.record_success();
         }
         let mut outage_duration = Duration::ZERO;
         if let Error::Unavailable(_) = error {
@@ -269,6 +276,7 @@ impl Installer {
                 .take_if(|(_, byte_count)| copied_byte_count > *byte_count);
             let (start_time, _) = self.outage.get_or_insert_with(|| {
                 tracing::info!(transfer_id, %error, "waiting for a source");
+                self.backoff.record_success();
                 (Instant::now(), copied_byte_count)
             });
             outage_duration = start_time.elapsed();
@@ -281,7 +289,7 @@ impl Installer {
         let transfer_id =
             find_running_transfer(&cluster.load_map(), self.target).map(|transfer| transfer.id);
         if let Some(transfer_id) = transfer_id
-            && (self.failure_count >= MAX_FAILURE_COUNT
+            && ((self.failure_count >= MAX_FAILURE_COUNT && self.backoff.is_expired())
                 || outage_duration >= UNAVAILABILITY_TIMEOUT)
         {
             let reason = format!(
@@ -291,8 +299,7 @@ impl Installer {
             );
             request_abort(&self.context, self.target.shard_key, transfer_id, &reason).await;
         }
-        let backoff = MIN_RETRY_DELAY * 2u32.saturating_pow(self.failure_count.saturating_sub(1));
-        sleep(backoff.max(outage_duration / 10).min(MAX_RETRY_DELAY)).await;
+        self.backoff.wait_for_retry().await;
     }
 
     /// Returns the other nodes with authoritative replicas, the transfer's preferred source first.

@@ -1,20 +1,17 @@
 //! Replaces the corrupt chunks of a running replica with those of other replicas.
 
-use std::{convert::Infallible, time::Duration};
+use std::convert::Infallible;
 
 use liveshard_model::Result;
-use liveshard_runtime::BulkClass;
+use liveshard_runtime::{Backoff, BulkClass};
 use liveshard_storage::{ReplicaStore, StoredFile};
-use tokio::{sync::watch, time::sleep};
+use tokio::sync::watch;
 
 use crate::{
     chunk_source::ChunkSource,
     context::Context,
     peer::{PeerSource, Target},
 };
-
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// Repairs each file in which any reader has failed. `needs_checkpoint` is true while some vector or
 /// payload file cannot be repaired, usually because no other replica has a file with the same content.
@@ -24,7 +21,7 @@ pub(crate) async fn repair_files(
     store: &ReplicaStore,
     needs_checkpoint: &watch::Sender<bool>,
 ) -> Infallible {
-    let mut retry_delay = MIN_RETRY_DELAY;
+    let mut backoff = Backoff::for_bulk_io();
     loop {
         let (mut has_failed, mut has_lost_records) = (false, false);
         for file in store.list_suspect_files() {
@@ -42,13 +39,9 @@ pub(crate) async fn repair_files(
             }
         }
         needs_checkpoint.send_replace(has_lost_records);
-        retry_delay = if has_failed {
-            MAX_RETRY_DELAY.min(2 * retry_delay)
-        } else {
-            MIN_RETRY_DELAY
-        };
-        sleep(retry_delay).await;
+        backoff.wait_for_retry().await;
         if !has_failed {
+            backoff.record_success();
             store.wait_for_suspect_file().await;
         }
     }

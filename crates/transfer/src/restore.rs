@@ -7,17 +7,17 @@ use std::{sync::Arc, time::Duration};
 
 use liveshard_model::{Error, ReplicaId, Result, ShardId};
 use liveshard_replica::ShardReplica;
+use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Restore, SnapshotCommand};
 use liveshard_storage::{Checkpoint, Manifest, ReplicaStore, StoredCodebook};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::{ShardSnapshot, codebooks::copy_codebooks, context::Context, staging::Staging};
 
-/// A restore is aborted after this many errors other than `Error::Unavailable` without progress.
-const MAX_FAILURE_COUNT: u32 = 3;
+/// A restore is aborted by an error other than `Error::Unavailable` after this time without progress.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A restore is aborted once its source has been unavailable for this long without progress.
 const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(300);
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct RestoreInstaller {
     pub context: Arc<Context>,
@@ -48,7 +48,8 @@ impl RestoreInstaller {
     }
 
     async fn install_with_retries(&self) -> Result<Arc<Checkpoint>> {
-        let (mut max_staged_bytes, mut progress_time, mut failure_count) = (0, Instant::now(), 0);
+        let (mut max_staged_bytes, mut first_failure_time) = (0, None);
+        let mut backoff = Backoff::for_background();
         loop {
             let error = match self.install_files().await {
                 Ok(checkpoint) => return Ok(checkpoint),
@@ -56,18 +57,23 @@ impl RestoreInstaller {
             };
             let staged_bytes = self.staging.get_progress().staged_byte_count;
             if staged_bytes > max_staged_bytes {
-                (max_staged_bytes, progress_time, failure_count) =
-                    (staged_bytes, Instant::now(), 0);
+                (max_staged_bytes, first_failure_time) = (staged_bytes, None);
+                backoff.record_success();
             }
-            failure_count += u32::from(!matches!(error, Error::Unavailable(_)));
-            if !self.is_running()
-                || failure_count >= MAX_FAILURE_COUNT
-                || progress_time.elapsed() >= UNAVAILABILITY_TIMEOUT
-            {
+            let has_timed_out = match error {
+                Error::Unavailable(_) => backoff.get_outage_duration() >= UNAVAILABILITY_TIMEOUT,
+                _ => {
+                    first_failure_time
+                        .get_or_insert_with(Instant::now)
+                        .elapsed()
+                        >= FAILURE_TIMEOUT
+                }
+            };
+            if !self.is_running() || has_timed_out {
                 return Err(error);
             }
             tracing::warn!(%error, "cannot restore the replica; retrying");
-            sleep(RETRY_DELAY).await;
+            backoff.wait_for_retry().await;
         }
     }
 
@@ -123,13 +129,14 @@ impl RestoreInstaller {
             id: self.restore.id,
             error,
         };
+        let mut backoff = Backoff::for_background();
         while self.is_running()
             && cluster
                 .submit_command(command.clone().into())
                 .await
                 .is_err()
         {
-            sleep(RETRY_DELAY).await;
+            backoff.wait_for_retry().await;
         }
     }
 

@@ -1,13 +1,14 @@
 //! The task that owns one replica, from its creation or install until it is retired.
 
-use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
+use std::{convert::Infallible, future::pending, sync::Arc};
 
 use liveshard_model::{Error, Result};
 use liveshard_replica::{ShardReplica, ShardTable, to_member};
 use liveshard_replication::Group;
+use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Collection, Replica, Shard, ShardMap};
 use liveshard_storage::{Manifest, ReplicaStore};
-use tokio::{sync::watch, time::sleep};
+use tokio::sync::watch;
 
 use crate::{
     context::Context,
@@ -21,7 +22,6 @@ use crate::{
 
 /// Bounds the delay of a cutover whose target has restarted.
 const MAX_WARMED_BYTES: u64 = 4 << 30;
-const DISCARD_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Supervisor {
     context: Arc<Context>,
@@ -270,12 +270,13 @@ impl Supervisor {
     async fn stage_when_behind(&mut self, group: &Group) -> Option<Manifest> {
         let mut statuses = group.subscribe_status();
         let mut may_have_staged_files = true;
+        let mut backoff = Backoff::for_background();
         loop {
             let status = statuses.borrow_and_update().clone();
             let Some(min_log_index) = status.required_checkpoint_index else {
                 if status.has_caught_up && may_have_staged_files {
                     if self.staging.discard_files().await.is_err() {
-                        sleep(DISCARD_RETRY_DELAY).await;
+                        backoff.wait_for_retry().await;
                         continue;
                     }
                     may_have_staged_files = false;

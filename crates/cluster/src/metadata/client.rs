@@ -5,12 +5,13 @@ use std::{sync::Arc, time::Duration};
 use itertools::Itertools;
 use liveshard_model::{Error, NodeId, Result};
 use liveshard_replication::Replication;
+use liveshard_runtime::Backoff;
 use liveshard_shard_map::Command;
 use liveshard_transport::{Rpc, RpcError};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, SetOnce},
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
 
 use super::{
@@ -25,7 +26,8 @@ pub(crate) const METADATA_TIMEOUT: Duration = Duration::from_secs(10);
 const NO_QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
 /// Ends an attempt on a leader that answers heartbeats but makes no progress.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
-const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Metadata requests are rare, so they can poll for a new leader more often than other requests.
+const LEADER_BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(20));
 
 type ReadBatch = Arc<SetOnce<Result<ConfirmedVersion>>>;
 
@@ -85,6 +87,7 @@ impl Client {
         let mut quorum_time = start_time;
         let mut is_outcome_unknown = false;
         let mut reason = String::new();
+        let mut backoff = LEADER_BACKOFF;
         for attempt_index in 0.. {
             let map = self.membership.store.load_received_map();
             let voters = &map.metadata_group.voters;
@@ -120,7 +123,7 @@ impl Client {
                 break;
             }
             if attempt_index > 0 {
-                sleep(RETRY_DELAY).await;
+                backoff.wait_for_retry().await;
             }
         }
         let message = format!("The metadata group is unavailable: {reason}");

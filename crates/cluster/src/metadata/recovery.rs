@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io::ErrorKind,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -10,6 +11,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use liveshard_model::{Error, NodeId, RecoveryOutcome, Result, ShardKey};
 use liveshard_replication::Configuration;
+use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, ShardMap, create_recovered_map};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -172,10 +174,12 @@ impl Cluster {
             &logged_voters,
         )?);
         // After an error the file may exist. Only a restart determines whether it does.
-        if let Err(error) = Checkpoint::from_founding_map(map.clone())
-            .write_recovered_file(runtime)
-            .await
-        {
+        let checkpoint = Checkpoint::from_founding_map(map.clone());
+        let write = Backoff::for_background().retry_operation(
+            || checkpoint.write_recovered_file(runtime),
+            |error| error.kind() == ErrorKind::StorageFull,
+        );
+        if let Err(error) = write.await {
             runtime.stop_node(format!("cannot store the recovered shard map: {error}"));
         }
         runtime

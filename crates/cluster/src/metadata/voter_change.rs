@@ -4,15 +4,15 @@
 use std::time::Duration;
 
 use liveshard_replication::{Change, ChangeStep, ProposeError, Stage};
+use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Command, TransferEvent, TransferStage, VoterChange};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{Voter, to_member};
 use crate::map_store::wait_for_map;
 
 /// How long a new voter may take to install the map and catch up.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) async fn drive_voter_changes(voter: &Voter) {
     let mut maps = voter.membership.store.subscribe_received_map();
@@ -32,6 +32,7 @@ pub(super) async fn drive_voter_changes(voter: &Voter) {
 
 /// Retries until the caller observes the next stage.
 async fn advance_stage(voter: &Voter, change: &VoterChange) {
+    let mut backoff = Backoff::for_foreground();
     loop {
         if let Some(event) = run_stage(voter, change).await {
             let change_id = change.id;
@@ -39,7 +40,7 @@ async fn advance_stage(voter: &Voter, change: &VoterChange) {
                 .commit_planned_command(Command::AdvanceVoterChange { change_id, event })
                 .await;
         }
-        sleep(RETRY_DELAY).await;
+        backoff.wait_for_retry().await;
     }
 }
 

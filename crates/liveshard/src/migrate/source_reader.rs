@@ -3,9 +3,8 @@
 use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use backon::{BackoffBuilder, ExponentialBuilder};
+use liveshard_runtime::Backoff;
 use serde_json::{Value, json};
-use tokio::time::sleep;
 
 use super::{
     collection::{Consistency, Point, PointId, RemoteCollection},
@@ -14,10 +13,7 @@ use super::{
 };
 
 /// Replicas also differ while a write is in flight.
-const REREAD_POLICY: ExponentialBuilder = ExponentialBuilder::new()
-    .with_min_delay(Duration::from_millis(10))
-    .with_max_delay(Duration::from_millis(100))
-    .with_max_times(30);
+const REREAD_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// `start_id` is inclusive and `end_id` is exclusive. `None` is unbounded.
 pub struct IdRange {
@@ -39,7 +35,7 @@ pub struct SourceReader {
     with_vector: Value,
     has_shard_keys: bool,
     consistency: Consistency,
-    reread_policy: ExponentialBuilder,
+    reread_timeout: Duration,
 }
 
 impl SourceReader {
@@ -63,7 +59,7 @@ impl SourceReader {
                 _ => Consistency::All,
             },
             // The pass has already waited for a stale source without success.
-            reread_policy: staleness.map_or(REREAD_POLICY, |_| REREAD_POLICY.with_max_times(0)),
+            reread_timeout: staleness.map_or(REREAD_TIMEOUT, |_| Duration::ZERO),
         })
     }
 
@@ -87,16 +83,14 @@ impl SourceReader {
     /// differ. These have the value of one replica, and their ids are printed.
     pub async fn read_points(&self, ids: &[PointId]) -> Result<(BTreeMap<PointId, Point>, u64)> {
         let (mut points, mut pending_ids) = (BTreeMap::new(), ids.to_vec());
-        let mut delays = self.reread_policy.build();
+        let mut backoff = Backoff::for_foreground().with_timeout(self.reread_timeout);
         loop {
             points.append(&mut self.retrieve_points(&pending_ids, self.consistency).await?);
             pending_ids.retain(|id| !points.contains_key(id));
             // An id that this read omits too has been deleted since it was listed.
             let diverged_points = self.retrieve_points(&pending_ids, Consistency::One).await?;
-            if !diverged_points.is_empty()
-                && let Some(delay) = delays.next()
-            {
-                sleep(delay).await;
+            if !diverged_points.is_empty() && !backoff.is_expired() {
+                backoff.wait_for_retry().await;
                 continue;
             }
             for id in diverged_points.keys() {

@@ -4,5 +4,6 @@
 
 mod harness;
 mod locations;
+mod outages;
 mod snapshots;
 mod stores;

@@ -1,17 +1,17 @@
 //! Brings the current codebooks to every node, since every node coordinates writes and searches.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use liveshard_model::NodeId;
+use liveshard_runtime::Backoff;
 use liveshard_shard_map::{CodebookInfo, Collection};
 use tokio::time::timeout;
 
 use crate::context::Context;
 
-const RETRY_DELAY: Duration = Duration::from_millis(500);
-
 pub(super) async fn fetch_missing_codebooks(context: Arc<Context>) {
     let mut maps = context.cluster.subscribe_map();
+    let mut backoff = Backoff::for_background();
     loop {
         let map = maps.borrow_and_update().clone();
         for collection in map.collections.values() {
@@ -21,7 +21,12 @@ pub(super) async fn fetch_missing_codebooks(context: Arc<Context>) {
                 }
             }
         }
-        let _ = timeout(RETRY_DELAY, maps.changed()).await;
+        if timeout(backoff.record_failure(), maps.changed())
+            .await
+            .is_ok()
+        {
+            backoff.record_success();
+        }
     }
 }
 

@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{
     context::Context,
-    retry::Backoff,
+    retry::ShardBackoff,
     target::{Target, TargetError, TargetResult},
 };
 
@@ -58,7 +58,7 @@ pub(crate) async fn read_shards<O: ReadOperation>(
         target,
         operation: Arc::new(operation),
     };
-    let mut backoff = Backoff::default();
+    let mut backoff = ShardBackoff::default();
     loop {
         let (shard_id, cause) = match fan_out.cover_shards(shard_ids, &[]).await {
             Ok(outputs) => return Ok(outputs),

@@ -1,11 +1,11 @@
 //! Uploads a temporary snapshot to the backup store.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use liveshard_backup::BackupPlan;
-use liveshard_model::{BackupInfo, NodeId, Result, ShardId};
-use liveshard_runtime::Executor;
+use liveshard_model::{BackupInfo, Error, NodeId, Result, ShardId};
+use liveshard_runtime::{Backoff, Executor};
 use liveshard_storage::{FileDescriptor, Manifest};
 
 use super::{
@@ -16,6 +16,8 @@ use crate::context::Context;
 
 /// Per uploading node.
 const PARALLEL_UPLOAD_COUNT: usize = 4;
+/// The outage that fails a backup also fails the first attempts to delete it.
+const DELETION_BACKOFF: Backoff = Backoff::for_bulk_io().with_timeout(Duration::from_hours(24));
 
 /// A temporary snapshot, and a plan that lists no file yet.
 struct PreparedBackup {
@@ -145,6 +147,18 @@ async fn finish_backup(
     if let Err(error) = &result {
         let deletion = store.delete_backup(name).await;
         tracing::warn!(name, %error, ?deletion, "the backup failed");
+        let is_transient = |error: &Error| matches!(error, Error::Unavailable(_));
+        if deletion.as_ref().is_err_and(is_transient) {
+            let (store, name) = (store.clone(), name.to_owned());
+            let retry_deletion = async move {
+                let attempt = || store.delete_backup(&name);
+                let deletion = DELETION_BACKOFF
+                    .retry_operation(attempt, is_transient)
+                    .await;
+                tracing::info!(name, ?deletion, "retried the deletion of a failed backup");
+            };
+            context.runtime.spawn_task(retry_deletion).detach();
+        }
     }
     result
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::lease::SnapshotLease;
-use crate::{context::Context, retry::Backoff};
+use crate::{context::Context, retry::ShardBackoff};
 
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
 const PARALLEL_SHARD_COUNT: usize = 16;
@@ -111,7 +111,7 @@ async fn capture_shard(
     request: LinkCheckpoint,
     preferred_id: Option<NodeId>,
 ) -> Result<(NodeId, FileDescriptor)> {
-    let (shard_id, mut backoff) = (request.shard_key.shard_id, Backoff::default());
+    let (shard_id, mut backoff) = (request.shard_key.shard_id, ShardBackoff::default());
     loop {
         let shard = context
             .cluster

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use super::serving::{Proposal, ProposalFailure, ProposalResult, propose_locally};
 use crate::{
     context::Context,
-    retry::Backoff,
+    retry::ShardBackoff,
     target::{Target, TargetError, TargetResult},
 };
 
@@ -42,7 +42,8 @@ pub(crate) async fn propose_to_shard(
     };
     drop(command);
     let cached_hint = context.leader_hints.lock().get(&shard_key).copied();
-    let (mut hint, mut backoff, mut may_take_effect) = (cached_hint, Backoff::default(), false);
+    let (mut hint, mut backoff, mut may_take_effect) =
+        (cached_hint, ShardBackoff::default(), false);
     let mut attempt_count = 0;
     let failure = loop {
         let shard = match context.get_placement(target) {

@@ -20,12 +20,11 @@ use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, linkat};
 
 use super::{file::open_file, thread_pool::ThreadPool};
-use crate::{OpenMode, OpenOptions, disk::ignore_not_found};
+use crate::{Backoff, OpenMode, OpenOptions, disk::ignore_not_found};
 
 const LINK_DIRECTORY: &str = "open-files";
-const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// One minute, in which unused peer connections time out many times.
-const MAX_ATTEMPT_COUNT: usize = 3000;
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct DescriptorCache {
     link_directory: PathBuf,
@@ -77,7 +76,8 @@ impl DescriptorCache {
         job: impl Fn() -> io::Result<T> + Send + Sync + 'static,
     ) -> io::Result<T> {
         let job = Arc::new(job);
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        let mut backoff = Backoff::for_foreground().with_timeout(RETRY_TIMEOUT);
+        while !backoff.is_expired() {
             let job = job.clone();
             match pool.run_job(move || job()).await {
                 Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) => {
@@ -87,7 +87,7 @@ impl DescriptorCache {
             let (cache, open_count) = (self.clone(), self.clock.lock().entries.len());
             let eviction = move || cache.close_descriptors(open_count / 2);
             if pool.run_job(eviction).await.is_err() || open_count == 0 {
-                tokio::time::sleep(RETRY_DELAY).await;
+                backoff.wait_for_retry().await;
             }
         }
         Err(io::Error::other(
@@ -241,8 +241,9 @@ mod tests {
         assert!(count_links()? >= files.len());
         drop(files);
         let wait_for_deletion = async {
+            let mut backoff = Backoff::for_foreground();
             while count_links()? > 0 {
-                tokio::time::sleep(RETRY_DELAY).await;
+                backoff.wait_for_retry().await;
             }
             Ok(())
         };

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use liveshard_model::{Error, JsonPath, Result, SpaceLevel, compute_reserve_bytes};
+use liveshard_runtime::Backoff;
 use roaring::RoaringBitmap;
 
 use super::{
@@ -59,6 +60,7 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
 
     // The request holds the only record of its changed rows, so it is retried until it succeeds.
     let (mut request, mut deferred_changes) = (Arc::new(request), None);
+    let mut backoff = Backoff::for_background();
     let checkpoint = loop {
         let error = match write_checkpoint(replica, &request, &mut deferred_changes).await {
             Ok(checkpoint) => break Arc::new(checkpoint),
@@ -72,7 +74,7 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
                 ..RowChanges::default()
             });
         }
-        wait_before_retry(replica, &error).await;
+        wait_before_retry(replica, &mut backoff, &error).await;
     };
     if deferred_changes.is_some() {
         // Concurrent writes may have taken the space only briefly.

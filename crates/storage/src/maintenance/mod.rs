@@ -9,8 +9,9 @@ mod vector_indexing;
 
 use std::{sync::Arc, time::Duration};
 
+use itertools::izip;
 use liveshard_model::{Error, Result};
-use liveshard_runtime::{Executor, Task};
+use liveshard_runtime::{Backoff, Executor, Task};
 
 use crate::{checkpoint::save_checkpoint, replica::Replica, state::State};
 
@@ -73,7 +74,8 @@ impl Job {
 /// Starts each job that is due. It sets no timer while there is nothing to do. Dropping the
 /// future cancels the running jobs.
 pub(crate) async fn run_scheduler(replica: Arc<Replica>) {
-    let mut tasks: [Option<Task<()>>; Job::ALL.len()] = Default::default();
+    let mut tasks: [Option<Task<Backoff>>; Job::ALL.len()] = Default::default();
+    let mut backoffs = Job::ALL.map(|_| Backoff::for_background());
     loop {
         let (due_flags, has_future_work) = {
             let state = replica.state.lock();
@@ -85,17 +87,23 @@ pub(crate) async fn run_scheduler(replica: Arc<Replica>) {
                 has_future_work,
             )
         };
-        for ((job, task), is_due) in Job::ALL.into_iter().zip(&mut tasks).zip(due_flags) {
-            drop(task.take_if(|task| task.is_finished()));
+        for (job, task, backoff, is_due) in izip!(Job::ALL, &mut tasks, &mut backoffs, due_flags) {
+            if let Some(task) = task.take_if(|task| task.is_finished()) {
+                *backoff = task.await;
+            }
             if is_due && task.is_none() {
-                let job_replica = replica.clone();
+                let (job_replica, mut backoff) = (replica.clone(), backoff.clone());
                 *task = Some(
                     replica
                         .get_runtime()
                         .spawn_task_on(Executor::Bulk, async move {
-                            if let Err(error) = job.run_job(&job_replica).await {
-                                wait_before_retry(&job_replica, &error).await;
+                            match job.run_job(&job_replica).await {
+                                Ok(()) => backoff.record_success(),
+                                Err(error) => {
+                                    wait_before_retry(&job_replica, &mut backoff, &error).await
+                                }
                             }
+                            backoff
                         }),
                 );
             }
@@ -117,8 +125,8 @@ pub(crate) async fn run_scheduler(replica: Arc<Replica>) {
     }
 }
 
-pub(crate) async fn wait_before_retry(replica: &Replica, error: &Error) {
+pub(crate) async fn wait_before_retry(replica: &Replica, backoff: &mut Backoff, error: &Error) {
     tracing::warn!(directory = %replica.directory.path.display(), %error, "background storage job failed and will be retried");
     replica.get_runtime().pass_failpoint("storage.retry").await;
-    tokio::time::sleep(replica.get_options().retry_delay).await;
+    backoff.wait_for_retry().await;
 }

@@ -5,12 +5,12 @@ use std::{convert::Infallible, future::pending, pin::pin, time::Duration};
 use liveshard_model::TransferId;
 use liveshard_replica::{ShardReplica, to_member};
 use liveshard_replication::{Change, ChangeStep, Decision, GroupStatus, Member, Stage};
+use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Command, NodeState, Replica, Shard, TransferEvent, TransferStage};
 use tokio::time::sleep;
 
 use crate::{context::Context, stalls::abort_stalled_cutovers};
 
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The preferred leader must stay connected for one to two times this long before it takes over.
 const HANDOVER_DELAY_MS: u64 = 10_000;
 
@@ -111,12 +111,13 @@ async fn repeat_step(context: &Context, replica: &ShardReplica, step: Option<Ste
     let Some(step) = step else {
         return pending().await;
     };
+    let mut backoff = Backoff::for_background();
     loop {
         tracing::debug!(?step, "executing a cutover step");
         if let Err(error) = execute_step(context, replica, step.clone()).await {
             tracing::debug!(?step, %error, "the cutover step failed");
         }
-        sleep(RETRY_DELAY).await;
+        backoff.wait_for_retry().await;
     }
 }
 
