@@ -16,9 +16,22 @@ Each test failed before its fix.
 | --- | --- | --- |
 | Three of six replicas are lost. `recover shard` names the best survivor as its source, but keeps all three as voters. The two lagging ones elect a leader. Acknowledged writes disappear although a survivor has applied them, and nothing compares its committed entries with the leader's. | The best log stays with at most one voter, whose log ends in the same term and so is a prefix. | `lagging_survivors_cannot_outvote_the_most_up_to_date_one` |
 | A restored point has version V from its former log. A deletion by a large filter reads it. A write at index V of the new log makes it stop matching. The deletion sees the same version, and removes it. | The entry also has the log index of the read. A version between that index and the entry's own is checked with the filter. | `deletion_by_filter_keeps_a_point_that_changes_to_its_restored_version` |
+| ABC changes to ABD. C leads, and B acknowledges a write. B returns with an old disk and knows the completion, so it asks only A and D. Then D acknowledges, and C commits a write without which A and B can elect. A forgotten vote elects C in the same way. | Unless a leader reports that its configuration has committed, the voters enter a term 1,000 higher and report again. | `departing_leader_commits_nothing_with_a_forgotten_acknowledgement`, `departing_candidate_is_not_elected_by_a_forgotten_vote` |
 
 Two survivors are not enough for the first fix. One can have applied an entry of term 2 that committed in
 term 4, while the other ends in an uncommitted entry of term 3, and wins. This case is by reading.
+
+The third schedule needs C to miss B's restart, and A and D to lack B's last log position. Its options:
+
+| Option | Result |
+| --- | --- |
+| B also waits for C until the transfer is retired. | C is usually dead, so a reboot of two voters would need an operator. Not built. |
+| A departing leader counts a response only once its sender has repeated it. | Adds a round trip to each write during a cutover, and does not cover votes. Not built. |
+| The voters enter the next term. | Ends C's leadership, but C can have B's vote in that term or a later one. Not built. |
+| The voters skip 1,000 terms. | Chosen. C gets further ahead only by winning 1,000 pre-votes in a row whose vote requests reach no reporter. It costs one round trip, and an election if a leader exists and has an uncommitted entry. |
+
+The first draft discarded the reports of the first round. That also discarded the newest configuration, so
+waivers could have applied to the old disk's voters. The reports now stay, and only stop counting.
 
 ## Schedules without a finding
 

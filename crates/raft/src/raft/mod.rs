@@ -223,6 +223,7 @@ impl Raft {
                 self.handle_stored_log(from, term, last_id)
             }
             Body::Report { .. } | Body::StoredLog { .. } => {}
+            Body::Resign if self.is_recovering() => self.observe_term(term),
             _ if self.is_recovering() => self.request_missing_report(from),
             // A pre-vote changes no term, so a partitioned or removed replica disrupts nothing.
             Body::PreVote {

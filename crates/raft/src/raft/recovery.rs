@@ -4,6 +4,10 @@
 //! on them had another member, so the replica stays passive until it has a report from one member of
 //! every such quorum. It then abstains through the highest reported term, and votes for no log
 //! below the reported ones until its own log has caught up.
+//!
+//! A report request also makes its receiver discard this replica's earlier responses. During a
+//! transfer, a replica that is not asked can lead or campaign, and could still complete a quorum with
+//! such a response. The voters then first enter a higher term, and report again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,6 +20,9 @@ use super::{Election, HardState, Raft};
 use crate::{Body, Configuration, LogId, Member, Report, configuration::is_majority};
 
 const POLL_INTERVAL_TICKS: u32 = 4;
+/// Exceeds the number of consecutive campaigns in which a candidate wins the pre-vote, and no
+/// reporter receives its vote request.
+const TERM_GAP: u64 = 1000;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Recovery {
@@ -24,6 +31,8 @@ pub(super) struct Recovery {
     /// The term and the last id of each replica whose node has answered on its behalf.
     stored_logs: BTreeMap<Member, (u64, LogId)>,
     waived_nodes: BTreeSet<NodeId>,
+    /// Once set, reports of lower terms only name the voters to ask.
+    min_report_term: Option<u64>,
     /// Any log that ends at or above this id has every committed entry that this replica may have
     /// forgotten. `None` while reports are missing.
     vote_floor: Option<LogId>,
@@ -38,8 +47,12 @@ impl Recovery {
         }
     }
 
+    fn has_report(&self, member: Member) -> bool {
+        (self.reports.get(&member)).is_some_and(|(term, _)| Some(*term) >= self.min_report_term)
+    }
+
     fn lacks_report(&self, voter: Member) -> bool {
-        !self.reports.contains_key(&voter) && !self.waived_nodes.contains(&voter.node_id)
+        !self.has_report(voter) && !self.waived_nodes.contains(&voter.node_id)
     }
 }
 
@@ -76,7 +89,7 @@ impl Raft {
         configuration
             .list_voters()
             .filter(|voter| self.is_witness(configuration, *voter))
-            .filter(|voter| !self.is_live(*voter) || !recovery.reports.contains_key(voter))
+            .filter(|voter| !self.is_live(*voter) || !recovery.has_report(*voter))
             .collect()
     }
 
@@ -100,6 +113,7 @@ impl Raft {
         };
         let known_ids = recovery.reports.values().map(|(_, report)| report.last_id);
         if let Some(&(term, last_id)) = recovery.stored_logs.get(&voter)
+            && !recovery.has_report(voter)
             && last_id <= known_ids.fold(self.log.get_last_id(), LogId::max)
         {
             let report = Report {
@@ -107,7 +121,9 @@ impl Raft {
                 leader_commit_id: None,
                 configuration,
             };
-            recovery.reports.entry(voter).or_insert((term, report));
+            // A replica that is not running responds to no leader of an earlier term.
+            let term = term.max(recovery.min_report_term.unwrap_or(0));
+            recovery.reports.insert(voter, (term, report));
         }
     }
 
@@ -146,6 +162,11 @@ impl Raft {
     }
 
     pub(super) fn request_report(&mut self, member: Member) {
+        let report = (self.recovery.as_ref()).and_then(|recovery| recovery.reports.get(&member));
+        if self.is_recovering() && report.is_some_and(|(term, _)| *term < self.get_term()) {
+            // Unlike the request, this makes the receiver adopt the term, also in release 0.1.0.
+            self.send_message(member, Body::Resign);
+        }
         self.send_message(member, Body::ReportRequest { nonce: self.nonce });
     }
 
@@ -153,7 +174,7 @@ impl Raft {
         if self
             .recovery
             .as_ref()
-            .is_some_and(|recovery| !recovery.reports.contains_key(&member))
+            .is_some_and(|recovery| !recovery.has_report(member))
         {
             self.request_report(member);
         }
@@ -180,7 +201,9 @@ impl Raft {
         if term >= self.get_term() && report.leader_commit_id.is_none() {
             self.forget_leader(from);
         }
-        if let Some(recovery) = &mut self.recovery {
+        if let Some(recovery) = &mut self.recovery
+            && (Some(term) >= recovery.min_report_term || !recovery.has_report(from))
+        {
             recovery.reports.insert(from, (term, report));
         }
     }
@@ -205,6 +228,14 @@ impl Raft {
     pub(super) fn advance_recovery(&mut self) {
         if let Some((term, floor)) = self.compute_floors() {
             if self.is_recovering() {
+                if self
+                    .recovery
+                    .iter()
+                    .all(|recovery| recovery.min_report_term.is_none())
+                    && self.may_non_voter_lead(term)
+                {
+                    return self.repeat_reports_in_term(term + TERM_GAP);
+                }
                 self.observe_term(term);
                 // A vote for itself, without a candidacy, replaces the possibly forgotten vote.
                 let voted_for = self.hard_state.voted_for.or(Some(self.member));
@@ -223,6 +254,37 @@ impl Raft {
         if self.recovery.is_some() && self.is_above_vote_floor(self.log.get_last_id()) {
             self.recovery = None;
         }
+    }
+
+    /// Returns whether a replica that is a voter only in a joint configuration may lead `term` or a
+    /// later one. A leader of `term` that has committed its configuration excludes that. With two
+    /// voters, every quorum has the one that reports.
+    fn may_non_voter_lead(&self, term: u64) -> bool {
+        let configuration = self.get_newest_configuration();
+        let logged = self.log.get_last_configuration();
+        let is_committed = |report: &Report, commit_id: LogId| {
+            commit_id == report.last_id
+                || (*logged.configuration == *configuration
+                    && (!self.log.has_uncommitted_configuration()
+                        || (logged.id.term == term && logged.id <= commit_id)))
+        };
+        let mut reports = (self.recovery.iter()).flat_map(|recovery| recovery.reports.values());
+        configuration.origin.is_some()
+            && !configuration.is_joint()
+            && configuration.voters.len() > 2
+            && configuration.has_voter(self.member)
+            && !reports.any(|(_, report)| {
+                *report.configuration == *configuration
+                    && (report.leader_commit_id)
+                        .is_some_and(|id| id.term == term && is_committed(report, id))
+            })
+    }
+
+    fn repeat_reports_in_term(&mut self, term: u64) {
+        self.observe_term(term);
+        let recovery = self.recovery.as_mut().expect("the replica is recovering");
+        recovery.min_report_term = Some(term);
+        self.request_reports();
     }
 
     /// Returns the highest term and the vote floor, once enough voters have reported.
