@@ -48,20 +48,22 @@ A leads term 1, and the first transfer's learners have caught up. No state viola
 | A to B to C | yes | 3 | all | | | 9,066 | 209,103 |
 | A to AB to B | yes | 3 | all | | | 28,668 | 215,237 |
 | ABC to ABD | no | 2 | A, B | A | | 1,263,995 | 704 million |
+| A to B | yes | 4 | all | | | 17,437 | 75,363 |
+| ABC to BCD | yes | 2 | B, D | | | 546,206 | 70 million |
 | A to ABC | yes | 2 | all | | | 13,217 | 301,045 |
 | ABC to A | yes | 2 | all | | | 191,590 | 4.6 million |
 | ABC to ADE | no | 2 | B | | | 401,678 | 319 million |
 | A to B to C | yes | 2 | all | | A | 136,580 | 2.9 million |
 | ABC to ABD | no | 2 | B | | A | 998,499 | 287 million |
 
-These run with the other tests: 35 CPU seconds, 19 s elapsed and 550 MB on a shared machine. The longest
+These run with the other tests: about 40 CPU seconds, 19 s elapsed and 550 MB on a shared machine. The longest
 took 29 s at optimization level 1, so the crate is built at level 3.
-`cargo test -p liveshard-raft --lib -- --ignored --nocapture` runs the larger ones, in about 4 CPU minutes:
+`cargo test -p liveshard-raft --lib -- --ignored --nocapture` runs the larger ones, in about 5 CPU minutes:
 
 | Voters | Abort | Terms | Candidates | Restarts | Read at | States | Combinations |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | ABC to ABD | yes | 2 | all | | | 3,007,387 | 384 million |
-| ABC to BCD | yes | 2 | B, D | | | 546,206 | 70 million |
+| ABC to BCD | yes | 2 | all | | | 2,425,472 | 303 million |
 | ABC to ABCDE | no | 2 | B | | | 2,144,269 | 2.8 billion |
 | ABC to ABD | no | 3 | B | | | 3,919,426 | 732 million |
 | AB to BC | yes | 3 | all | | | 172,770 | 6.0 million |

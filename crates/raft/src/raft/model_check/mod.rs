@@ -48,6 +48,12 @@ const THREE_VOTER_MOVE: Scenario = Scenario {
     candidates: "B",
     ..SOLE_VOTER_MOVE
 };
+const LEADER_MOVE: Scenario = Scenario {
+    transfers: &[("D", "A")],
+    may_abort: true,
+    candidates: "BD",
+    ..THREE_VOTER_MOVE
+};
 const READ_AT_FORMER_LEADER: Scenario = Scenario {
     may_write: |term, index| (term, index) == (2, 3),
     reader: "A",
@@ -104,6 +110,15 @@ fn move_is_safe_while_the_former_leader_restarts_and_campaigns() {
 }
 
 #[test]
+fn move_of_the_leader_is_safe_with_either_decision() {
+    check_scenario(Scenario {
+        max_term: 4,
+        ..SOLE_VOTER_MOVE
+    });
+    check_scenario(LEADER_MOVE);
+}
+
+#[test]
 fn changes_of_several_voters_are_safe() {
     for (founders, transfers) in [("A", &[("BC", "")]), ("ABC", &[("", "BC")])] {
         check_scenario(Scenario {
@@ -152,7 +167,7 @@ fn removing_any_rule_of_the_map_violates_an_invariant() {
 }
 
 #[test]
-#[ignore = "takes about 2 minutes"]
+#[ignore = "takes about 3 minutes"]
 fn transfers_are_safe_within_larger_bounds() {
     for scenario in [
         Scenario {
@@ -161,10 +176,8 @@ fn transfers_are_safe_within_larger_bounds() {
             ..THREE_VOTER_MOVE
         },
         Scenario {
-            transfers: &[("D", "A")],
-            may_abort: true,
-            candidates: "BD",
-            ..THREE_VOTER_MOVE
+            candidates: "ABCD",
+            ..LEADER_MOVE
         },
         Scenario {
             transfers: &[("DE", "")],
