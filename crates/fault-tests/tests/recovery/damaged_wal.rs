@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::*;
 
-const MARKER: &str = "payload of the damaged entry";
+const MARKER: &str = "marker_of_the_damaged_entry";
 
 /// Logs an entry that contains `MARKER`, and deletes its point, which the history does not have.
 async fn write_marked_entry(workload: &Workload, host: &Host) {
@@ -73,21 +73,38 @@ fn follower_catches_up_although_the_leader_cannot_read_an_entry() {
     });
 }
 
+/// Restarts `host`, and damages the marked entry before the apply loop replays it.
+async fn damage_replayed_entry(simulation: &Simulation, host: &Host) {
+    // An isolated replica opens its log, but does not learn that the entry is committed.
+    simulation.get_network().isolate_nodes([&host.machine]);
+    host.restart_process();
+    sleep(Duration::from_secs(1)).await;
+    let is_file_released = damage_marked_entry(host);
+    simulation.get_network().heal_partitions();
+    wait_until(RECOVERY_TIMEOUT, is_file_released).await;
+}
+
 #[test]
 fn checkpoint_replaces_an_entry_that_the_apply_loop_cannot_read() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;
-        let workload = load_collection(&cluster, 3).await;
-        let host = &cluster.choose_host();
-        write_marked_entry(&workload, host).await;
-        // The isolated replica opens its log, but does not learn that the entry is committed.
-        simulation.get_network().isolate_nodes([&host.machine]);
-        host.restart_process();
-        let is_open = || host.find_replica(get_shard_key(&cluster)).is_some();
-        wait_until(RECOVERY_TIMEOUT, is_open).await;
-        let is_file_released = damage_marked_entry(host);
-        simulation.get_network().heal_partitions();
-        wait_until(RECOVERY_TIMEOUT, is_file_released).await;
-        assert_restart_keeps_identity(&workload, host).await;
+        let (workload, host) = (load_collection(&cluster, 3).await, cluster.choose_host());
+        // An isolated node opens only the replicas of the map that it has cached.
+        sleep(Duration::from_secs(3)).await;
+        write_marked_entry(&workload, &host).await;
+        damage_replayed_entry(&simulation, &host).await;
+        assert_restart_keeps_identity(&workload, &host).await;
+    });
+}
+
+#[test]
+fn checkpoint_replaces_a_metadata_entry_that_the_apply_loop_cannot_read() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = Workload::create_collection(&cluster, MARKER, 1, 3).await;
+        sleep(Duration::from_millis(100)).await;
+        let host = cluster.choose_host();
+        damage_replayed_entry(&simulation, &host).await;
+        assert_restart_keeps_identity(&workload, &host).await;
     });
 }
