@@ -200,9 +200,9 @@ impl Discovery {
 
     pub async fn probe_peers(self: Arc<Self>, runtime: Runtime) {
         loop {
-            let previous_version = self.store.load_map().version;
+            let (previous_version, previous_time) = (self.store.load_map().version, Instant::now());
             sleep(PROBE_INTERVAL).await;
-            let mut addresses = self.list_probe_addresses(previous_version);
+            let mut addresses = self.list_probe_addresses(previous_version, previous_time);
             addresses.append(&mut self.begin_round());
             addresses.remove(&self.options.location.peer_address);
             // A silent address must not delay the next round. `PROBE_TIMEOUT` bounds the tasks.
@@ -228,7 +228,13 @@ impl Discovery {
     }
 
     /// Returns no address while there are peers, and all are reachable and have `previous_version`.
-    fn list_probe_addresses(&self, previous_version: MapVersion) -> BTreeSet<String> {
+    /// A down peer is probed only if a reconnection has failed since `previous_time`, so that the
+    /// probes follow the transport's backoff.
+    fn list_probe_addresses(
+        &self,
+        previous_version: MapVersion,
+        previous_time: Instant,
+    ) -> BTreeSet<String> {
         let map = self.store.load_map();
         let is_reachable = |node_id| self.transport.get_peer_status(node_id).is_reachable;
         let has_moved = (map.nodes.get(&self.node_id))
@@ -241,7 +247,13 @@ impl Discovery {
         if has_moved || is_isolated || is_voter {
             let nodes = map.nodes.values().filter(|node| {
                 let status = self.transport.get_peer_status(node.id);
-                has_moved || !status.is_reachable || status.gauges.map_version < previous_version
+                has_moved
+                    || match status.is_down {
+                        true => status.last_failure_time >= Some(previous_time),
+                        false => {
+                            !status.is_reachable || status.gauges.map_version < previous_version
+                        }
+                    }
             });
             addresses.extend(nodes.map(|node| node.location.peer_address.clone()));
         }

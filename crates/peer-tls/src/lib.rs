@@ -100,6 +100,10 @@ impl Network for TlsNetwork {
         }))
     }
 
+    async fn resolve_address(&self, address: &str) -> io::Result<Vec<String>> {
+        self.network.resolve_address(address).await
+    }
+
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
         let name = ServerName::try_from(CERTIFICATE_NAME).expect("the name is a valid DNS name");
         let socket = self.network.connect(address).await?;

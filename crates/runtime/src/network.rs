@@ -13,6 +13,9 @@ pub type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
 pub trait Network: Send + Sync {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
 
+    /// Returns the addresses to which `address` resolves. [`Self::connect`] needs no lookup for them.
+    async fn resolve_address(&self, address: &str) -> io::Result<Vec<String>>;
+
     /// Fails with [`io::ErrorKind::ConnectionRefused`] if the host is reachable and nothing listens
     /// on `address`. The caller sets the timeout for an unreachable host.
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>>;

@@ -15,6 +15,8 @@ use crate::{TrafficClass, frame::encode_frame, transport::Shared};
 
 const MAX_HANDSHAKE_BYTES: u32 = 4096;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The limit on the age of a cached lookup result, for a hello that does not name its receiver.
+const MAX_UNVERIFIED_LOOKUP_AGE: Duration = Duration::from_secs(30);
 const MISMATCH_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +34,14 @@ pub(crate) enum Hello {
     },
     /// The caller knows only the address, and makes one call to a join handler.
     Join,
+    /// Asks the receiver to open a `Member` connection for the caller, and to forward its bytes.
+    Relay {
+        from: NodeId,
+        to: Identity,
+        class: TrafficClass,
+    },
+    /// Tests the link to the given node. The connection closes after the reply.
+    Probe(Identity),
 }
 
 /// The acceptance of a [`Hello`], or the reason for its refusal.
@@ -59,7 +69,7 @@ pub(crate) async fn open_connection(
     hello: Hello,
 ) -> io::Result<(Box<dyn Connection>, ClusterVersion)> {
     timeout(HANDSHAKE_TIMEOUT, async {
-        let mut connection = shared.runtime.get_network().connect(address).await?;
+        let mut connection = connect_socket(shared, address, &hello).await?;
         write_handshake(shared, &mut connection, &hello).await?;
         let (reply, version) = read_handshake::<HelloReply>(shared, &mut connection).await?;
         reply.map_err(|reason| io::Error::new(io::ErrorKind::PermissionDenied, reason))?;
@@ -67,6 +77,29 @@ pub(crate) async fn open_connection(
     })
     .await?
     .inspect_err(|error| report_mismatch(shared, address, error))
+}
+
+async fn connect_socket(
+    shared: &Shared,
+    address: &str,
+    hello: &Hello,
+) -> io::Result<Box<dyn Connection>> {
+    let max_age = match hello {
+        Hello::Join => MAX_UNVERIFIED_LOOKUP_AGE,
+        _ => Duration::MAX,
+    };
+    let (runtime, mut last_error) = (&shared.runtime, io::ErrorKind::AddrNotAvailable.into());
+    for endpoint in shared
+        .resolver
+        .resolve_address(runtime, address, max_age)
+        .await?
+    {
+        match runtime.get_network().connect(&endpoint).await {
+            Err(error) if error.kind() != io::ErrorKind::InvalidData => last_error = error,
+            result => return result,
+        }
+    }
+    Err(last_error)
 }
 
 /// Warns if `error` is a mismatch of protocol, version or cluster secret, which only the operator

@@ -2,11 +2,17 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use liveshard_model::MapVersion;
+use liveshard_model::{ClusterVersion, MapVersion};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{Rpc, TrafficClass, outbound::OutboundConnection, peer::Peer, transport::Shared};
+use crate::{
+    Rpc, RpcError, TrafficClass,
+    outbound::OutboundConnection,
+    peer::Peer,
+    reconnection::{RECONNECTION_BACKOFF, compute_attempt_interval},
+    transport::Shared,
+};
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Heartbeats to peers that nothing waits for are spaced by this much per peer, within the bounds
@@ -18,9 +24,8 @@ const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(600);
 /// does not make the peers look silent.
 const TIMEOUT_STEP: Duration = Duration::from_millis(50);
 const SILENCE_STEP_COUNT: u32 = 6;
-/// The first heartbeat on a connection also waits for name resolution and two handshakes.
+/// The first heartbeat on a connection also waits for two handshakes.
 const CONNECT_STEP_COUNT: u32 = 20;
-const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
 /// Values that a node reports in every heartbeat and every heartbeat response.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +34,58 @@ pub struct Gauges {
     pub map_version: MapVersion,
     /// The recent CPU utilization of the node's process.
     pub cpu_permille: u16,
+    /// Not part of the encoding of cluster version 1. `HeartbeatV2` appends it.
+    #[serde(skip)]
+    pub disk_stall: DiskStall,
+}
+
+/// For how long a request to a node's disk has been waiting. See `journal/hung-disks.md`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskStall {
+    pub total_duration: Duration,
+    /// The part of `total_duration` since the disks of most other nodes have been responding.
+    pub isolated_duration: Duration,
+}
+
+impl DiskStall {
+    /// A disk that completes each request within this time is slow, and not hung.
+    pub const HANG_TIMEOUT: Duration = Duration::from_secs(10);
+
+    /// Whether requests should prefer other nodes.
+    pub fn is_stalled(self) -> bool {
+        self.total_duration >= Duration::from_secs(1)
+    }
+
+    pub fn is_hung(self) -> bool {
+        self.total_duration >= Self::HANG_TIMEOUT
+    }
+
+    /// Whether the node counts as failed. In a stall of most nodes' disks, none does.
+    pub fn is_node_failure(self) -> bool {
+        self.isolated_duration >= Self::HANG_TIMEOUT
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HeartbeatV2(Gauges, DiskStall);
+
+impl HeartbeatV2 {
+    pub(crate) fn from_gauges(gauges: Gauges) -> Self {
+        Self(gauges, gauges.disk_stall)
+    }
+
+    pub(crate) fn into_gauges(self) -> Gauges {
+        Gauges {
+            disk_stall: self.1,
+            ..self.0
+        }
+    }
+}
+
+impl Rpc for HeartbeatV2 {
+    const NAME: &'static str = "transport.heartbeat_v2";
+    const CLASS: TrafficClass = TrafficClass::Control;
+    type Response = Self;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,26 +98,30 @@ impl Rpc for Heartbeat {
 }
 
 /// Maintains the status of `peer` until the peer is removed.
-pub(crate) async fn monitor_peer(shared: Arc<Shared>, peer: Arc<Peer>) {
+pub(crate) async fn monitor_peer(shared: &Arc<Shared>, peer: &Arc<Peer>) {
     // A connection that closes after it has worked is reopened once before the peer counts as down.
     // A reset is thus harmless, while the refused reconnect after a crash is detected at once.
-    let mut may_reconnect = false;
+    let (mut may_reconnect, mut backoff) = (false, RECONNECTION_BACKOFF);
     loop {
-        let connection = peer.get_heartbeat_connection(&shared);
-        let is_reachable = peer.state.lock().status.is_reachable;
-        let step_count = if is_reachable {
+        let connection = peer.get_heartbeat_connection(shared);
+        let status = peer.get_status();
+        let step_count = if status.is_reachable {
             SILENCE_STEP_COUNT
         } else {
             CONNECT_STEP_COUNT
         };
         let send_time = Instant::now();
-        if let Some(gauges) = exchange_heartbeat(&shared, &connection, step_count).await {
-            peer.record_heartbeat(&shared, send_time, gauges);
+        if let Some(gauges) = exchange_heartbeat(shared, &connection, step_count).await {
+            peer.record_heartbeat(shared, send_time, gauges);
             may_reconnect = true;
-            wait_until_heartbeat_due(&shared, &peer, &connection).await;
-        } else if !(std::mem::take(&mut may_reconnect) && connection.closed.is_cancelled()) {
-            peer.mark_down(&shared);
-            let _ = timeout(RECONNECT_DELAY, peer.reconnect_requested.notified()).await;
+            backoff.record_success();
+            wait_until_heartbeat_due(shared, peer, &connection).await;
+        } else if peer.get_status().relay_id == status.relay_id
+            && !(std::mem::take(&mut may_reconnect) && connection.closed.is_cancelled())
+        {
+            peer.mark_down(shared);
+            let retry_time = send_time + compute_attempt_interval(shared, &mut backoff);
+            let _ = timeout_at(retry_time, peer.reconnect_requested.notified()).await;
         }
     }
 }
@@ -89,12 +150,23 @@ async fn exchange_heartbeat(
     connection: &OutboundConnection,
     step_count: u32,
 ) -> Option<Gauges> {
-    let heartbeat = Heartbeat(*shared.gauges.lock());
-    let mut call = pin!(connection.call(&heartbeat));
+    let mut call = pin!(send_heartbeat(shared, connection));
     for _ in 0..step_count {
         if let Ok(response) = timeout(TIMEOUT_STEP, &mut call).await {
             return response.ok();
         }
     }
     None
+}
+
+pub(crate) async fn send_heartbeat(
+    shared: &Shared,
+    connection: &OutboundConnection,
+) -> Result<Gauges, RpcError> {
+    let gauges = *shared.gauges.lock();
+    if shared.runtime.get_cluster_version() < ClusterVersion::V2 {
+        return connection.call(&Heartbeat(gauges)).await;
+    }
+    let response = connection.call(&HeartbeatV2::from_gauges(gauges)).await;
+    response.map(HeartbeatV2::into_gauges)
 }

@@ -16,6 +16,7 @@ use crate::{
     handshake::{
         HANDSHAKE_TIMEOUT, Hello, HelloReply, read_handshake, report_mismatch, write_handshake,
     },
+    relay::start_forwarding,
     send_queue::{FrameSender, create_send_queue},
     transport::Shared,
 };
@@ -85,19 +86,32 @@ async fn admit_connection(
         }
     };
     let reply: HelloReply = match &hello {
-        Hello::Member { to, .. } if shared.identity.get() != Some(to) => Err(format!(
-            "this is not node {} of cluster {}",
-            to.node_id, to.cluster_id
-        )),
-        Hello::Member { from, .. } if shared.is_node_removed(*from) => {
+        Hello::Member { to, .. } | Hello::Probe(to) if shared.identity.get() != Some(to) => {
+            Err(format!(
+                "this is not node {} of cluster {}",
+                to.node_id, to.cluster_id
+            ))
+        }
+        Hello::Relay { to, .. }
+            if (shared.identity.get())
+                .is_none_or(|identity| identity.cluster_id != to.cluster_id) =>
+        {
+            Err(format!("this is not a node of cluster {}", to.cluster_id))
+        }
+        Hello::Member { from, .. } | Hello::Relay { from, .. } if shared.is_node_removed(*from) => {
             Err(format!("node {from} has been removed from the cluster"))
         }
         _ => Ok(()),
     };
+    if let (Hello::Relay { from, to, class }, Ok(())) = (&hello, &reply) {
+        return start_forwarding(&shared, connection, *from, *to, *class).await;
+    }
     write_handshake(&shared, &mut connection, &reply).await?;
     reply.map_err(io::Error::other)?;
-    let Hello::Member { from, class, .. } = hello else {
-        return serve_join_call(&shared, connection).await;
+    let (from, to, class) = match hello {
+        Hello::Member { from, to, class } => (from, to, class),
+        Hello::Join => return serve_join_call(&shared, connection).await,
+        Hello::Relay { .. } | Hello::Probe(_) => return Ok(()),
     };
     if let Some(peer) = shared.get_peer(from) {
         peer.reconnect_requested.notify_one();
@@ -106,17 +120,7 @@ async fn admit_connection(
         class.get_executor(),
         serve_member(shared.clone(), connection, from, class),
     );
-    // A peer has one connection per class, so this closes a predecessor that was left half open.
-    let predecessor = shared
-        .inbound_connections
-        .lock()
-        .insert((from, class), task);
-    drop(predecessor);
-    // A removal during the handshake did not find this connection.
-    if shared.is_node_removed(from) {
-        let task = shared.inbound_connections.lock().remove(&(from, class));
-        drop(task);
-    }
+    shared.insert_inbound_connection(from, to.node_id, class, task);
     Ok(())
 }
 
@@ -145,10 +149,7 @@ async fn serve_member(
     class: TrafficClass,
 ) {
     let result = async {
-        let (read_half, write_half) = match class {
-            TrafficClass::Bulk | TrafficClass::Transfer => connection.into_bulk_halves()?,
-            _ => connection.into_halves()?,
-        };
+        let (read_half, write_half) = class.split_inbound_connection(connection)?;
         let (sender, writer) = create_send_queue(class);
         let pacer = (class == TrafficClass::Transfer).then(|| shared.runtime.get_bulk_io());
         tokio::select! {

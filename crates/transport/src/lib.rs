@@ -3,7 +3,8 @@
 //! A node opens one connection per peer and [`TrafficClass`], so bulk data never delays a query,
 //! and neither delays a heartbeat. Responses return on the connection of their request. The
 //! handshake names the cluster and both node ids, so a frame never reaches another cluster or a
-//! new incarnation at the same address.
+//! new incarnation at the same address. While the link to a peer fails, its connections pass
+//! through a third node.
 
 mod frame;
 mod handlers;
@@ -13,11 +14,15 @@ mod inbound;
 mod outbound;
 mod peer;
 mod protocol;
+mod reconnection;
+mod relay;
+mod resolver;
+mod route;
 mod send_queue;
 mod transport;
 
 pub use handshake::parse_traffic_class;
-pub use heartbeat::{Gauges, HEARTBEAT_INTERVAL};
+pub use heartbeat::{DiskStall, Gauges, HEARTBEAT_INTERVAL};
 pub use peer::PeerStatus;
 pub use protocol::{MAX_FRAME_BYTES, Message, Rpc, RpcError, TrafficClass};
 pub use transport::Transport;

@@ -11,7 +11,7 @@ use tokio::{
 
 use crate::{
     Gauges, RpcError, TrafficClass,
-    handshake::{Hello, Identity, open_connection},
+    handshake::{Hello, open_connection},
     outbound::OutboundConnection,
     transport::Shared,
 };
@@ -34,6 +34,31 @@ pub struct PeerStatus {
     pub gauges: Gauges,
     /// The highest version that both nodes supported at the latest handshake.
     pub protocol_version: Option<ClusterVersion>,
+    /// The node that forwards the connections to the peer, because the direct link has failed.
+    pub relay_id: Option<NodeId>,
+    /// When a heartbeat or an attempt to reconnect last failed.
+    pub last_failure_time: Option<Instant>,
+}
+
+impl PeerStatus {
+    /// Whether the peer is reachable and its disk has not failed.
+    pub fn is_healthy(&self) -> bool {
+        self.is_reachable && !self.gauges.disk_stall.is_node_failure()
+    }
+
+    /// Whether the peer is expected to answer a request that uses its disk without delay.
+    pub fn is_responsive(&self) -> bool {
+        self.is_reachable && !self.gauges.disk_stall.is_stalled()
+    }
+
+    /// Returns the time since the peer or its disk last responded, unless it never has.
+    pub fn get_downtime(&self) -> Option<Duration> {
+        Some(
+            self.last_heard?
+                .elapsed()
+                .saturating_add(self.gauges.disk_stall.isolated_duration),
+        )
+    }
 }
 
 pub(crate) struct Peer {
@@ -41,13 +66,26 @@ pub(crate) struct Peer {
     pub state: Mutex<PeerState>,
     /// Ends the heartbeat task's retry delay.
     pub reconnect_requested: Notify,
+    pub route_suspected: Notify,
+    pub route_recovered: Notify,
 }
 
 #[derive(Default)]
 pub(crate) struct PeerState {
     pub address: String,
     pub status: PeerStatus,
+    /// Whether a heartbeat or a connection attempt has failed on the current route.
+    is_route_suspect: bool,
     connections: BTreeMap<TrafficClass, Arc<OutboundConnection>>,
+}
+
+impl PeerState {
+    fn replace_route(&mut self, relay_id: Option<NodeId>) {
+        self.status.relay_id = relay_id;
+        for connection in std::mem::take(&mut self.connections).values() {
+            connection.close_connection();
+        }
+    }
 }
 
 impl Peer {
@@ -59,7 +97,47 @@ impl Peer {
                 ..PeerState::default()
             }),
             reconnect_requested: Notify::new(),
+            route_suspected: Notify::new(),
+            route_recovered: Notify::new(),
         }
+    }
+
+    pub(crate) fn get_status(&self) -> PeerStatus {
+        self.state.lock().status
+    }
+
+    pub(crate) fn has_direct_link(&self) -> bool {
+        let state = self.state.lock();
+        state.status.is_reachable && state.status.relay_id.is_none() && !state.is_route_suspect
+    }
+
+    pub(crate) fn is_route_suspect(&self) -> bool {
+        self.state.lock().is_route_suspect
+    }
+
+    pub(crate) fn suspect_route(&self) {
+        self.state.lock().is_route_suspect = true;
+        self.route_suspected.notify_one();
+    }
+
+    pub(crate) fn clear_route_suspicion(&self) {
+        self.state.lock().is_route_suspect = false;
+        self.route_recovered.notify_waiters();
+    }
+
+    /// Closes all connections, so that they reopen on the new route.
+    pub(crate) fn set_relay(&self, relay_id: Option<NodeId>) {
+        match relay_id {
+            Some(relay) => {
+                tracing::warn!(peer = %self.node_id, %relay, "the direct link to the peer has failed; using a relay")
+            }
+            None => {
+                tracing::info!(peer = %self.node_id, "the direct link to the peer has recovered")
+            }
+        }
+        self.clear_route_suspicion();
+        self.state.lock().replace_route(relay_id);
+        self.reconnect_requested.notify_one();
     }
 
     /// Returns the connection of `class`, unless the peer is down.
@@ -96,15 +174,11 @@ impl Peer {
         }
         let (connection, writer) = OutboundConnection::new(self.node_id, class);
         state.connections.insert(class, connection.clone());
-        let identity = shared.get_identity();
-        let hello = Hello::Member {
-            from: identity.node_id,
-            to: Identity {
-                node_id: self.node_id,
-                ..identity
-            },
-            class,
-        };
+        let (from, to) = (
+            shared.get_identity().node_id,
+            shared.get_peer_identity(self.node_id),
+        );
+        let relay = state.status.relay_id.and_then(|id| shared.get_peer(id));
         let run_connection = {
             let (peer, shared, connection, address) = (
                 self.clone(),
@@ -114,7 +188,16 @@ impl Peer {
             );
             async move {
                 let drive = async {
-                    let (socket, version) = open_connection(&shared, &address, hello).await?;
+                    let (address, hello) = match relay {
+                        Some(relay) => (
+                            relay.state.lock().address.clone(),
+                            Hello::Relay { from, to, class },
+                        ),
+                        None => (address, Hello::Member { from, to, class }),
+                    };
+                    let result = open_connection(&shared, &address, hello).await;
+                    // A firewall may refuse new connections while the heartbeats continue.
+                    let (socket, version) = result.inspect_err(|_| peer.suspect_route())?;
                     peer.state.lock().status.protocol_version = Some(version);
                     connection
                         .drive_socket(socket, writer, &shared.handlers)
@@ -157,16 +240,21 @@ impl Peer {
         let mut state = self.state.lock();
         let was_reachable = state.status.is_reachable;
         state.status = PeerStatus {
-            protocol_version: state.status.protocol_version,
             is_reachable: true,
             is_down: false,
             last_heard: Some(send_time),
             connection_generation: state.status.connection_generation + u64::from(!was_reachable),
             gauges,
+            ..state.status
         };
         drop(state);
         if !was_reachable {
             tracing::info!(peer = %self.node_id, "peer is reachable");
+            self.clear_route_suspicion();
+            // The fault that has ended may have affected the other down peers too.
+            for peer in shared.list_down_peers() {
+                peer.reconnect_requested.notify_one();
+            }
             shared.peer_changes.send_replace(());
         }
     }
@@ -176,11 +264,10 @@ impl Peer {
         let mut state = self.state.lock();
         let was_down = std::mem::replace(&mut state.status.is_down, true);
         state.status.is_reachable = false;
-        let connections = std::mem::take(&mut state.connections);
+        state.status.last_failure_time = Some(Instant::now());
+        state.replace_route(None);
         drop(state);
-        for connection in connections.values() {
-            connection.close_connection();
-        }
+        self.suspect_route();
         if !was_down {
             tracing::info!(peer = %self.node_id, "peer is unreachable");
             shared.peer_changes.send_replace(());

@@ -1,6 +1,8 @@
 //! The traits by which other crates declare their calls and messages.
 
-use liveshard_runtime::Executor;
+use std::io;
+
+use liveshard_runtime::{Connection, Executor, ReadHalf, WriteHalf};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// The limit on one serialized request, response or message.
@@ -24,6 +26,17 @@ impl TrafficClass {
         match self {
             Self::Control => 256,
             Self::Replication | Self::Query | Self::Bulk | Self::Transfer => 64 << 10,
+        }
+    }
+
+    /// The responses of bulk classes must not fill the network's queues.
+    pub(crate) fn split_inbound_connection(
+        self,
+        connection: Box<dyn Connection>,
+    ) -> io::Result<(ReadHalf, WriteHalf)> {
+        match self {
+            Self::Bulk | Self::Transfer => connection.into_bulk_halves(),
+            _ => connection.into_halves(),
         }
     }
 

@@ -14,23 +14,26 @@ use parking_lot::Mutex;
 use tokio::{io::AsyncWriteExt, sync::watch, time::Instant};
 
 use crate::{
-    Gauges, Message, PeerStatus, Rpc, RpcError, TrafficClass,
+    DiskStall, Gauges, Message, PeerStatus, Rpc, RpcError, TrafficClass,
     frame::{
         FrameReader, Header, decode_body, decode_response, encode_frame, encode_message,
         split_frame,
     },
     handlers::{Handlers, erase_request_handler},
     handshake::{Hello, Identity, open_connection},
-    heartbeat::{Heartbeat, monitor_peer},
+    heartbeat::{Heartbeat, HeartbeatV2, monitor_peer},
     inbound::Acceptor,
     outbound::OutboundConnection,
     peer::Peer,
     protocol::compute_method_id,
+    relay::{CheckLink, check_link},
+    resolver::Resolver,
+    route::maintain_route,
 };
 
 /// One per node. Clones are cheap and share all state.
 #[derive(Clone)]
-pub struct Transport(Arc<Shared>);
+pub struct Transport(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
     pub runtime: Runtime,
@@ -40,8 +43,10 @@ pub(crate) struct Shared {
     pub handlers: Handlers,
     pub gauges: Mutex<Gauges>,
     pub peer_changes: watch::Sender<()>,
-    pub inbound_connections: Mutex<BTreeMap<(NodeId, TrafficClass), Task<()>>>,
+    pub resolver: Resolver,
     pub last_mismatch_warning_time: Mutex<Option<Instant>>,
+    /// By caller, callee and class. The callee of a relayed connection is another node.
+    inbound_connections: Mutex<BTreeMap<(NodeId, NodeId, TrafficClass), Task<()>>>,
     peers: ArcSwap<BTreeMap<NodeId, Arc<Peer>>>,
     /// Has the keys of `peers`. Its lock serializes `set_peers`.
     monitors: Mutex<BTreeMap<NodeId, Task<()>>>,
@@ -52,6 +57,48 @@ pub(crate) struct Shared {
 impl Shared {
     pub(crate) fn get_peer(&self, node_id: NodeId) -> Option<Arc<Peer>> {
         self.peers.load().get(&node_id).cloned()
+    }
+
+    pub(crate) fn select_peers(&self, is_selected: impl Fn(&Peer) -> bool) -> Vec<Arc<Peer>> {
+        let peers = self.peers.load();
+        Vec::from_iter(peers.values().filter(|peer| is_selected(peer)).cloned())
+    }
+
+    pub(crate) fn list_down_peers(&self) -> Vec<Arc<Peer>> {
+        self.select_peers(|peer| peer.get_status().is_down)
+    }
+
+    /// A caller has one connection per callee and class, so this closes a half-open predecessor.
+    pub(crate) fn insert_inbound_connection(
+        &self,
+        from: NodeId,
+        to: NodeId,
+        class: TrafficClass,
+        task: Task<()>,
+    ) {
+        let key = (from, to, class);
+        let predecessor = self.inbound_connections.lock().insert(key, task);
+        drop(predecessor);
+        // A removal during the handshake did not find this connection.
+        if self.is_node_removed(from) {
+            let task = self.inbound_connections.lock().remove(&key);
+            drop(task);
+        }
+    }
+
+    /// Records the `gauges` of the peer `from`, and returns those of this node.
+    fn exchange_gauges(&self, from: NodeId, gauges: Gauges) -> Gauges {
+        if let Some(peer) = self.get_peer(from) {
+            peer.state.lock().status.gauges = gauges;
+        }
+        *self.gauges.lock()
+    }
+
+    pub(crate) fn get_peer_identity(&self, node_id: NodeId) -> Identity {
+        Identity {
+            node_id,
+            ..self.get_identity()
+        }
     }
 
     pub(crate) fn get_peer_count(&self) -> usize {
@@ -85,6 +132,7 @@ impl Transport {
             handlers: Handlers::default(),
             gauges: Mutex::default(),
             peer_changes: watch::Sender::new(()),
+            resolver: Resolver::default(),
             inbound_connections: Mutex::default(),
             last_mismatch_warning_time: Mutex::default(),
             peers: ArcSwap::default(),
@@ -93,20 +141,26 @@ impl Transport {
             local_address: listener.get_local_address(),
         });
         let transport = Self(shared.clone());
-        let acceptor = Acceptor {
-            shared: shared.clone(),
-            listener,
-        };
-        transport.register_handler(move |from, Heartbeat(gauges)| {
-            if let Some(peer) = shared.get_peer(from) {
-                peer.state.lock().status.gauges = gauges;
-            }
-            std::future::ready(*shared.gauges.lock())
-        });
+        let acceptor = Acceptor { shared, listener };
+        transport.register_internal_handlers();
         runtime
             .spawn_task_on(Executor::Control, acceptor.accept_connections())
             .detach();
         Ok(transport)
+    }
+
+    fn register_internal_handlers(&self) {
+        let shared = self.0.clone();
+        self.register_handler(move |from, Heartbeat(gauges)| {
+            std::future::ready(shared.exchange_gauges(from, gauges))
+        });
+        let shared = self.0.clone();
+        self.register_handler(move |from, heartbeat: HeartbeatV2| {
+            let gauges = shared.exchange_gauges(from, heartbeat.into_gauges());
+            std::future::ready(HeartbeatV2::from_gauges(gauges))
+        });
+        let shared = self.0.clone();
+        self.register_handler(move |_, CheckLink(node_id)| check_link(shared.clone(), node_id));
     }
 
     pub fn get_local_address(&self) -> &str {
@@ -149,10 +203,13 @@ impl Transport {
         shared.peers.store(peers.clone());
         for (node_id, peer) in peers.iter() {
             monitors.entry(*node_id).or_insert_with(|| {
-                shared.runtime.spawn_task_on(
-                    Executor::Control,
-                    monitor_peer(shared.clone(), peer.clone()),
-                )
+                let (transport, peer) = (self.clone(), peer.clone());
+                shared.runtime.spawn_task_on(Executor::Control, async move {
+                    tokio::join!(
+                        monitor_peer(&transport.0, &peer),
+                        maintain_route(&transport, &peer)
+                    );
+                })
             });
         }
         for (node_id, peer) in removed_peers {
@@ -160,7 +217,7 @@ impl Transport {
             shared
                 .inbound_connections
                 .lock()
-                .retain(|(from, _), _| *from != node_id);
+                .retain(|&(from, to, _), _| from != node_id && to != node_id);
             peer.mark_down(shared);
         }
     }
@@ -330,6 +387,10 @@ impl Transport {
 
     pub fn set_cpu_permille(&self, cpu_permille: u16) {
         self.0.gauges.lock().cpu_permille = cpu_permille;
+    }
+
+    pub fn set_disk_stall(&self, disk_stall: DiskStall) {
+        self.0.gauges.lock().disk_stall = disk_stall;
     }
 
     pub fn set_map_version(&self, map_version: MapVersion) {

@@ -157,6 +157,7 @@ fn transfer_is_aborted_when_a_reachable_target_blocks_the_joint_configuration() 
                 let mut transfer = scenario.plan_move(0);
                 transfer.target = scenario.list_spare_hosts(0).pop().unwrap();
                 let (source, target) = (&transfer.source.machine, &transfer.target.machine);
+                let _relay_checks = scenario.hold_on_all_hosts("transport.check_link");
                 scenario
                     .get_network()
                     .set_link_latency_ms(source, target, 20..=20);

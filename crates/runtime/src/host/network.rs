@@ -20,6 +20,11 @@ impl Network for HostNetwork {
         }))
     }
 
+    async fn resolve_address(&self, address: &str) -> io::Result<Vec<String>> {
+        let endpoints = tokio::net::lookup_host(address).await?;
+        Ok(endpoints.map(|endpoint| endpoint.to_string()).collect())
+    }
+
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
         configure_stream(TcpStream::connect(address).await?)
     }

@@ -65,6 +65,11 @@ struct State {
     host_indexes: BTreeMap<String, HostIndex>,
     unpowered_hosts: BTreeSet<HostIndex>,
     blocked_links: BTreeSet<Link>,
+    refusing_links: BTreeSet<Link>,
+    /// `None` while lookups fail.
+    lookup_latency: Option<Duration>,
+    aliases: BTreeMap<String, String>,
+    connection_attempt_count: u64,
     stalls: Vec<(Link, GreetingFilter)>,
     default_latency_ms: RangeInclusive<u64>,
     link_latencies_ms: BTreeMap<Link, RangeInclusive<u64>>,
@@ -101,6 +106,10 @@ impl SimulatedNetwork {
             host_indexes: BTreeMap::new(),
             unpowered_hosts: BTreeSet::new(),
             blocked_links: BTreeSet::new(),
+            refusing_links: BTreeSet::new(),
+            lookup_latency: Some(Duration::ZERO),
+            aliases: BTreeMap::new(),
+            connection_attempt_count: 0,
             stalls: Vec::new(),
             default_latency_ms: 0..=2,
             link_latencies_ms: BTreeMap::new(),
@@ -154,6 +163,30 @@ impl SimulatedNetwork {
         self.wake_sockets();
     }
 
+    /// Sets whether new connections from `source` to `target` are refused. Established ones continue.
+    pub fn set_link_refusing(
+        &self,
+        source: &SimulatedNode,
+        target: &SimulatedNode,
+        is_refusing: bool,
+    ) {
+        let (link, mut state) = (Link::from_nodes(source, target), self.0.state.lock());
+        match is_refusing {
+            true => state.refusing_links.insert(link),
+            false => state.refusing_links.remove(&link),
+        };
+    }
+
+    /// Sets the duration of every name lookup. With `None`, lookups fail. The default is zero.
+    pub fn set_lookup_latency(&self, latency: Option<Duration>) {
+        self.0.state.lock().lookup_latency = latency;
+    }
+
+    /// Makes the host name `alias` resolve to `node`.
+    pub fn set_alias(&self, alias: &str, node: &SimulatedNode) {
+        (self.0.state.lock().aliases).insert(alias.to_owned(), node.get_name().to_owned());
+    }
+
     /// Until `period` completes, holds back what `source` sends to `target` on each connection whose
     /// first written data satisfies `filter`.
     pub async fn stall_connections(
@@ -205,6 +238,11 @@ impl SimulatedNetwork {
     /// Returns the total size of the data that all nodes have sent.
     pub fn get_sent_bytes(&self) -> u64 {
         self.0.state.lock().sent_bytes
+    }
+
+    /// Returns the number of connections that all nodes have tried to open.
+    pub fn get_connection_attempt_count(&self) -> u64 {
+        self.0.state.lock().connection_attempt_count
     }
 
     pub(crate) fn add_host(&self, name: &str) -> HostIndex {

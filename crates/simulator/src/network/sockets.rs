@@ -12,6 +12,8 @@ use tokio::sync::mpsc;
 use super::{Greeting, HostIndex, Link, Shared, pipe::create_pipe};
 use crate::process::Process;
 
+/// Marks an address that needs no lookup, like an IP address.
+const RESOLVED_PREFIX: char = '@';
 const LISTEN_BACKLOG: usize = 4096;
 const FIRST_EPHEMERAL_PORT: u16 = 32768;
 
@@ -22,7 +24,8 @@ pub(super) struct NetworkHandle {
 }
 
 impl NetworkHandle {
-    fn resolve_address<'a>(&self, address: &'a str) -> io::Result<(&'a str, HostIndex, u16)> {
+    fn parse_address<'a>(&self, address: &'a str) -> io::Result<(&'a str, HostIndex, u16)> {
+        let address = address.trim_start_matches(RESOLVED_PREFIX);
         let resolved = address.rsplit_once(':').and_then(|(host_name, port)| {
             Some((
                 host_name,
@@ -54,7 +57,7 @@ impl NetworkHandle {
 impl Network for NetworkHandle {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         self.process.check_running()?;
-        let (host_name, host_index, port) = self.resolve_address(address)?;
+        let (host_name, host_index, port) = self.parse_address(address)?;
         if host_index != self.host_index {
             return Err(ErrorKind::AddrNotAvailable.into());
         }
@@ -79,8 +82,24 @@ impl Network for NetworkHandle {
         }))
     }
 
+    async fn resolve_address(&self, address: &str) -> io::Result<Vec<String>> {
+        let latency = self.network.state.lock().lookup_latency;
+        let latency = latency.ok_or_else(|| io::Error::other("the name server has failed"))?;
+        if !latency.is_zero() {
+            tokio::time::sleep(latency).await;
+        }
+        let (name, port) = address.rsplit_once(':').ok_or(ErrorKind::InvalidInput)?;
+        let state = self.network.state.lock();
+        let host_name = state.aliases.get(name).map_or(name, String::as_str);
+        Ok(vec![format!("{RESOLVED_PREFIX}{host_name}:{port}")])
+    }
+
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
-        let (_, target, port) = self.resolve_address(address)?;
+        if !address.starts_with(RESOLVED_PREFIX) {
+            return self.connect(&self.resolve_address(address).await?[0]).await;
+        }
+        let (_, target, port) = self.parse_address(address)?;
+        self.network.state.lock().connection_attempt_count += 1;
         let link = Link {
             source: self.host_index,
             target,
@@ -88,6 +107,9 @@ impl Network for NetworkHandle {
         self.send_packet(link).await;
         self.send_packet(link.to_reverse()).await;
         self.process.check_running()?;
+        if self.network.state.lock().refusing_links.contains(&link) {
+            return Err(ErrorKind::ConnectionRefused.into());
+        }
         let listener = self
             .network
             .state
