@@ -26,6 +26,8 @@ import {
  * @property {string} peer_address
  * @property {string} rack
  * @property {boolean} is_reachable
+ * @property {number | null} relay_peer_id
+ * @property {boolean} is_disk_hung
  * @property {boolean} is_metadata_voter
  * @property {boolean} is_draining
  * @property {boolean} is_fill_pending
@@ -232,7 +234,7 @@ function renderTransfers(transfers) {
  */
 function getPeerState(peer) {
   if (peer.max_downtime_seconds !== null) return "maintenance";
-  if (!peer.is_reachable) return "unreachable";
+  if (!peer.is_reachable || peer.is_disk_hung) return "unreachable";
   if (peer.is_draining) return "draining";
   return peer.is_fill_pending ? "filling" : "up";
 }
@@ -244,6 +246,8 @@ function getPeerState(peer) {
 function describePeer(peer) {
   const details = [
     peer.is_reachable ? "reachable" : "unreachable",
+    peer.is_disk_hung && "disk hung",
+    peer.relay_peer_id !== null && `relayed by peer ${peer.relay_peer_id}`,
     formatCount(peer.replica_count, "replica"),
     peer.free_bytes !== null && `${formatBytes(peer.free_bytes)} free`,
     peer.is_metadata_voter && "metadata voter",

@@ -323,6 +323,8 @@ components:
         peer_address: { type: string }
         rack: { type: string }
         is_reachable: { type: boolean }
+        relay_peer_id: { type: [integer, "null"] }
+        is_disk_hung: { type: boolean }
         is_metadata_voter: { type: boolean }
         is_draining: { type: boolean }
         is_fill_pending: { type: boolean }
@@ -357,7 +359,7 @@ components:
       required: [transfer_id, stage, is_cancellable, staged_bytes]
       properties:
         transfer_id: { type: integer }
-        stage: { enum: [queued, running, finishing, aborting] }
+        stage: { enum: [queued, running, suspended, finishing, aborting] }
         is_cancellable: { type: boolean }
         staged_bytes: { type: integer }
     PlacementProblem:

@@ -19,6 +19,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 const RECONNECT_GRACE_PERIOD: Duration = Duration::from_millis(1500);
 /// A rebind that is pending for this long is assumed to have lost its initiator.
 const REBIND_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_RACK_REPAIR_INTERVAL: Duration = Duration::from_secs(1);
 const INITIAL_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_BACKOFF_EXPONENT: u32 = 6;
 
@@ -71,6 +72,10 @@ struct Controller<'a> {
     /// When this controller first saw each node and each pending rebind in the map.
     node_times: BTreeMap<NodeId, Instant>,
     rebind_times: BTreeMap<MapVersion, Instant>,
+    /// The racks of the healthy nodes.
+    racks: BTreeMap<NodeId, String>,
+    /// The time of the latest change of `racks` or plan of a rack repair.
+    rack_check_time: Instant,
     failures: BTreeMap<(ShardKey, NodeId), TargetFailures>,
 }
 
@@ -82,6 +87,8 @@ impl<'a> Controller<'a> {
             majority_time: Instant::now(),
             node_times: BTreeMap::new(),
             rebind_times: BTreeMap::new(),
+            racks: BTreeMap::new(),
+            rack_check_time: Instant::now(),
             failures: BTreeMap::new(),
         }
     }
@@ -107,6 +114,7 @@ impl<'a> Controller<'a> {
             .collect();
 
         let policy = self.membership.options.policy;
+        let is_rack_repair_due = self.poll_rack_repair(&map, &observations);
         let plan = move || {
             let planner = Planner {
                 map: &map,
@@ -114,7 +122,11 @@ impl<'a> Controller<'a> {
                 policy,
             };
             if has_majority {
-                planner.plan_commands()
+                let mut commands = planner.plan_commands();
+                if commands.is_empty() && is_rack_repair_due {
+                    commands.extend(planner.plan_rack_repair());
+                }
+                commands
             } else if map
                 .nodes
                 .values()
@@ -140,6 +152,21 @@ impl<'a> Controller<'a> {
         commands
     }
 
+    /// Returns true once per rebuild delay in which no node has failed, returned or changed its
+    /// rack, so that the nodes of a rack are planned together.
+    fn poll_rack_repair(&mut self, map: &ShardMap, observations: &Observations) -> bool {
+        let racks = (map.nodes.values())
+            .filter(|node| !observations.unreachable_durations.contains_key(&node.id))
+            .map(|node| (node.id, node.location.get_rack().to_owned()));
+        let is_changed = std::mem::replace(&mut self.racks, racks.collect()) != self.racks;
+        let interval = MIN_RACK_REPAIR_INTERVAL.max(self.membership.options.policy.rebuild_delay);
+        let is_due = self.rack_check_time.elapsed() >= interval;
+        if is_changed || is_due {
+            self.rack_check_time = Instant::now();
+        }
+        is_due && !is_changed
+    }
+
     /// Downtime runs from the last heartbeat, so a change of the leader does not reset it.
     fn measure_downtimes(&self) -> BTreeMap<NodeId, Duration> {
         let is_grace_period = self.majority_time.elapsed() < RECONNECT_GRACE_PERIOD;
@@ -151,9 +178,9 @@ impl<'a> Controller<'a> {
                 let downtime = if is_grace_period {
                     Duration::ZERO
                 } else {
-                    status.last_heard.unwrap_or(first_seen_time).elapsed()
+                    status.get_downtime().unwrap_or(first_seen_time.elapsed())
                 };
-                (!status.is_reachable).then_some((node_id, downtime))
+                (!status.is_healthy()).then_some((node_id, downtime))
             });
         downtimes.collect()
     }

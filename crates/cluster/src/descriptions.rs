@@ -28,7 +28,7 @@ impl Cluster {
         let nodes = map.nodes.values().map(|node| NodeInfo {
             node_id: node.id,
             peer_address: node.location.peer_address.clone(),
-            rack: node.location.rack.clone(),
+            rack: node.location.get_rack().to_owned(),
             is_metadata_voter: (map.metadata_group.voters.iter())
                 .any(|voter| voter.node_id == node.id),
             is_reachable: self.membership.is_reachable(node.id),
@@ -60,7 +60,7 @@ impl Cluster {
             replicas.extend(shard.replicas.iter().chain(targets).map(|replica| {
                 let state = if !shard.replicas.contains(replica) {
                     ReplicaState::Recovery
-                } else if self.membership.is_reachable(replica.node_id) {
+                } else if self.membership.is_healthy(replica.node_id) {
                     ReplicaState::Active
                 } else {
                     ReplicaState::Dead

@@ -171,6 +171,10 @@ impl Membership {
         self.transport.get_peer_status(node_id).is_reachable
     }
 
+    pub(crate) fn is_healthy(&self, node_id: NodeId) -> bool {
+        self.transport.get_peer_status(node_id).is_healthy()
+    }
+
     /// A majority that was heard in the last half window stays valid for another half, so most
     /// calls do not visit the members.
     pub(crate) fn has_node_majority(&self) -> bool {

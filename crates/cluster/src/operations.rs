@@ -130,7 +130,7 @@ impl Cluster {
         plan: impl FnOnce(Planner) -> T,
     ) -> T {
         observations.unreachable_durations = (map.nodes.keys())
-            .filter(|&&node_id| !self.membership.is_reachable(node_id))
+            .filter(|&&node_id| !self.membership.is_healthy(node_id))
             .map(|&node_id| (node_id, Duration::ZERO))
             .collect();
         plan(Planner {

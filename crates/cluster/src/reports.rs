@@ -56,12 +56,17 @@ pub(crate) fn register_handler(
 }
 
 /// Returns observations that hold the disk usage of those `node_ids` that answer in time. The size
-/// of a shard is that of its largest replica.
+/// of a shard is that of its largest replica. No replica on a hung disk is operational.
 pub(crate) async fn collect_reports(transport: &Transport, node_ids: Vec<NodeId>) -> Observations {
+    let (hung_ids, node_ids): (Vec<_>, Vec<_>) = (node_ids.into_iter())
+        .partition(|&id| transport.get_peer_status(id).gauges.disk_stall.is_hung());
     let calls = (node_ids.iter())
         .map(|&node_id| timeout(REPORT_TIMEOUT, transport.call(node_id, &FetchReport)));
     let responses = join_all(calls).await;
     let mut observations = Observations::default();
+    for node_id in hung_ids {
+        observations.operational_shards.entry(node_id).or_default();
+    }
     for (node_id, response) in node_ids.into_iter().zip(responses) {
         let Ok(Ok(report)) = response else { continue };
         observations

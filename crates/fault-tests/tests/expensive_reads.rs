@@ -32,6 +32,8 @@ async fn start_loaded_cluster(simulation: &Simulation) -> (Workload, Vec<Host>) 
             .await
             .unwrap();
     }
+    // A read on a replica that is still applying would wait at its barrier.
+    cluster.wait_for_equal_replicas().await;
     (workload, cluster.list_hosts())
 }
 

@@ -52,7 +52,7 @@ pub struct ServeOptions {
     #[arg(long, value_name = "HOST:PORT")]
     advertise_addr: Option<String>,
     /// Failure domain of this node; the replicas of a shard are spread over racks
-    #[arg(long, value_name = "NAME", default_value = "default")]
+    #[arg(long, value_name = "NAME", default_value = "default", value_parser = parse_rack_name)]
     rack: String,
     /// How long a node stays unreachable before its replicas are rebuilt on other nodes
     #[arg(long, value_name = "DURATION", default_value_t = ControllerPolicy::default().rebuild_delay.into())]
@@ -159,6 +159,15 @@ impl ServeOptions {
             ..defaults
         }
     }
+}
+
+fn parse_rack_name(text: &str) -> Result<String> {
+    let name = liveshard_model::normalize_rack_name(text);
+    ensure!(
+        !name.contains(char::is_control) && !name.contains(" #"),
+        "the rack name {name:?} contains a control character or a comment"
+    );
+    Ok(name.to_owned())
 }
 
 pub fn resolve_address(flag: &str, address: &str) -> Result<impl Iterator<Item = SocketAddr>> {

@@ -10,13 +10,16 @@ use anyhow::{Context, Result, anyhow, bail};
 use clap::{
     Arg, ArgAction, ArgMatches, Command, Parser, builder::BoolishValueParser, parser::ValueSource,
 };
+use liveshard_model::trim_setting;
 use toml::{Table, Value};
 
 const SUBCOMMAND_NAME: &str = "serve";
 const CONFIG_FLAG: &str = "config";
 
 /// Like `Parser::parse`, with the settings of the environment and the configuration file.
+/// Call it before the process starts a thread, because it changes the environment.
 pub fn parse_command<T: Parser>() -> Result<T> {
+    trim_environment();
     let command = T::command().mut_subcommand(SUBCOMMAND_NAME, |serve| {
         let config = Arg::new(CONFIG_FLAG)
             .long(CONFIG_FLAG)
@@ -29,6 +32,7 @@ pub fn parse_command<T: Parser>() -> Result<T> {
         serve.arg(config).mut_args(bind_environment_variable)
     });
     let mut arguments: Vec<OsString> = std::env::args_os().collect();
+    trim_arguments(&mut arguments);
     // The file may hold required settings, so errors are reported only by the second pass.
     let first_pass = command.clone().ignore_errors(true);
     if let Ok(matches) = first_pass.try_get_matches_from(&arguments)
@@ -44,6 +48,60 @@ pub fn parse_command<T: Parser>() -> Result<T> {
         arguments.extend(flags.into_iter().map(OsString::from));
     }
     Ok(T::from_arg_matches(&command.get_matches_from(arguments))?)
+}
+
+/// `name` is a flag or an environment variable. A secret is never changed, because
+/// `validate_secret` reports its faults. Neither is an existing path, which may hold data.
+fn trim_value<'a>(name: &str, value: &'a str) -> &'a str {
+    let name = name.to_lowercase().replace('_', "-");
+    let is_secret = name.ends_with("api-key") || name.ends_with("cluster-secret");
+    let path = Path::new(value.strip_prefix("file://").unwrap_or(value));
+    match trim_setting(value) {
+        trimmed if trimmed != value && !is_secret && !path.exists() => trimmed,
+        _ => value,
+    }
+}
+
+#[allow(
+    unsafe_code,
+    reason = "clap and object_store read the environment themselves"
+)]
+fn trim_environment() {
+    for (name, value) in std::env::vars_os() {
+        // The first name in an environment file includes the byte order mark.
+        if let (Some(name), Some(value)) = (name.to_str().map(trim_setting), value.to_str())
+            && (name.starts_with("LIVESHARD_") || name.starts_with("AWS_"))
+        {
+            // SAFETY: The process has only one thread.
+            unsafe { std::env::set_var(name, trim_value(name, value)) };
+        }
+    }
+}
+
+/// Other subcommands take collection names, in which white space is significant.
+fn trim_arguments(arguments: &mut [OsString]) {
+    if arguments
+        .get(1)
+        .and_then(|name| name.to_str())
+        .map(trim_setting)
+        != Some(SUBCOMMAND_NAME)
+    {
+        return;
+    }
+    let mut previous = String::new();
+    for argument in &mut arguments[1..] {
+        let Some(text) = argument.to_str() else {
+            continue;
+        };
+        let is_value = previous.starts_with("--") && !previous.contains('=');
+        let text = match text.split_once('=') {
+            Some((flag, value)) if flag.starts_with("--") => {
+                format!("{flag}={}", trim_value(flag, value))
+            }
+            _ => trim_value(if is_value { &previous } else { "" }, text).to_owned(),
+        };
+        (*argument, previous) = (text.clone().into(), text);
+    }
 }
 
 fn bind_environment_variable(argument: Arg) -> Arg {
@@ -90,7 +148,7 @@ fn read_flags(path: &Path, serve: &Command, matches: &ArgMatches) -> Result<Vec<
 
 fn convert_setting(flag: &str, action: &ArgAction, value: &Value) -> Result<Vec<String>> {
     let convert_scalar = |value: &Value| match value {
-        Value::String(text) => Ok(format!("--{flag}={text}")),
+        Value::String(text) => Ok(format!("--{flag}={}", trim_value(flag, text))),
         Value::Integer(number) => Ok(format!("--{flag}={number}")),
         Value::Float(number) => Ok(format!("--{flag}={number}")),
         Value::Boolean(is_set) => Ok(format!("--{flag}={is_set}")),

@@ -54,6 +54,50 @@ fn flag_overrides_environment_which_overrides_file() {
 }
 
 #[test]
+fn invisible_characters_around_settings_are_ignored() {
+    let settings = [
+        ("data-dir", "node.toml/data"),
+        ("http-addr", "127.0.0.1:0"),
+        ("rebuild-delay", "60s"),
+        ("max-connections", "100"),
+        ("log-format", "text"),
+        ("rack", "a"),
+    ];
+    for (prefix, suffix) in [("", "\r"), ("\u{feff}", "\r\n"), (" ", "\u{a0}\t")] {
+        let settings = settings.map(|(flag, value)| (flag, format!("{prefix}{value}{suffix}")));
+        let flags = settings
+            .each_ref()
+            .map(|(flag, value)| format!("--{flag}={value}"));
+        let names = settings
+            .each_ref()
+            .map(|(flag, _)| format!("LIVESHARD_{}", flag.to_uppercase().replace('-', "_")));
+        let variables = Vec::from_iter(
+            names
+                .iter()
+                .zip(&settings)
+                .map(|(name, (_, value))| (&**name, &**value)),
+        );
+        let lines = settings[1..]
+            .iter()
+            .map(|(flag, value)| format!("{flag} = {}\r\n", json!(value)));
+        for output in [
+            run_failing_server("", &[], &flags.each_ref().map(String::as_str)),
+            run_failing_server("", &variables, &[]),
+            run_failing_server(
+                &String::from_iter(lines),
+                &[],
+                &["--data-dir", &settings[0].1, "--bootstrap\r"],
+            ),
+        ] {
+            assert!(
+                output.contains("cannot open --data-dir node.toml/data\n"),
+                "{output:?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn invalid_settings_are_named() {
     for (config, expected) in [
         ("grpc_addr = '0.0.0.0:0'", "Set --api-key"),
@@ -61,6 +105,7 @@ fn invalid_settings_are_named() {
             "peer_addr = '0.0.0.0:0'\napi_key = 'confidential'",
             "Set --cluster-secret",
         ),
+        (r#"rack = "a\r\nb""#, "control character"),
         ("api_key = ''", "invalid --api-key"),
         ("api_key = 'confidential '", "invalid --api-key"),
         (r#"api_key = "confidential\r""#, "line ending"),

@@ -105,6 +105,10 @@ pub struct NodeOverview {
     pub peer_address: String,
     pub rack: String,
     pub is_reachable: bool,
+    /// The node through which the answering one reaches this one, because their link has failed.
+    pub relay_peer_id: Option<NodeId>,
+    #[serde(default)]
+    pub is_disk_hung: bool,
     pub is_metadata_voter: bool,
     pub is_draining: bool,
     /// The node is new, and the controller has yet to complete its share of the replicas.

@@ -5,6 +5,7 @@ mod admission;
 mod catalog;
 mod codebook;
 mod context;
+mod disk_watchdog;
 mod node;
 mod operator;
 mod read;

@@ -37,7 +37,7 @@ pub(crate) enum Phase {
 /// Implements `liveshard_model::Service`. It exists before it is started, so that the protocol
 /// servers can answer health checks during a long join or recovery.
 pub struct Node {
-    context: SetOnce<Arc<Context>>,
+    pub(crate) context: SetOnce<Arc<Context>>,
     init_sender: SetOnce<InitSender>,
     pub(crate) phase: Mutex<Phase>,
     request_permits: Arc<Semaphore>,

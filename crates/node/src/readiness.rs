@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use liveshard_cluster::{Cluster, ConflictEffect};
+use liveshard_cluster::ConflictEffect;
 use liveshard_model::{ShardHealth, ShardKey};
 use liveshard_shard_map::Planner;
 use tokio::time::{Instant, sleep};
@@ -21,7 +21,11 @@ const WARMUP_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) type Reason = &'static str;
 
 /// The conditions that apply during the whole life of the process, for load balancers.
-pub(crate) fn check_serving(cluster: &Cluster) -> Result<(), Reason> {
+pub(crate) fn check_serving(context: &Context) -> Result<(), Reason> {
+    let cluster = &context.cluster;
+    if !(context.transport.get_peer_status(cluster.get_node_id())).is_healthy() {
+        return Err("its disk does not respond");
+    }
     if !cluster.has_node_majority() {
         return Err("it cannot reach a majority of the cluster's nodes");
     }
@@ -38,7 +42,7 @@ pub(crate) async fn wait_until_started(context: &Context, report_reason: impl Fn
     let mut outage = OutageDetector::default();
     loop {
         let check_startup = async {
-            check_serving(&context.cluster)?;
+            check_serving(context)?;
             if !is_warm(context) && Instant::now() < warmup_deadline {
                 return Err("it is connecting to its peers and loading codebooks");
             }

@@ -14,7 +14,7 @@ impl Service for Node {
         match phase {
             Phase::Starting(reason) => Err(reason),
             Phase::Started => {
-                readiness::check_serving(self.get_cluster().expect("the node has started"))
+                readiness::check_serving(self.context.get().expect("the node has started"))
             }
             Phase::Stopping => Err("it is stopping"),
         }

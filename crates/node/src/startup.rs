@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use crate::{
     codebook,
     context::Context,
+    disk_watchdog::DiskWatchdog,
     operator, read, snapshot,
     space_monitor::SpaceMonitor,
     status,
@@ -78,6 +79,7 @@ pub(crate) async fn start_components(
         })?;
     let space_monitor = SpaceMonitor::prepare_startup(&runtime, &options.wal).await?;
     let membership = join_cluster(&options.cluster, &runtime, &transport, init_receiver).await?;
+    let disk_watchdog = DiskWatchdog::start(&runtime, &transport);
     let wal = match Wal::open(&runtime, options.wal).await {
         Err(WalError::Corrupt(cause)) => {
             membership
@@ -87,6 +89,7 @@ pub(crate) async fn start_components(
         }
         result => result.map_err(|error| Error::Internal(error.to_string()))?,
     };
+    disk_watchdog.watch_wal(&wal);
     let storage = StorageContext::open(runtime.clone(), options.storage).await?;
     let replication = Replication::start(
         runtime.clone(),

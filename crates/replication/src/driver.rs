@@ -65,7 +65,8 @@ impl StallTimer {
 pub(crate) struct Tick {
     pub durable_sequence: WalSequence,
     pub is_log_full: bool,
-    pub is_shutting_down: bool,
+    /// The node is shutting down, or its disk is stalled.
+    pub avoids_leadership: bool,
     pub space_level: SpaceLevel,
 }
 
@@ -209,7 +210,7 @@ impl Group {
             0
         };
         let condition = Condition {
-            avoids_leadership: tick.is_shutting_down || driver.is_stalled(),
+            avoids_leadership: tick.avoids_leadership || driver.is_stalled(),
             is_log_full: tick.is_log_full,
             space_level: tick.space_level,
         };

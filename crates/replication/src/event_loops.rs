@@ -182,11 +182,13 @@ impl Replication {
         let mut warning_time = Instant::now();
         for tick_number in (1..=TICKS_PER_AUDIT).cycle() {
             sleep(TICK_INTERVAL).await;
+            let own_status = (context.transport).get_peer_status(context.transport.get_node_id());
             let tick = Tick {
                 durable_sequence: context.wal.get_durable_sequence(),
                 is_log_full: context.wal.is_overloaded(),
                 space_level: context.wal.get_space_level(),
-                is_shutting_down: self.0.is_shutting_down.load(Ordering::Relaxed),
+                avoids_leadership: self.0.is_shutting_down.load(Ordering::Relaxed)
+                    || !own_status.is_responsive(),
             };
             // A shard with a write in flight serves no read until its leader answers or is replaced.
             for replica_id in context.barrier.take_replicas_with_silent_leader() {

@@ -17,7 +17,14 @@ pub struct JoinToken(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeLocation {
     pub peer_address: String,
+    /// As the node was configured. Compare racks by [`Self::get_rack`].
     pub rack: String,
+}
+
+impl NodeLocation {
+    pub fn get_rack(&self) -> &str {
+        liveshard_model::normalize_rack_name(&self.rack)
+    }
 }
 
 /// One incarnation of a node.

@@ -46,6 +46,16 @@ pub(crate) fn encode_cluster_metrics(overview: &ClusterOverview) -> String {
         "1 if the scraped node reaches the node",
         |node| Some(node.is_reachable.into()),
     );
+    set_node_gauges(
+        "node_relayed",
+        "1 if the scraped node reaches the node only through another one",
+        |node| Some(node.relay_peer_id.is_some().into()),
+    );
+    set_node_gauges(
+        "node_disk_hung",
+        "1 if the disk of the node does not respond",
+        |node| Some(node.is_disk_hung.into()),
+    );
     set_node_gauges("node_draining", "1 if the node is draining", |node| {
         Some(node.is_draining.into())
     });

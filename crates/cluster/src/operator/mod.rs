@@ -3,7 +3,7 @@
 mod overview;
 mod plans;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use liveshard_model::{ClusterOperation, ClusterOverview, Result, TransferPlan};
 use liveshard_runtime::Pool;
@@ -37,7 +37,7 @@ impl Cluster {
         Ok(plan)
     }
 
-    /// Runs `plan` with fresh reports of all reachable nodes.
+    /// Runs `plan` with fresh reports of all healthy nodes.
     pub async fn observe_and_plan<T: Send + 'static>(
         &self,
         map: Arc<ShardMap>,
@@ -45,11 +45,11 @@ impl Cluster {
     ) -> T {
         let membership = &self.membership;
         let (reachable_ids, unreachable_ids): (Vec<_>, Vec<_>) =
-            (map.nodes.keys().copied()).partition(|&id| membership.is_reachable(id));
+            (map.nodes.keys().copied()).partition(|&id| membership.is_healthy(id));
         let mut observations = collect_reports(&membership.transport, reachable_ids).await;
         for node_id in unreachable_ids {
-            let last_heard = membership.transport.get_peer_status(node_id).last_heard;
-            let downtime = last_heard.map_or(Duration::ZERO, |time| time.elapsed());
+            let status = membership.transport.get_peer_status(node_id);
+            let downtime = status.get_downtime().unwrap_or_default();
             observations.unreachable_durations.insert(node_id, downtime);
         }
         let policy = membership.options.policy;

@@ -46,11 +46,14 @@ pub(super) fn build_overview(
 fn describe_nodes(planner: Planner, transport: &Transport) -> Vec<NodeOverview> {
     let map = planner.map;
     let replica_counts = map.count_node_members();
-    let nodes = map.nodes.values().map(|node| NodeOverview {
+    let nodes = (map.nodes.values()).map(|node| (node, transport.get_peer_status(node.id)));
+    let nodes = nodes.map(|(node, status)| NodeOverview {
         peer_id: node.id,
         peer_address: node.location.peer_address.clone(),
-        rack: node.location.rack.clone(),
-        is_reachable: planner.is_reachable(node.id),
+        rack: node.location.get_rack().to_owned(),
+        is_reachable: status.is_reachable,
+        relay_peer_id: status.relay_id,
+        is_disk_hung: status.is_reachable && status.gauges.disk_stall.is_hung(),
         is_metadata_voter: (map.metadata_group.voters.iter()).any(|voter| voter.node_id == node.id),
         is_draining: node.state != NodeState::Active,
         is_fill_pending: node.is_fill_pending,
@@ -59,7 +62,7 @@ fn describe_nodes(planner: Planner, transport: &Transport) -> Vec<NodeOverview> 
             .map(|downtime| downtime.as_secs()),
         replica_count: replica_counts[&node.id],
         free_bytes: planner.observations.free_byte_counts.get(&node.id).copied(),
-        supported_cluster_version: transport.get_peer_status(node.id).protocol_version,
+        supported_cluster_version: status.protocol_version,
     });
     nodes.collect()
 }

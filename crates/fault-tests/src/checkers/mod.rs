@@ -13,7 +13,9 @@
 mod isolation;
 mod log_monitor;
 mod minority;
+mod service;
 
 pub use isolation::check_transfer_isolation;
 pub use log_monitor::LogMonitor;
 pub use minority::check_minority_refuses_writes;
+pub use service::check_service;

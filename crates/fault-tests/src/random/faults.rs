@@ -8,11 +8,12 @@ use futures::{
 };
 use itertools::Itertools;
 use liveshard_simulator::DiskOperation;
+use liveshard_transport::DiskStall;
 use strum::VariantArray;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Run;
-use crate::Host;
+use crate::{Host, LinkFailure};
 
 /// The simulator's default for the network and for syncs.
 pub(super) const NORMAL_LATENCY_MS: RangeInclusive<u64> = 0..=2;
@@ -20,7 +21,7 @@ pub(super) const NORMAL_LATENCY_MS: RangeInclusive<u64> = 0..=2;
 const MAX_FAULT_DURATION_MS: u64 = 8000;
 const MAX_FAULT_GAP_MS: u64 = 3000;
 const FAILPOINT_TIMEOUT: Duration = Duration::from_secs(2);
-const DISK_OPERATIONS: [DiskOperation; 4] = [
+pub(super) const DISK_OPERATIONS: [DiskOperation; 4] = [
     DiskOperation::Read,
     DiskOperation::Write,
     DiskOperation::Sync,
@@ -70,6 +71,10 @@ pub(super) enum Fault {
     ClockJump,
     Split,
     OneWayPartition,
+    DroppedLink,
+    RefusedLink,
+    /// Name lookups are slow or fail.
+    NameServerFailure,
     /// Messages overtake those on other connections, and senders repeat the delayed ones.
     DelayedMessages,
     /// A request whose response is lost is sent again, so its receiver gets a duplicate.
@@ -80,6 +85,8 @@ pub(super) enum Fault {
     StalledGroup,
     SlowDisk,
     StalledDisk,
+    /// A stall for which the node counts as failed.
+    HungDisk,
     FullDisk,
     DiskErrors,
     EmptyDisk,
@@ -152,6 +159,29 @@ impl Run {
                 self.block_links(self.choose_links(host), self.sleep_fault_duration())
                     .await
             }
+            Fault::DroppedLink => {
+                let link = (host.index, self.cluster.choose_host().index);
+                let links = self.list_links(|source, target| (source, target) == link);
+                self.block_links(links, self.sleep_fault_duration()).await
+            }
+            Fault::RefusedLink => {
+                let (target, period) = (self.cluster.choose_host(), self.sleep_fault_duration());
+                let failure = self.choose_element(&[
+                    LinkFailure::RefusedOneWay,
+                    LinkFailure::RefusedBothWays,
+                    LinkFailure::NewConnectionsRefused,
+                ]);
+                if target.index != host.index {
+                    self.cluster.fail_link(host, &target, failure, period).await
+                }
+            }
+            Fault::NameServerFailure => {
+                let latency = Duration::from_millis(simulation.generate_in_range(0..5000));
+                let network = simulation.get_network();
+                network.set_lookup_latency(simulation.generate_bool(0.7).then_some(latency));
+                self.sleep_fault_duration().await;
+                network.set_lookup_latency(Some(Duration::ZERO));
+            }
             Fault::DelayedMessages => self.delay_messages(host).await,
             Fault::ConnectionResets => self.reset_connections(host).await,
             Fault::StalledTrafficClass => self.stall_random_class(host).await,
@@ -167,6 +197,12 @@ impl Run {
             }
             Fault::StalledDisk => {
                 disk.hold_operation(self.choose_element(&DISK_OPERATIONS));
+                self.sleep_fault_duration().await;
+                disk.release_operations();
+            }
+            Fault::HungDisk => {
+                disk.hold_all_operations();
+                sleep(DiskStall::HANG_TIMEOUT).await;
                 self.sleep_fault_duration().await;
                 disk.release_operations();
             }

@@ -3,6 +3,7 @@
 
 mod disk_loss;
 mod faults;
+mod lasting_faults;
 mod names;
 mod operator;
 mod partitions;
@@ -64,6 +65,8 @@ struct Scenario {
     concurrent_fault_count: usize,
     faults: Vec<Fault>,
     operations: Vec<Operation>,
+    /// Without relays, as in cluster version 1, connectivity need not be transitive.
+    disables_relays: bool,
     checks_isolation: bool,
     swaps_aliases: bool,
     recreates_collection: bool,
@@ -86,6 +89,7 @@ impl Scenario {
             concurrent_fault_count: simulation.generate_in_range(1..=3),
             faults: choose_subset(simulation, 0.3),
             operations: choose_subset(simulation, 0.5),
+            disables_relays: seed % 4 == 1,
             checks_isolation: host_count > 3 && simulation.generate_bool(0.1),
             swaps_aliases: simulation.generate_bool(0.25),
             recreates_collection: simulation.generate_bool(0.25),
@@ -210,6 +214,10 @@ impl Run {
     }
 
     async fn inject_faults_and_check(&self) {
+        let relay_checks: Vec<_> = (self.cluster.list_hosts().iter())
+            .filter(|_| self.scenario.disables_relays)
+            .map(|host| (host.machine.get_failpoints()).hold_failpoint("transport.check_link"))
+            .collect();
         self.workload.start_clients(2);
         let load_training_points = async {
             if self.scenario.trains_codebook {
@@ -224,10 +232,12 @@ impl Run {
             self.check_snapshots(),
             load_training_points,
         );
+        drop(relay_checks);
         tracing::info!("all faults have ended");
         self.workload.stop_clients().await;
         self.wait_for_all_processes().await;
         self.delete_collections_founded_on_lost_disks().await;
         self.workload.finish_and_check().await;
+        self.check_lasting_fault().await;
     }
 }

@@ -34,6 +34,7 @@ impl NodeSelection {
 }
 
 fn list_rack_peers(overview: &ClusterOverview, rack: &str) -> Result<BTreeSet<NodeId>> {
+    let rack = liveshard_model::normalize_rack_name(rack);
     let racks: BTreeSet<_> = overview
         .nodes
         .iter()
@@ -129,7 +130,7 @@ pub(super) async fn replace_rack(session: &Session, arguments: ReplaceRackArgume
         .filter(|node| new_ids.contains(&node.peer_id))
     {
         ensure!(
-            node.is_reachable && !node.is_draining,
+            node.is_reachable && !node.is_disk_hung && !node.is_draining,
             "peer {} of the new rack {new_rack:?} is unreachable or draining",
             node.peer_id
         );

@@ -22,6 +22,7 @@ pub struct ClusterStatus {
     metadata_leader_id: Option<NodeId>,
     node_count: usize,
     unreachable_node_count: usize,
+    hung_disk_peer_ids: Vec<NodeId>,
     draining_node_count: usize,
     maintenance_node_count: usize,
     shard_count: usize,
@@ -63,6 +64,10 @@ impl ClusterStatus {
             metadata_leader_id: overview.metadata_leader_id,
             node_count: overview.nodes.len(),
             unreachable_node_count: count_nodes(|node| !node.is_reachable),
+            hung_disk_peer_ids: (overview.nodes.iter())
+                .filter(|node| node.is_disk_hung)
+                .map(|node| node.peer_id)
+                .collect(),
             draining_node_count: count_nodes(|node| node.is_draining),
             maintenance_node_count: count_nodes(|node| node.max_downtime_seconds.is_some()),
             shard_count: overview.shards.len(),
@@ -110,6 +115,10 @@ impl fmt::Display for ClusterStatus {
                 ", throttled to {}/s per node",
                 format_bytes(rate.get())
             )?;
+        }
+        if !self.hung_disk_peer_ids.is_empty() {
+            let peer_ids = self.hung_disk_peer_ids.iter().join(", ");
+            write!(formatter, "\nHung disks: peers {peer_ids}")?;
         }
         for conflict in &self.cluster_conflicts {
             write!(formatter, "\nConflict:   {}", escape_text(conflict))?;
@@ -161,11 +170,14 @@ pub fn format_nodes(overview: &ClusterOverview) -> String {
 }
 
 fn format_node_state(node: &NodeOverview) -> String {
-    let mut state = String::from(if node.is_reachable {
-        "up"
-    } else {
-        "unreachable"
+    let mut state = String::from(match (node.is_reachable, node.is_disk_hung) {
+        (false, _) => "unreachable",
+        (true, true) => "disk hung",
+        (true, false) => "up",
     });
+    if let Some(relay_id) = node.relay_peer_id {
+        state += &format!(", relayed by {relay_id}");
+    }
     if node.is_draining {
         state += if node.replica_count == 0 {
             ", drained"
@@ -191,6 +203,7 @@ pub fn format_shards(overview: &ClusterOverview) -> String {
         .map(|node| (node.peer_id, node))
         .collect();
     let format_replica = |peer_id: &NodeId| match nodes.get(peer_id) {
+        Some(node) if node.is_disk_hung => format!("{peer_id} ({}, disk hung)", node.rack),
         Some(node) if node.is_reachable => format!("{peer_id} ({})", node.rack),
         Some(node) => format!("{peer_id} ({}, unreachable)", node.rack),
         None => format!("{peer_id} (removed)"),

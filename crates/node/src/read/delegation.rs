@@ -192,7 +192,7 @@ fn choose_delegate(context: &Context, target: &Target, request: &SearchRequest) 
     let turn_number = context.runtime.get_unix_time().as_millis() / TURN_DURATION.as_millis();
     let index = own_index - own_index % group_size + turn_number as usize % group_size;
     let node_id = *map.nodes.keys().nth(index % map.nodes.len())?;
-    (node_id != own_id && context.transport.get_peer_status(node_id).is_reachable)
+    (node_id != own_id && context.transport.get_peer_status(node_id).is_responsive())
         .then_some(node_id)
 }
 

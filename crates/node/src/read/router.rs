@@ -131,7 +131,7 @@ impl ReadRouter {
         let get_load = |node_id| state.loads.get(&node_id).copied().unwrap_or_default();
         // A node that has just started needs a second to find that a silent peer is down.
         let is_preferred = |&(node_id, status): &(NodeId, PeerStatus)| {
-            status.is_reachable && !get_load(node_id).is_penalized()
+            status.is_responsive() && !get_load(node_id).is_penalized()
         };
         if nodes.iter().any(is_preferred) {
             nodes.retain(is_preferred);

@@ -168,7 +168,7 @@ fn select_holders(context: &Context, placement: Placement) -> BTreeMap<ShardId, 
     let get_cost = |&node_id: &NodeId| {
         (
             node_id != context.cluster.get_node_id(),
-            !context.transport.get_peer_status(node_id).is_reachable,
+            !context.transport.get_peer_status(node_id).is_healthy(),
         )
     };
     let holders = placement.into_iter().map(|(shard_id, node_ids)| {

@@ -78,7 +78,7 @@ pub(super) fn is_silent(
 ) -> bool {
     let status = context.transport.get_peer_status(node_id);
     context.cluster.load_map().is_node_removed(node_id)
-        || !status.is_reachable && status.last_heard.unwrap_or(start_time).elapsed() >= duration
+        || !status.is_healthy() && status.get_downtime().unwrap_or(start_time.elapsed()) >= duration
 }
 
 /// Waits for the outcome of the restore, and then until all its live replicas serve.

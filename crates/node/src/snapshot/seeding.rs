@@ -30,7 +30,7 @@ pub(super) async fn seed_local_replica(
             .get_shard(shard_key)
             .filter(|_| !is_replica_expected(&context, &map, shard_key));
         let node_ids = shard.into_iter().flat_map(|shard| shard.list_node_ids());
-        node_ids.max_by_key(|&node_id| context.transport.get_peer_status(node_id).is_reachable)
+        node_ids.max_by_key(|&node_id| context.transport.get_peer_status(node_id).is_healthy())
     };
     if let Some(from_node_id) = source_id {
         let operation = ShardOperation::Replicate {

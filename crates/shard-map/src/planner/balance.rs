@@ -1,5 +1,5 @@
-//! Plans the moves that fill new nodes and that rebalance the cluster. A plan is queued whole,
-//! because its moves keep replica sets aligned only together. See `journal/rebalancing.md`.
+//! Plans the moves that fill new nodes, separate racks and rebalance the cluster. A plan is queued
+//! whole, because its moves keep replica sets aligned only together. See `journal/rebalancing.md`.
 
 use std::{
     cmp::Reverse,
@@ -16,10 +16,23 @@ use crate::{
 /// Half of the transfer queue. The other half remains for operators' requests.
 const MAX_MOVE_COUNT: usize = 2048;
 
+/// A rack repair gives no node more than this multiple of a collection's mean replica count.
+const MAX_REPAIR_LOAD_FACTOR: usize = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Goal {
+    RackSeparation,
+    CollectionBalance,
+    TotalBalance,
+}
+
+/// Totals come last, because only then is it known which nodes have too many remainders.
+const BALANCE_GOALS: &[Goal] = &[Goal::CollectionBalance, Goal::TotalBalance];
+
 impl Planner<'_> {
     /// Plans moves to all nodes. With `ignores_pins`, they may revert operators' moves.
     pub fn plan_rebalance(&self, ignores_pins: bool) -> Vec<TransferRequest> {
-        self.plan_moves(self.map.nodes.keys().copied(), ignores_pins)
+        self.plan_moves(self.map.nodes.keys().copied(), ignores_pins, BALANCE_GOALS)
     }
 
     /// Waits until no node has joined for the rebuild delay, so that nodes which are added together
@@ -31,14 +44,11 @@ impl Planner<'_> {
             .collect_vec();
         if node_ids.is_empty()
             || self.observations.time_since_last_join < self.policy.rebuild_delay
-            || !self.observations.backoff_failure_counts.is_empty()
-            || !self.map.queued_transfers.is_empty()
-            || !self.map.restores.is_empty()
-            || self.map.iter_transfers().next().is_some()
+            || self.has_pending_transfers()
         {
             return None;
         }
-        let requests = self.plan_moves(node_ids.iter().copied(), false);
+        let requests = self.plan_moves(node_ids.iter().copied(), false, BALANCE_GOALS);
         Some(Command::Operation(if requests.is_empty() {
             OperationCommand::EndFill(node_ids)
         } else {
@@ -47,6 +57,30 @@ impl Planner<'_> {
                 clears_pins: false,
             }
         }))
+    }
+
+    /// Plans the moves that separate replicas which share a rack, except in shards that an
+    /// operator has placed.
+    pub fn plan_rack_repair(&self) -> Option<Command> {
+        if self.has_pending_transfers() {
+            return None;
+        }
+        let requests = self.plan_moves(
+            self.map.nodes.keys().copied(),
+            false,
+            &[Goal::RackSeparation],
+        );
+        (!requests.is_empty()).then_some(Command::Operation(OperationCommand::QueueRebalance {
+            requests,
+            clears_pins: false,
+        }))
+    }
+
+    fn has_pending_transfers(&self) -> bool {
+        !self.observations.backoff_failure_counts.is_empty()
+            || !self.map.queued_transfers.is_empty()
+            || !self.map.restores.is_empty()
+            || self.map.iter_transfers().next().is_some()
     }
 
     /// Whether the shard has changed so that its queued move would revert an operator's move or
@@ -64,6 +98,7 @@ impl Planner<'_> {
         &self,
         target_ids: impl Iterator<Item = NodeId>,
         ignores_pins: bool,
+        goals: &[Goal],
     ) -> Vec<TransferRequest> {
         let target_ids = target_ids
             .filter(|&id| self.is_eligible_for_balancing(id))
@@ -81,10 +116,9 @@ impl Planner<'_> {
             reserved_byte_counts: BTreeMap::new(),
             requests: Vec::new(),
         };
-        // Totals come last, because only then is it known which nodes have too many remainders.
-        for balances_totals in [false, true] {
+        for &goal in goals {
             for layout in &mut layouts {
-                balancer.balance_layout(layout, &target_ids, balances_totals);
+                balancer.balance_layout(layout, &target_ids, goal);
             }
         }
         balancer.requests
@@ -99,7 +133,7 @@ impl Planner<'_> {
 
     /// Returns by how much a move reduces the pairs of `node_ids` that share a rack.
     fn compute_rack_gain(&self, node_ids: &[NodeId], from_id: NodeId, to_id: NodeId) -> isize {
-        let get_rack = |id| self.map.nodes.get(&id).map(|node| &node.location.rack);
+        let get_rack = |id| self.map.nodes.get(&id).map(|node| node.location.get_rack());
         let (from_rack, to_rack) = (get_rack(from_id), get_rack(to_id));
         (node_ids.iter().filter(|&&id| id != from_id))
             .map(|&id| get_rack(id))
@@ -139,6 +173,7 @@ struct ShardLayout {
     node_ids: Vec<NodeId>,
     /// Includes both ends of each planned move, so that no replica moves twice.
     pinned_node_ids: BTreeSet<NodeId>,
+    has_operator_pins: bool,
 }
 
 impl Layout {
@@ -146,6 +181,7 @@ impl Layout {
         let shards = collection.shards.iter().map(|shard| ShardLayout {
             key: shard.key,
             node_ids: shard.list_node_ids(),
+            has_operator_pins: !shard.pinned_node_ids.is_empty(),
             pinned_node_ids: if ignores_pins {
                 BTreeSet::new()
             } else {
@@ -173,13 +209,14 @@ struct CandidateMove {
 
 impl CandidateMove {
     /// A move reduces a surplus by 2, so a surplus of 1 is neutral.
-    fn is_improvement(&self, balances_totals: bool) -> bool {
-        let total_surplus = if balances_totals {
-            self.total_surplus
-        } else {
-            1
-        };
-        (self.rack_gain, self.collection_surplus, total_surplus) > (0, 1, 1)
+    fn is_improvement(&self, goal: Goal) -> bool {
+        match goal {
+            Goal::RackSeparation => self.rack_gain > 0,
+            Goal::CollectionBalance => (self.rack_gain, self.collection_surplus) > (0, 1),
+            Goal::TotalBalance => {
+                (self.rack_gain, self.collection_surplus, self.total_surplus) > (0, 1, 1)
+            }
+        }
     }
 }
 
@@ -192,12 +229,10 @@ struct Balancer<'a> {
 
 impl Balancer<'_> {
     /// Gives the emptiest target its best move, until no target has one.
-    fn balance_layout(
-        &mut self,
-        layout: &mut Layout,
-        target_ids: &[NodeId],
-        balances_totals: bool,
-    ) {
+    fn balance_layout(&mut self, layout: &mut Layout, target_ids: &[NodeId], goal: Goal) {
+        let replica_count: usize = layout.shards.iter().map(|shard| shard.node_ids.len()).sum();
+        let max_repair_count =
+            MAX_REPAIR_LOAD_FACTOR * replica_count.div_ceil(target_ids.len().max(1));
         let get_priority = |balancer: &Self, layout: &Layout, id| {
             Reverse((
                 layout.counts.get_count(id),
@@ -210,10 +245,11 @@ impl Balancer<'_> {
             .map(|&id| get_priority(self, layout, id))
             .collect();
         while self.requests.len() < MAX_MOVE_COUNT
-            && let Some(Reverse((_, _, to_id))) = targets.pop()
+            && let Some(Reverse((count, _, to_id))) = targets.pop()
         {
-            if let Some(best) = self.find_best_move(layout, to_id)
-                && best.is_improvement(balances_totals)
+            if (goal != Goal::RackSeparation || count < max_repair_count as isize)
+                && let Some(best) = self.find_best_move(layout, to_id, goal)
+                && best.is_improvement(goal)
             {
                 self.record_move(layout, &best, to_id);
                 targets.push(get_priority(self, layout, to_id));
@@ -221,13 +257,14 @@ impl Balancer<'_> {
         }
     }
 
-    fn find_best_move(&self, layout: &Layout, to_id: NodeId) -> Option<CandidateMove> {
+    fn find_best_move(&self, layout: &Layout, to_id: NodeId, goal: Goal) -> Option<CandidateMove> {
         let planner = self.planner;
         let reserved_byte_count = self.reserved_byte_counts.get(&to_id).copied().unwrap_or(0);
         (layout.shards.iter().enumerate())
             .filter(|(_, shard)| {
                 !shard.node_ids.contains(&to_id)
                     && !shard.pinned_node_ids.contains(&to_id)
+                    && (goal != Goal::RackSeparation || !shard.has_operator_pins)
                     && planner
                         .check_disk_space(shard.key, to_id, reserved_byte_count)
                         .is_ok()

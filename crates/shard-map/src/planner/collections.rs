@@ -21,7 +21,7 @@ impl Planner<'_> {
             .filter(|node| node.state == NodeState::Active && self.is_reachable(node.id))
             .map(|node| Candidate {
                 node_id: node.id,
-                rack: &node.location.rack,
+                rack: node.location.get_rack(),
                 replica_count: replica_counts[&node.id],
                 leader_count: leader_counts.get(&node.id).copied().unwrap_or(0),
             })

@@ -39,7 +39,7 @@ impl Planner<'_> {
         while voters.len() < voter_count {
             let index = candidates.iter().position_min_by_key(|node| {
                 let rack_voter_count = (voters.iter())
-                    .filter(|voter| voter.location.rack == node.location.rack)
+                    .filter(|voter| voter.location.get_rack() == node.location.get_rack())
                     .count();
                 (
                     self.is_lost(node.id),

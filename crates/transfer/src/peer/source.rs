@@ -80,9 +80,10 @@ impl PeerSource {
             .iter()
             .filter(|peer| !peer.failures.lock().contains_key(&hash));
         candidates.min_by_key(|peer| {
-            let is_reachable = self.transport.get_peer_status(peer.node_id).is_reachable;
+            let status = self.transport.get_peer_status(peer.node_id);
             (
-                !is_reachable,
+                !status.is_reachable,
+                !status.is_responsive(),
                 peer.has_timed_out.load(Relaxed),
                 peer.pending_read_count.load(Relaxed),
             )

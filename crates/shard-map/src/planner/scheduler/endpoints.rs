@@ -206,7 +206,7 @@ impl Scheduler<'_> {
                 .map
                 .nodes
                 .get(&id)
-                .map(|node| &node.location.rack)
+                .map(|node| node.location.get_rack())
         };
         let rack = get_rack(node_id);
         (shard.replicas.iter().map(|replica| replica.node_id))
