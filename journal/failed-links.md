@@ -31,7 +31,14 @@ from a handshake that timed out on a busy executor.
 Each route change closes the connections, like a reset. The direct link is therefore used again only after 3 probes,
 one second apart, and the number doubles, up to 300, whenever the link fails again within 10 minutes.
 
-RESULTS
+Slowest request in simulation, from 1.5 s after the failure, with a link latency of up to 2 ms:
+
+| | Read | Write |
+| --- | --- | --- |
+| Without relays; 3 nodes, packets dropped one way | 1,005 ms | 1,010 ms, of those that completed |
+| With relays; 3 and 6 nodes, five kinds of failure | 15 ms | 20 ms |
+
+Relays hide non-transitive partitions from Raft, so a quarter of the random runs disable them.
 
 Not covered: a path that needs two relays, and a link that passes heartbeats but drops large packets.
 
@@ -50,3 +57,5 @@ ended. The cap is therefore 250 ms times the number of down peers, from 1 s to 1
 per second however many of up to 40 peers are down, and the first success ends all its intervals. A node that restarts
 connects to its peers, which ends theirs. Discovery probed each down node four times per second, and now follows the same
 schedule.
+
+With two of six nodes dead, the others made 159 connection attempts in 10 s, against 720 with a fixed interval of 200 ms.

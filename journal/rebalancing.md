@@ -56,6 +56,16 @@ timed out after 120 s. Two changes, measured only together, reduced it to 2.8 s 
 average of 112 on 32 CPUs). A pass caches the target per replica set, which leaves the controller's
 decisions unchanged. The forecast ignores the limit on concurrent transfers, and so needs few passes.
 
+## Rack repair
+
+In 0.1.0, `a` and `a\r` were two racks, and the failure of one real rack took 6 of 12 shards. Trimming the setting does not
+repair a stored placement, and normalizing names while a command is applied would make replicas of two releases diverge.
+The planner therefore compares normalized names, and the controller queues the moves that improve rack separation.
+
+Separation has priority over balance, so the first node that returns to an empty rack, or that gets a new rack name, would
+receive a replica of every shard. The repair therefore waits until no node has failed, returned or changed its rack for
+the rebuild delay, and gives no node more than twice the mean replica count. It skips shards with pins.
+
 ## Maintenance
 
 A longer rebuild delay alone does not prevent a copy: a group keeps only 256 MiB of log for an absent
