@@ -3,8 +3,8 @@
 use std::{cmp::Ordering, sync::Arc};
 
 use liveshard_index::{Candidate, compute_score};
-use liveshard_model::{Distance, PointId, Result, ScoredRecord};
-use liveshard_runtime::request_scope::reserve_temporary_memory;
+use liveshard_model::{Distance, PointId, Result, ScoredRecord, SearchEffort};
+use liveshard_runtime::request_scope::{announce_cost, reserve_temporary_memory};
 
 use crate::{
     SearchRequest,
@@ -15,6 +15,10 @@ use crate::{
 
 /// The approximate cost per candidate of a large sort.
 const SORT_COST_NS: f64 = 60.0;
+
+/// An exact search of more vectors is expensive from its start. Otherwise a burst of them, each
+/// just too short to count as expensive, would overload the foreground threads.
+const MAX_ORDINARY_SCAN_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy)]
 pub(crate) struct ScoredCandidate {
@@ -63,7 +67,13 @@ pub(crate) async fn rescore_candidates(
     let compare_candidates = move |left: &ScoredCandidate, right: &ScoredCandidate| {
         compare_ranks(distance, (left.score, left.id), (right.score, right.id))
     };
-    let _row_sets = reserve_temporary_memory(candidates.count_scanned_rows() / 8).await?;
+    let scanned_count = candidates.count_scanned_rows();
+    if request.effort == SearchEffort::Exact
+        && scanned_count * size_of_val(&*request.vector) > MAX_ORDINARY_SCAN_BYTES
+    {
+        announce_cost(f64::INFINITY).await;
+    }
+    let _row_sets = reserve_temporary_memory(scanned_count / 8).await?;
     let mut best = Vec::new();
     let mut batches = Batches::new(candidates.iterate_candidates());
     while let Some(batch) = batches.take_batch(|_| size_of_val(&*request.vector)).await {

@@ -33,6 +33,8 @@ const HEADROOM_FACTOR: usize = 256;
 pub(crate) struct MemoryBudget {
     platform: Arc<dyn Platform>,
     budget_bytes: AtomicUsize,
+    /// The allocator returns freed memory with a delay, so the budget may rise to this again.
+    max_budget_bytes: AtomicUsize,
     sample_time: Mutex<Option<Instant>>,
     small_pool_bytes: AtomicUsize,
     large_pool: Mutex<LargePool>,
@@ -82,6 +84,7 @@ impl MemoryBudget {
         Self {
             platform,
             budget_bytes: MIN_BUDGET_BYTES.into(),
+            max_budget_bytes: MIN_BUDGET_BYTES.into(),
             sample_time: Mutex::default(),
             small_pool_bytes: AtomicUsize::default(),
             large_pool: Mutex::default(),
@@ -118,6 +121,7 @@ impl MemoryBudget {
             let min_bytes = MIN_BUDGET_BYTES.max(available_bytes / 2);
             let max_bytes = min_bytes + self.get_reserved_bytes();
             let budget_bytes = self.budget_bytes.load(Relaxed).clamp(min_bytes, max_bytes);
+            self.max_budget_bytes.fetch_max(budget_bytes, Relaxed);
             self.budget_bytes.store(budget_bytes, Relaxed);
         }
     }
@@ -168,13 +172,16 @@ impl MemoryBudget {
             self.update_budget();
             let total_bytes = reservation.lock().byte_count + byte_count;
             let pool_size = self.get_large_pool_size();
-            let limit_bytes = pool_size - pool_size / 4;
+            let limit_bytes = compute_request_limit(self.max_budget_bytes.load(Relaxed));
+            let current_limit_bytes = compute_request_limit(self.budget_bytes.load(Relaxed));
             if total_bytes > limit_bytes {
                 return Err(Error::OutOfRange(format!(
                     "the request needs at least {total_bytes} bytes of memory, but the peer's \
                      memory budget has a limit of {limit_bytes} bytes per request; send or \
                      request fewer points"
                 )));
+            } else if total_bytes > current_limit_bytes {
+                return Err(build_overload_error(total_bytes, current_limit_bytes));
             } else if self.try_add_large_bytes(&mut reservation.lock(), byte_count, is_admitted) {
                 return Ok(());
             } else if start_time.elapsed() >= MAX_WAIT_DURATION {
@@ -272,6 +279,11 @@ impl LargePool {
             (self.queue).extend(reservation.sequence_number.zip(Some(byte_count)));
         }
     }
+}
+
+/// The large pool, without the quarter that growing requests share.
+fn compute_request_limit(budget_bytes: usize) -> usize {
+    budget_bytes / 16 * 9
 }
 
 fn build_overload_error(byte_count: usize, limit_bytes: usize) -> Error {

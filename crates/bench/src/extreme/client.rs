@@ -1,6 +1,6 @@
 //! Loads the datasets of extreme requests, sends the requests and classifies their outcomes.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::LazyLock, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
@@ -8,6 +8,7 @@ use qdrant_client::qdrant::points_client::PointsClient;
 use reqwest::{Method, RequestBuilder, header::ACCEPT_ENCODING};
 use serde::Serialize;
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 use tonic::{Code, transport::Channel};
 
 use super::{ExtremeRequest, RequestKind, datasets::Dataset, requests::Message};
@@ -15,6 +16,16 @@ use super::{ExtremeRequest, RequestKind, datasets::Dataset, requests::Message};
 const REQUEST_TIMEOUT: Duration = Duration::from_mins(5);
 /// How long the client of `RequestKind::UnreadScrolls` keeps a response without reading it.
 const UNREAD_DURATION: Duration = Duration::from_secs(10);
+
+/// Decoding a large response would delay the caller's other tasks, such as the measured searches.
+static EXECUTOR: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder
+        .worker_threads(4)
+        .enable_all()
+        .build()
+        .expect("the threads can be started")
+});
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -51,6 +62,7 @@ pub struct ExtremeClient {
 
 impl ExtremeClient {
     pub fn new(cluster: &liveshard_testkit::LocalCluster) -> Result<Self> {
+        let _context = EXECUTOR.enter();
         let nodes = cluster.get_nodes().iter().map(|node| {
             let client =
                 PointsClient::new(Channel::from_shared(node.get_grpc_url())?.connect_lazy());
@@ -143,7 +155,7 @@ impl ExtremeClient {
                 let builder =
                     self.build_rest_request(node_index, method.clone(), request.dataset, path);
                 let response = send_rest_request(builder.body(body.clone()), request.kind);
-                tokio::spawn(async {
+                EXECUTOR.spawn(async {
                     response
                         .await
                         .unwrap_or_else(|error| Outcome::Failure(format!("{error:?}")))
@@ -151,7 +163,7 @@ impl ExtremeClient {
             }
             Message::Grpc(call) => {
                 let response = call(self.nodes[node_index].1.clone());
-                tokio::spawn(async {
+                EXECUTOR.spawn(async {
                     response
                         .await
                         .map_or_else(classify_status, |()| Outcome::Success)

@@ -34,8 +34,10 @@ use crate::context::Context;
 pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// A larger output per client would delay the responses behind it.
 const CHUNK_BYTES: usize = 1 << 20;
-/// The memory of a decoded request, with its copies and its compiled filter, per encoded byte.
-const DECODED_REQUEST_FACTOR: usize = 16;
+/// The memory of a decoded filter, with its copies and its compiled form: per encoded byte, and at
+/// `limits::FILTER_TERM_COUNT`.
+const DECODED_FILTER_FACTOR: usize = 16;
+const MAX_DECODED_FILTER_BYTES: usize = 128 << 20;
 
 /// `IS_BULK` selects only the connection.
 #[derive(Serialize, Deserialize)]
@@ -271,7 +273,9 @@ impl Coordinator {
         scope: Arc<RequestScope>,
     ) -> Result<Option<O::Output>, ReadRefusal> {
         if part.is_expensive {
-            reserve_memory(DECODED_REQUEST_FACTOR * measure_encoding(&part.request)?).await?;
+            let byte_count = measure_encoding(&part.request)?;
+            let filter_bytes = MAX_DECODED_FILTER_BYTES.min(DECODED_FILTER_FACTOR * byte_count);
+            reserve_memory(2 * byte_count + filter_bytes).await?;
         }
         let output = read_local_shards(&self.context, &part.request).await?;
         if scope.get_reserved_bytes() <= CHUNK_BYTES * part.request.operation.count_clients() {
