@@ -15,7 +15,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use itertools::Itertools;
-use liveshard_testkit::wait_until;
+use liveshard_testkit::{PortReservation, wait_until};
 use serde_json::{Value, json};
 use tokio::{net::TcpListener, process::Command, time::timeout};
 
@@ -132,6 +132,7 @@ async fn forbidden_http_endpoint_is_refused_at_startup() {
         tempfile::tempdir().unwrap(),
         serve_bucket(Arc::default()).await,
     );
+    let peer_port = PortReservation::reserve_free_port().unwrap();
     let output = Command::new(env!("CARGO_BIN_EXE_liveshard"))
         .current_dir(&directory)
         .args([
@@ -140,7 +141,8 @@ async fn forbidden_http_endpoint_is_refused_at_startup() {
             "--bootstrap",
             "--backup-store=s3://bucket",
         ])
-        .args(["http", "grpc", "peer"].map(|name| format!("--{name}-addr=127.0.0.1:0")))
+        .args(["--http-addr=127.0.0.1:0", "--grpc-addr=127.0.0.1:0"])
+        .arg(format!("--peer-addr={}", peer_port.address))
         .env_clear()
         .envs(S3_CREDENTIALS)
         .env("AWS_ENDPOINT_URL", format!("http://{address}"))
