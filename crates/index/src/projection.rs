@@ -36,6 +36,11 @@ pub struct TailWeights {
 }
 
 impl TailWeights {
+    /// Whether the query's tail exceeds `TailStatistics::max_query_length`.
+    pub fn has_long_tail(self) -> bool {
+        self.excess_weight > 0.0
+    }
+
     #[inline(always)]
     pub fn compute_deviation(self, point_tail_length: f32) -> f32 {
         let excess_length = (point_tail_length - self.max_point_length).max(0.0);

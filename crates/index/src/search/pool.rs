@@ -35,6 +35,8 @@ const COVERED_SELECTION_BIAS: f32 = 1.15;
 const SELECTION_BIAS_FACTOR: f32 = 1.3;
 /// With the margins, this exceeds the largest error among billions of estimates.
 const MAX_SELECTION_BIAS: f32 = 6.0;
+/// The deviation of a query with a long tail is mostly an omitted term, which inflates no estimate.
+const MAX_LONG_TAIL_SELECTION_BIAS: f32 = 0.8;
 
 #[derive(Clone, Copy)]
 pub struct Estimate {
@@ -263,7 +265,12 @@ impl<'a> Pool<'a> {
         // Tweedie's formula: where the density of estimates falls by a factor of e per `sample_lead`,
         // they exceed their scores by `1 / sample_lead`. `max` ignores the NaN of exact estimates.
         let bias = SELECTION_BIAS_FACTOR * (self.sample_lead.recip() - COVERED_SELECTION_BIAS);
-        self.selection_bias = self.selection_bias.max(bias).min(MAX_SELECTION_BIAS);
+        let max_bias = if self.query.tail_weights.has_long_tail() {
+            MAX_LONG_TAIL_SELECTION_BIAS
+        } else {
+            MAX_SELECTION_BIAS
+        };
+        self.selection_bias = self.selection_bias.max(bias).min(max_bias);
     }
 
     fn is_in_sample(&self, estimate: &Estimate) -> bool {
