@@ -31,6 +31,27 @@ replicas would cost three times the CPU, inside the apply loop. After a retraini
 re-encodes its own vectors, because sending that through the log would rewrite every point. A new
 training waits until reindexing has ended, which normally keeps two versions live at most.
 
+## Drift and the recall estimate
+
+Release 0.1.0 checked every minute whether the distortion had risen. Vectors that contract have a lower
+distortion, or the same one, and yet all get the same codes. Drift now also means half the trained
+distortion, or 5% of the sample in clusters that are much tighter than their distance from a centroid.
+The sample's total variance was the first such test, but by calculation it misses a contraction of only some vectors.
+
+Checks follow the first shard's count of written vectors, so an idle collection costs nothing, and a
+replaced one is retrained after seconds.
+
+| Source of `estimated_recall` | Consequence |
+| --- | --- |
+| The training sample | It stayed at 0.999 while recall was 0.006. Its 8 bits also hide small distances. |
+| A new small sample, indexed separately | It would be scanned entirely, so it would not test the probing. |
+| Exact searches | Each reads all vectors. |
+| **Real searches, compared with exact ones up to 10,000 vectors, and with effort 800 above** | It cannot see an error that both efforts share. |
+
+The trainer keeps the result in memory, and other nodes ask for it. In the shard map it would cost a
+version per minute and collection. Two results below 0.91 cause a training, but no further one until
+recall has reached 0.95 again.
+
 ## Text indexes
 
 A tokenizer changes the result of `match.text`, so replicas must agree on it when they recheck a

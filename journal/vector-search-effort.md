@@ -49,6 +49,7 @@ Unrelated queries first reached only 0.927. Early stopping was the suspect, but 
 scanning every code gave only 0.959 instead of 0.955. When thousands of intervals overlap, the rows that
 set the threshold are those with the largest errors. Widening the intervals by up to 1.25 as the pool
 grows, with the previous-round rule, gave 0.981, and leaves ordinary queries almost unchanged.
+`vector-error-bounds.md` describes the rule that replaced this widening.
 
 Calibration indexes the training sample, searches it with 256 held-out vectors, and raises whichever
 parameter gains most until recall is 0.963. In the table below it acted only on sparse Manhattan data.
