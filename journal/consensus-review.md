@@ -17,6 +17,8 @@ Each test failed before its fix.
 | Three of six replicas are lost. `recover shard` names the best survivor as its source, but keeps all three as voters. The two lagging ones elect a leader. Acknowledged writes disappear although a survivor has applied them, and nothing compares its committed entries with the leader's. | The best log stays with at most one voter, whose log ends in the same term and so is a prefix. | `lagging_survivors_cannot_outvote_the_most_up_to_date_one` |
 | A restored point has version V from its former log. A deletion by a large filter reads it. A write at index V of the new log makes it stop matching. The deletion sees the same version, and removes it. | The entry also has the log index of the read. A version between that index and the entry's own is checked with the filter. | `deletion_by_filter_keeps_a_point_that_changes_to_its_restored_version` |
 | ABC changes to ABD. C leads, and B acknowledges a write. B returns with an old disk and knows the completion, so it asks only A and D. Then D acknowledges, and C commits a write without which A and B can elect. A forgotten vote elects C in the same way. | Unless a leader reports that its configuration has committed, the voters enter a term 1,000 higher and report again. | `departing_leader_commits_nothing_with_a_forgotten_acknowledgement`, `departing_candidate_is_not_elected_by_a_forgotten_vote` |
+| Two of five metadata voters start without their volumes, and their joins are refused. A third has an old disk. It stops waiting for both, and commits with the two lagging voters, although the first two return with longer logs. | A refused request counts only while it is the only one. | `refused_joins_of_two_metadata_voters_do_not_end_the_wait_of_a_third` |
+| The metadata voters ABC change to BCD while C is down. B returns with an old disk and an old map. A's node reports its deleted log as empty, so B and C elect a leader. | A node reports no stored log for a replica that may be retired. | `deleted_log_of_a_retired_metadata_voter_is_no_report` |
 
 Two survivors are not enough for the first fix. One can have applied an entry of term 2 that committed in
 term 4, while the other ends in an uncommitted entry of term 3, and wins. This case is by reading.
@@ -64,6 +66,29 @@ These are arguments from the code, not tests.
 | A follower is asked in place of the leader. | That only selects the peer; the same rule confirms the read. |
 | A voter restarts or truncates its log, and then answers. | Its last data index remains an upper bound. |
 | A replica is reinstalled during a read. | The new slot ignores earlier tickets, and the read waits on the handle whose view it loads. |
+
+### Old disks
+
+| Schedule | Why it is safe |
+| --- | --- |
+| A disk copy has a fence, but lacks an earlier vote or entry. | The fence is enforced before it is written, and the WAL keeps that order. |
+| A copy predates a recorded fence, and its process acknowledges to the excluded voter. | Without a matching boot record, a replica acknowledges nothing until its own fence command has committed. |
+| A copy has a fence that was released or widened since. | Only the map's version of the fence is evidence, and the map changes before the replica acts. |
+| A fence command of an earlier process commits late. | It names the record's version, which the later process has replaced. |
+| The recipient commits with a fenced acknowledgement and the excluded voter's, and crashes before its own sync. | A fenced acknowledgement limits the commit to the leader's durable index. |
+| A fenced leader sends entries to a learner that becomes a voter. | The joint entry reaches it only as a recipient, and earlier entries need the old voters. |
+| A metadata recovery loses a release. | It clears all fences. |
+| A copy from a witnessed stop starts twice. | The witness has heard the first start, or has restarted and confirms nothing. |
+| The cluster version is 1. | No fence and no stored log is sent, so these replicas wait. A linearizable read proves that no fence exists. |
+| A decision lowers the vote floor to the earlier reports of the new voters. | Either one of them had the joint entry when it reported, or a majority got it without the restarted replica. |
+
+These schedules remain, by reading. Each needs an old disk and a second loss or an operator's assertion:
+
+- A sole voter rolls back past its joint entry while the target is unreachable.
+- An empty node asks to replace one of three metadata voters, and stops before the join commits. An old
+  metadata disk has meanwhile continued without that voter.
+- A process with `--assume-current-disk` acknowledges before it has released a recorded fence, and its
+  disk is then rolled back.
 
 ### Founders and upgrades
 

@@ -1,14 +1,14 @@
 //! The nodes whose logs and votes will never return, so that no restarted replica waits for them (G8).
 //!
 //! A shard relies only on a committed removal. The metadata group must commit that removal, so its
-//! replicas also rely on the request. Only a request that has passed its checks is announced to
-//! them, and a replica that has continued during a forced removal commits that removal itself.
+//! replicas also rely on the request. A replica that has continued during a forced removal commits
+//! that removal itself.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
 use liveshard_model::{MapVersion, NodeId, Result};
-use liveshard_shard_map::{Command, NodeState, ShardMap};
+use liveshard_shard_map::{Command, NodeState, ShardMap, apply_command};
 use liveshard_transport::{Rpc, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,8 @@ struct AnnounceRemoval {
     node_id: NodeId,
     /// False for a replacing join, which the joining node repeats until it commits.
     is_forced: bool,
+    /// Whether the sender's map, which may be stale, refuses the command.
+    is_refused: bool,
 }
 
 impl Rpc for AnnounceRemoval {
@@ -34,19 +36,22 @@ impl Rpc for AnnounceRemoval {
     type Response = ();
 }
 
-/// When the latest announcement of each uncommitted removal expires.
+/// When the latest announcement of each uncommitted removal expires, and its `is_refused`.
 #[derive(Default)]
-pub(crate) struct RemovalRequests(Mutex<BTreeMap<NodeId, Instant>>);
+pub(crate) struct RemovalRequests(Mutex<BTreeMap<NodeId, (Instant, bool)>>);
 
 impl RemovalRequests {
-    fn record_request(&self, node_id: NodeId) {
-        let (now, mut deadlines) = (Instant::now(), self.0.lock());
-        deadlines.retain(|_, deadline| now < *deadline);
-        deadlines.insert(node_id, now + ANNOUNCEMENT_LIFETIME);
+    fn record_request(&self, node_id: NodeId, is_refused: bool) {
+        let deadline = Instant::now() + ANNOUNCEMENT_LIFETIME;
+        self.0.lock().insert(node_id, (deadline, is_refused));
     }
 
+    /// The node of a refused request may return with its log. Five voters tolerate one such node
+    /// beside an old disk, so that request counts only while there is no other.
     pub fn has_request(&self, node_id: NodeId) -> bool {
-        Some(&Instant::now()) < self.0.lock().get(&node_id)
+        let (now, mut requests) = (Instant::now(), self.0.lock());
+        requests.retain(|_, (deadline, _)| now < *deadline);
+        (requests.get(&node_id)).is_some_and(|(_, is_refused)| !is_refused || requests.len() == 1)
     }
 }
 
@@ -58,10 +63,13 @@ pub(crate) fn is_removal_committed(map: &ShardMap, node_id: NodeId) -> bool {
 impl Cluster {
     pub(crate) fn register_removal_handler(&self) {
         let cluster = self.clone();
-        let handle_announcement = move |_, AnnounceRemoval { node_id, is_forced }| {
+        let handle_announcement = move |_, announcement: AnnounceRemoval| {
+            let node_id = announcement.node_id;
             if cluster.is_metadata_replica_passive() && !cluster.is_node_reachable(node_id) {
-                cluster.removal_requests.record_request(node_id);
-                if is_forced {
+                cluster
+                    .removal_requests
+                    .record_request(node_id, announcement.is_refused);
+                if announcement.is_forced {
                     let completion = cluster.clone().complete_forced_removal(node_id);
                     cluster.membership.runtime.spawn_task(completion).detach();
                 }
@@ -71,18 +79,24 @@ impl Cluster {
         (self.membership.transport).register_handler(handle_announcement);
     }
 
-    /// Submits `command`, which removes `node_ids` and has passed its checks. Meanwhile, metadata
-    /// replicas do not wait for those nodes.
+    /// Submits `command`, which removes `node_ids`. Meanwhile, metadata replicas do not wait for
+    /// those nodes.
     pub(crate) async fn submit_removal(
         &self,
         command: Command,
         node_ids: Vec<NodeId>,
     ) -> Result<MapVersion> {
         let is_forced = matches!(command, Command::RemoveNode { .. });
+        let is_refused = apply_command(&self.load_map(), &command).is_err();
         let announce_removals = async {
             loop {
-                let announcements = (node_ids.iter())
-                    .map(|&node_id| self.announce_removal(AnnounceRemoval { node_id, is_forced }));
+                let announcements = (node_ids.iter()).map(|&node_id| {
+                    self.announce_removal(AnnounceRemoval {
+                        node_id,
+                        is_forced,
+                        is_refused,
+                    })
+                });
                 tokio::join!(join_all(announcements), sleep(ANNOUNCEMENT_INTERVAL));
             }
         };

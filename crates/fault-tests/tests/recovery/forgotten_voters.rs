@@ -1,6 +1,6 @@
 //! A node restarts from a disk that lacks some of a group's voters (G8).
 
-use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT, create_collection_request};
 use liveshard_model::{Service, ShardId, ShardOperation};
 use liveshard_simulator::{SimulatedNode, wait_until};
 use tokio::time::sleep;
@@ -233,5 +233,80 @@ fn sole_metadata_voter_does_not_lead_below_the_map_of_its_peer() {
         founder.restart_process();
         sleep(RECOVERY_TIMEOUT).await;
         assert!(!founder.is_ready());
+    });
+}
+
+async fn assert_metadata_is_unavailable(host: &Host) {
+    sleep(RECOVERY_TIMEOUT).await;
+    let request = create_collection_request(1, 1);
+    let creation = host.run_request(async |node| node.create_collection("refused", request).await);
+    assert_error_contains(creation.await, "The metadata group is unavailable");
+}
+
+#[test]
+fn refused_joins_of_two_metadata_voters_do_not_end_the_wait_of_a_third() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        Workload::create_collection(&cluster, "unreplicated", 5, 1).await;
+        cluster.wait_for_convergence().await;
+        let hosts = cluster.list_hosts();
+        let (unmounted, old, lagging) = (&hosts[..2], &hosts[2], &hosts[3..]);
+        sleep(GUARANTEE_TIMEOUT).await;
+        lagging.iter().for_each(|host| host.machine.kill_process());
+        sleep(GUARANTEE_TIMEOUT).await;
+        let old_image = old.machine.get_disk().save_image();
+        let workload = Workload::create_collection(&cluster, NAME, 1, 1).await;
+
+        hosts.iter().for_each(|host| host.machine.kill_process());
+        old.machine.get_disk().restore_image(&old_image);
+        let images = Vec::from_iter(
+            unmounted
+                .iter()
+                .map(|host| host.machine.get_disk().save_image()),
+        );
+        hosts[2..].iter().for_each(Host::restart_process);
+        unmounted.iter().for_each(Host::restart_with_empty_disk);
+        assert_metadata_is_unavailable(old).await;
+        for (host, image) in unmounted.iter().zip(images) {
+            host.machine.cut_power();
+            host.machine.get_disk().restore_image(&image);
+            host.restart_process();
+        }
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn deleted_log_of_a_retired_metadata_voter_is_no_report() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 4).await;
+        let workload = load_collection(&cluster, 3).await;
+        cluster.wait_for_convergence().await;
+        let is_member = |node_id| {
+            (cluster
+                .load_latest_map()
+                .metadata_group
+                .find_member(node_id))
+            .is_some()
+        };
+        let mut hosts = cluster.list_hosts();
+        hosts.sort_by_key(|host| !is_member(host.get_node_id()));
+        let (retired, old, lagging, successor) = (&hosts[0], &hosts[1], &hosts[2], &hosts[3]);
+        lagging.machine.kill_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        let (image, node_id) = (old.machine.get_disk().save_image(), retired.get_node_id());
+        let drain = old.run_request(async move |node| node.set_node_draining(node_id, true).await);
+        drain.await.unwrap();
+        wait_until(RECOVERY_TIMEOUT, || !is_member(node_id)).await;
+        sleep(GUARANTEE_TIMEOUT / 8).await;
+
+        hosts.iter().for_each(|host| host.machine.kill_process());
+        old.machine.get_disk().restore_image(&image);
+        let publication = (old.machine.get_failpoints()).hold_failpoint("cluster.publish_map");
+        hosts[..3].iter().for_each(Host::restart_process);
+        assert_metadata_is_unavailable(lagging).await;
+        drop(publication);
+        successor.restart_process();
+        workload.finish_and_check().await;
     });
 }
