@@ -38,6 +38,10 @@ Slowest request in simulation, from 1.5 s after the failure, with a link latency
 | Without relays; 3 nodes, packets dropped one way | 1,005 ms | 1,010 ms, of those that completed |
 | With relays; 3 and 6 nodes, five kinds of failure | 15 ms | 20 ms |
 
+With three real processes, a cluster secret and a proxy that dropped one link, none of 600 writes and searches failed. The
+slowest of the first five pairs took 471 ms and no later one over 39 ms,
+and a shard moved across the link (one run, on a loaded machine).
+
 Relays hide non-transitive partitions from Raft, so a quarter of the random runs disable them.
 
 Not covered: a path that needs two relays, and a link that passes heartbeats but drops large packets.

@@ -39,6 +39,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Peer {{ $labels.peer_id }} is unreachable and not in maintenance.
+      - alert: LiveshardLinkFailed
+        expr: max by (peer_id, rack) (liveshard_cluster_node_relayed) == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Peer {{ $labels.peer_id }} is reached through a relay. Run `liveshard nodes` on it.
+      - alert: LiveshardDiskHung
+        expr: max by (peer_id, rack) (liveshard_cluster_node_disk_hung) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The disk of peer {{ $labels.peer_id }} does not respond.
       - alert: LiveshardShardsDegraded
         expr: max(liveshard_cluster_shards{health="degraded"}) > 0
         for: 1h
