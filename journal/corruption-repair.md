@@ -37,8 +37,23 @@ interval. A file that is due while the node is down waits for the next interval.
 ## Corrupt WAL
 
 Truncating at the damage would forget votes and acknowledged entries. The node takes the path of an old
-disk instead: a new incarnation. That is not automatic, because it costs every two-replica shard on the
-node its majority. Set `--rejoin-if-wal-corrupt` permanently if all shards have three or more replicas.
+disk instead: a new incarnation. That cannot be undone, and it needed `--rejoin-if-wal-corrupt` at first, so one bad
+sector beside two intact replicas needed an operator. These rules for a default were compared by reasoning:
+
+| Rule | Verdict |
+| --- | --- |
+| Always rejoin, and let the join's own check refuse | The node has given up its id by then, although its log might be repairable. |
+| The local map shows a majority without the node | The map may predate a collection with two replicas, and two corrupt nodes each count the other. |
+| **The current map, and a report from each counted replica (chosen)** | A corrupt, dead or unconfirmed replica does not count. The read of the map proves the metadata quorum. |
+| Wait for that evidence without a timeout | The node answers heartbeats meanwhile, so no other node would take its replicas. It exits after 30 s. |
+
+A simulated test then showed that three nodes with disks more than half full never finished: the files in `outdated/`
+waited for the rebuild, which waited for their space. They are now deleted in that case, provided that each affected
+shard has an operational majority. The first version looked only for a placement problem, and missed a rebuild that the
+controller had started before the new node's first report of free space.
+
+The start verifies every batch, so an opening replica meets only later damage. Its votes are in memory by then, and a
+peer's checkpoint replaces the entries. A file that stays unreadable for 10 s at the start counts as corrupt.
 
 ## What the scrub missed
 

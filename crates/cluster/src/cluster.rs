@@ -8,6 +8,7 @@ use std::{
 
 use liveshard_model::{Error, MapVersion, NodeId, Result, ShardKey};
 use liveshard_replication::Replication;
+use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Command, ShardMap, apply_command};
 use tokio::{
     sync::watch,
@@ -24,8 +25,6 @@ use crate::{
     metadata::{Client, METADATA_TIMEOUT, ReplicaHost},
     reports,
 };
-
-const LOCATION_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// One per node. Clones are cheap and share all state.
 #[derive(Clone)]
@@ -66,6 +65,9 @@ impl Cluster {
             .spawn_task(ReplicaHost::new(client.clone()).run_replicas())
             .detach();
         runtime.spawn_task(client.serve_read_batches()).detach();
+        runtime
+            .spawn_task(cluster.clone().free_space_for_rebuilds())
+            .detach();
         runtime
             .spawn_task(cluster.clone().maintain_location())
             .detach();
@@ -262,6 +264,7 @@ impl Cluster {
     /// Keeps the node's address and rack in the map equal to its options.
     async fn maintain_location(self) {
         let (node_id, location) = (self.get_node_id(), &self.membership.options.location);
+        let mut backoff = Backoff::for_background();
         loop {
             self.wait_for_map(|map| {
                 (map.nodes.get(&node_id)).is_some_and(|node| node.location != *location)
@@ -274,7 +277,7 @@ impl Cluster {
             {
                 tracing::warn!(%error, "cannot record the node's new address or rack");
             }
-            sleep(LOCATION_RETRY_DELAY).await;
+            backoff.wait_for_retry().await;
         }
     }
 }

@@ -4,12 +4,13 @@
 //! A node calls [`join_cluster`], then opens its WAL and starts replication, then calls
 //! [`Cluster::start`].
 //!
-//! The failpoint `cluster.publish_map` delays the publication of received map versions, and
-//! `cluster.fetch_checkpoint` the install of a metadata replica.
+//! The failpoint `cluster.publish_map` delays the publication of received map versions,
+//! `cluster.fetch_checkpoint` the install of a metadata replica, and `cluster.start_voter` its start.
 
 mod cluster;
 mod conflicts;
 mod controller;
+mod corrupt_wal;
 mod descriptions;
 mod discovery;
 mod distribution;

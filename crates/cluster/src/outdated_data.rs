@@ -1,16 +1,23 @@
 //! The files of a predecessor whose disk was found to be outdated (G8).
 //!
-//! They are never served again. They are kept until the predecessor's replicas are rebuilt,
-//! because they may be the only copy of a shard that cannot be rebuilt.
+//! They are never served again. They may be the only copy of a shard that cannot be rebuilt, so
+//! they are kept until the predecessor's replicas are rebuilt, or until a rebuild needs their space.
 
-use std::{io, path::Path};
+use std::{io, path::Path, time::Duration};
 
+use itertools::Itertools;
 use liveshard_model::NodeId;
 use liveshard_runtime::Runtime;
+use liveshard_shard_map::Planner;
+use tokio::time::sleep;
 
-use crate::map_store::{MapStore, wait_for_map};
+use crate::{
+    Cluster,
+    map_store::{MapStore, wait_for_map},
+};
 
 const DIRECTORY: &str = "outdated";
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The entries of the data directory that belong to one incarnation.
 const INCARNATION_PATHS: [&str; 5] = ["metadata", "replicas", "staging", "wal", "wal-stamps"];
 
@@ -40,6 +47,40 @@ pub(crate) async fn reclaim_files(runtime: &Runtime, store: &MapStore) {
         .await;
         runtime.get_reclaimer().enqueue_removal(directory.into());
     }
+}
+
+impl Cluster {
+    /// Deletes the quarantined files before `reclaim_files` does, if they block a rebuild.
+    pub(crate) async fn free_space_for_rebuilds(self) {
+        let (runtime, node_id) = (&self.membership.runtime, self.get_node_id());
+        let directory = Path::new(DIRECTORY);
+        while runtime.get_disk().has_path(directory).await.unwrap_or(true) {
+            sleep(SPACE_CHECK_INTERVAL).await;
+            let check_rebuilds = move |planner: Planner| is_deletion_required(planner, node_id);
+            if self.observe_and_plan(self.load_map(), check_rebuilds).await {
+                tracing::warn!("deleting {DIRECTORY}/, because a rebuild does not fit beside it");
+                return runtime.get_reclaimer().enqueue_removal(directory.into());
+            }
+        }
+    }
+}
+
+/// Whether a replica of a removed node does not fit on `node_id` and has no other target, while the
+/// shards of all such replicas have an operational majority, which holds all acknowledged writes.
+fn is_deletion_required(planner: Planner, node_id: NodeId) -> bool {
+    let map = planner.map;
+    let mut removed_ids = (map.iter_shards().flat_map(|shard| shard.list_node_ids()))
+        .filter(|&id| map.is_node_removed(id))
+        .sorted()
+        .dedup();
+    let is_blocked =
+        (removed_ids.clone().flat_map(|id| map.iter_node_members(id))).any(|(_, shard, _)| {
+            planner.check_disk_space(shard.key, node_id, 0).is_err()
+                && (shard.find_member(node_id).is_some()
+                    || planner.find_placement_problem(shard).is_some())
+        });
+    let is_intact = |id, key| planner.observations.is_reported_operational(id, key);
+    is_blocked && removed_ids.all(|id| map.find_dependent_shard(id, is_intact).is_none())
 }
 
 #[cfg(test)]

@@ -2,9 +2,8 @@
 
 use std::sync::atomic::Ordering;
 
-use liveshard_model::{Error, ReplicaId, Result};
+use liveshard_model::ReplicaId;
 use liveshard_runtime::Backoff;
-use liveshard_shard_map::{Replica, ShardMap};
 use tokio::time::sleep;
 
 use crate::{
@@ -41,44 +40,6 @@ impl Cluster {
 }
 
 impl Membership {
-    /// After `Ok`, the node must restart, as after `Exit::Rejoin`. An error changes nothing, and
-    /// its text tells the operator how to proceed.
-    pub async fn abandon_corrupt_wal(&self, cause: &str, is_rejoin_allowed: bool) -> Result<()> {
-        let advice = match self.find_only_copy(&self.load_map()) {
-            Some(subject) => format!(
-                "This peer has the only copy of {subject}, so it cannot be rebuilt from other peers. \
-                 Keep the data directory, start with an empty one, and restore a backup"
-            ),
-            None if !is_rejoin_allowed => {
-                "To rebuild this peer's replicas from the other peers, start it \
-                 with --rejoin-if-wal-corrupt"
-                    .into()
-            }
-            None => {
-                tracing::error!(cause, "the WAL is corrupt");
-                self.replace_identity(self.create_predecessor()).await;
-                return Ok(());
-            }
-        };
-        Err(Error::Internal(format!(
-            "The WAL of peer {} is corrupt: {cause}. {advice}. Do not delete files in wal/: the \
-             peer would forget acknowledged writes",
-            self.node_id
-        )))
-    }
-
-    fn find_only_copy(&self, map: &ShardMap) -> Option<String> {
-        let is_local = |replica: &Replica| replica.node_id == self.node_id;
-        let mut members = map.iter_node_members(self.node_id);
-        match members.find(|(_, shard, _)| shard.replicas.iter().all(is_local)) {
-            Some((collection, shard, _)) => Some(format!(
-                "shard {} of collection `{}`",
-                shard.key.shard_id, collection.name
-            )),
-            None => (map.nodes.len() == 1).then(|| "the shard map".into()),
-        }
-    }
-
     /// Whether the map has a member whose address leads to this removed node. That member's disk
     /// has then been rolled back to an earlier incarnation.
     pub(crate) async fn has_displaced_successor(&self) -> bool {

@@ -80,7 +80,8 @@ pub struct ServeOptions {
     /// Period in which the checksums of every stored file are verified once; 0s disables the scrub
     #[arg(long, value_name = "DURATION", default_value_t = NodeOptions::DEFAULT_SCRUB_INTERVAL.into())]
     scrub_interval: humantime::Duration,
-    /// If the write-ahead log is corrupt, join as a new peer and rebuild the replicas from other peers
+    /// If the write-ahead log is corrupt, join as a new peer even if a shard or the metadata group has
+    /// no majority without this one
     #[arg(long)]
     rejoin_if_wal_corrupt: bool,
     /// After a reboot, do not wait for unreachable peers to confirm that --data-dir is current. A

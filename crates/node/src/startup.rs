@@ -35,7 +35,7 @@ pub struct NodeOptions {
     pub wal: WalOptions,
     /// The period in which each file is verified once. Zero disables the scrub.
     pub scrub_interval: Duration,
-    /// Whether a node with a corrupt WAL joins as a new incarnation instead of failing to start.
+    /// Whether a node with a corrupt WAL rejoins even if a group has no majority without it.
     pub rejoins_if_wal_is_corrupt: bool,
     pub backup: BackupOptions,
     /// The limit on transfer disk traffic in bytes per second, unless an operator sets a throttle.

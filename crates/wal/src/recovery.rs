@@ -1,9 +1,12 @@
 //! Rebuilds the in-memory state from the log files.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use liveshard_runtime::{BLOCK_BYTES, IoPriority, OpenMode, Runtime};
+use liveshard_runtime::{BLOCK_BYTES, Backoff, IoPriority, OpenMode, Runtime};
 
 use crate::{
     WalError,
@@ -13,6 +16,9 @@ use crate::{
     },
     state::{BULK_PRIORITY, LogFile, State, open_direct_file},
 };
+
+/// A file that is unreadable for this long, as with a bad sector, counts as corrupt.
+const READ_BACKOFF: Backoff = Backoff::for_bulk_io().with_timeout(Duration::from_secs(10));
 
 pub(crate) struct RecoveredLog {
     pub state: State,
@@ -46,8 +52,10 @@ pub(crate) async fn recover_log(runtime: &Runtime) -> Result<RecoveredLog, WalEr
             let bulk_handle =
                 open_direct_file(runtime, &path, OpenMode::Read, BULK_PRIORITY).await?;
             let length = bulk_handle.get_len().await?;
-            let header = log
-                .replay_file(file_number, &bulk_handle.read_at(0, length as usize).await?)
+            let read = || bulk_handle.read_at(0, length as usize);
+            let header = (READ_BACKOFF.retry_operation(read, |_| true).await)
+                .map_err(|error| error.to_string())
+                .and_then(|content| log.replay_file(file_number, &content))
                 .map_err(|message| WalError::Corrupt(format!("{}: {message}", path.display())))?;
             log.state.files.insert(
                 file_number,

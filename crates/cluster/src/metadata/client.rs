@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use itertools::Itertools;
 use liveshard_model::{Error, NodeId, Result};
 use liveshard_replication::Replication;
@@ -18,7 +19,7 @@ use super::{
     leader::{ConfirmedVersion, ReadVersion, Refusal, SubmitCommand},
     state_machine::CommandOutcome,
 };
-use crate::Membership;
+use crate::{Membership, map_store::wait_for_map};
 
 /// The limit on the retries of one request.
 pub(crate) const METADATA_TIMEOUT: Duration = Duration::from_secs(10);
@@ -156,5 +157,27 @@ impl Client {
             Err(refusal) => refusal.leader,
         };
         response
+    }
+}
+
+impl Membership {
+    /// Makes one attempt at a linearizable read, for a node that has no WAL and so no `Client`.
+    /// Returns whether `load_map` includes every change committed before this call.
+    pub(crate) async fn refresh_map_from_voters(&self) -> bool {
+        let map = self.load_map();
+        let mut responses: FuturesUnordered<_> = (map.metadata_group.iter_members())
+            .map(|member| self.transport.call(member.node_id, &ReadVersion))
+            .collect();
+        let read_map = async {
+            while let Some(response) = responses.next().await {
+                if let Ok(Ok(ConfirmedVersion { version, .. })) = response {
+                    let mut maps = self.store.subscribe_map();
+                    wait_for_map(&mut maps, |map| map.version >= version).await;
+                    return true;
+                }
+            }
+            false
+        };
+        timeout(ATTEMPT_TIMEOUT, read_map).await.unwrap_or(false)
     }
 }

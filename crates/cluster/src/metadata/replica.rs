@@ -2,12 +2,13 @@
 
 use std::{error::Error, io, sync::Arc};
 
-use liveshard_replication::{Decision, Group, GroupStatus, InitialState};
+use liveshard_replication::{Decision, Group, GroupStatus, InitialState, StartError};
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, TransferStage};
+use tokio::time::timeout;
 
 use super::{
-    Checkpoint, Client, Voter,
+    Checkpoint, Client, METADATA_TIMEOUT, Voter,
     leader::{self, FetchCheckpoint, VoterSlot},
     state_machine::MapStateMachine,
     to_member,
@@ -121,7 +122,15 @@ impl ReplicaHost {
                 replacement = Some(checkpoint);
                 continue;
             }
-            let voter = Arc::new(self.start_voter(checkpoint).await?);
+            let voter = match self.start_voter(checkpoint).await {
+                // A new checkpoint of the leader replaces the unreadable entries.
+                Err(StartError::Wal(error)) => {
+                    let fetch = timeout(METADATA_TIMEOUT, self.fetch_checkpoint(replica));
+                    replacement = Some(fetch.await.map_err(|_| error)?);
+                    continue;
+                }
+                result => Arc::new(result?),
+            };
             self.slot.store(Some(voter.clone()));
             tokio::select! {
                 _ = wait_for_retirement() => {}
@@ -190,8 +199,9 @@ impl ReplicaHost {
         }
     }
 
-    async fn start_voter(&self, checkpoint: Checkpoint) -> Result<Voter, FatalError> {
+    async fn start_voter(&self, checkpoint: Checkpoint) -> Result<Voter, StartError> {
         let Membership { runtime, store, .. } = &*self.membership;
+        runtime.pass_failpoint("cluster.start_voter").await;
         store.receive_snapshot(checkpoint.map.clone());
         let state_machine = MapStateMachine::new(runtime.clone(), store.clone(), &checkpoint);
         let applied_version = state_machine.applied_version.clone();

@@ -1,5 +1,6 @@
 //! Recovery from corrupt files, lost majorities, full disks and planned downtime.
 
+mod corrupt_wal;
 mod corruption;
 mod damaged_wal;
 mod forgotten_voters;

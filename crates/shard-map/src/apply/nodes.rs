@@ -1,6 +1,6 @@
 //! Commands that change the members of the cluster and of the metadata group.
 
-use liveshard_model::{Error, NodeId, Result, TransferId};
+use liveshard_model::{Error, NodeId, Result, ShardKey, TransferId};
 
 use super::{edit_node, upgrade::check_join_follows_upgrade};
 use crate::{
@@ -28,27 +28,41 @@ impl ShardMap {
         Ok(owner_id.into_iter().chain(join.predecessor_id).collect())
     }
 
+    /// Names a shard with a replica on `node_id` that has no majority without it. Another replica
+    /// counts if its node is not being removed, and `is_available` accepts it.
+    pub fn find_dependent_shard(
+        &self,
+        node_id: NodeId,
+        is_available: impl Fn(NodeId, ShardKey) -> bool,
+    ) -> Option<String> {
+        let (collection, shard, _) =
+            self.iter_node_members(node_id)
+                .find(|(_, shard, replica)| {
+                    let remaining_count = (shard.replicas.iter().map(|other| other.node_id))
+                        .filter(|&id| {
+                            id != node_id && self.is_staying(id) && is_available(id, shard.key)
+                        })
+                        .count();
+                    shard.replicas.contains(replica) && 2 * remaining_count <= shard.replicas.len()
+                })?;
+        let (shard_id, name) = (shard.key.shard_id, &collection.name);
+        Some(format!("shard {shard_id} of collection `{name}`"))
+    }
+
+    fn is_staying(&self, node_id: NodeId) -> bool {
+        (self.nodes.get(&node_id)).is_some_and(|node| node.state != NodeState::Leaving)
+    }
+
     /// A replaced node can never return, and its disk may merely be unmounted.
     fn check_replaceable(&self, node_id: NodeId) -> Result<()> {
-        let is_staying =
-            |id| (self.nodes.get(&id)).is_some_and(|node| node.state != NodeState::Leaving);
-        for (collection, shard, replica) in self.iter_node_members(node_id) {
-            let remaining_count = (shard.replicas.iter())
-                .filter(|other| other.node_id != node_id && is_staying(other.node_id))
-                .count();
-            if is_staying(node_id)
-                && shard.replicas.contains(&replica)
-                && 2 * remaining_count <= shard.replicas.len()
-            {
-                return Err(Error::InvalidInput(format!(
-                    "Cannot replace peer {node_id}: shard {} of collection `{}` has no majority \
-                     without it. Start it with its current data directory. If that is lost, remove \
-                     it with `force` and recover the shard",
-                    shard.key.shard_id, collection.name
-                )));
-            }
+        match self.find_dependent_shard(node_id, |_, _| true) {
+            Some(shard) if self.is_staying(node_id) => Err(Error::InvalidInput(format!(
+                "Cannot replace peer {node_id}: {shard} has no majority without it. Start it with \
+                 its current data directory. If that is lost, remove it with `force` and recover \
+                 the shard"
+            ))),
+            _ => Ok(()),
         }
-        Ok(())
     }
 }
 

@@ -52,6 +52,13 @@ pub struct Observations {
     pub time_since_last_join: Duration,
 }
 
+impl Observations {
+    /// False for a node that has not reported.
+    pub fn is_reported_operational(&self, node_id: NodeId, shard_key: ShardKey) -> bool {
+        (self.operational_shards.get(&node_id)).is_some_and(|keys| keys.contains(&shard_key))
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Planner<'a> {
     pub map: &'a ShardMap,

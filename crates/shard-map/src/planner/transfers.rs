@@ -120,7 +120,7 @@ impl Planner<'_> {
         byte_count.map_or(0, |byte_count| byte_count + byte_count / 10)
     }
 
-    pub(super) fn check_disk_space(
+    pub fn check_disk_space(
         &self,
         shard_key: ShardKey,
         node_id: NodeId,

@@ -270,6 +270,21 @@ fn full_disk_suspends_commits_until_space_is_freed() {
 }
 
 #[test]
+fn only_a_persistent_read_error_at_startup_is_corruption() {
+    run_scenario(async |node, wal| {
+        commit_entries(&wal, 1..=5).await;
+        let disk = node.get_disk();
+        disk.set_failure_probability(DiskOperation::Read, 1.0);
+        assert!(matches!(open_wal(&node).await, Err(WalError::Corrupt(_))));
+        let end_failure = async {
+            sleep(TIMEOUT / 2).await;
+            disk.set_failure_probability(DiskOperation::Read, 0.0);
+        };
+        assert!(tokio::join!(open_wal(&node), end_failure).0.is_ok());
+    });
+}
+
+#[test]
 fn sync_error_stops_the_node() {
     run_scenario(async |node, wal| {
         node.get_disk()

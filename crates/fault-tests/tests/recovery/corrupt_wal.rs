@@ -1,0 +1,179 @@
+//! A node finds at its start that its WAL is corrupt.
+
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
+use liveshard_model::Service;
+use liveshard_simulator::wait_until;
+use tokio::time::sleep;
+
+use super::*;
+
+async fn start_cluster(
+    simulation: &Simulation,
+    host_count: usize,
+    replication_factor: u32,
+) -> (TestCluster, Workload, Vec<Host>) {
+    let cluster = TestCluster::start(simulation, host_count).await;
+    let workload = load_collection(&cluster, replication_factor).await;
+    sleep(4 * GUARANTEE_TIMEOUT).await;
+    let replica_hosts = cluster.list_first_shard_hosts(NAME);
+    (cluster, workload, replica_hosts)
+}
+
+fn corrupt_wal(host: &Host) {
+    host.machine.kill_process();
+    for path in host.machine.get_disk().list_files("wal") {
+        host.machine.get_disk().flip_bit(path, 16);
+    }
+}
+
+async fn assert_start_is_refused(host: &Host, expected_text: &str) {
+    let disk = host.machine.get_disk();
+    let read_state = || (disk.get_file_content("node"), disk.list_files("replicas"));
+    let original_state = read_state();
+    host.restart_process();
+    wait_until(RECOVERY_TIMEOUT, || host.get_exit().is_some()).await;
+    assert_error_contains(host.get_exit().unwrap(), expected_text);
+    assert_eq!(read_state(), original_state);
+}
+
+#[test]
+fn node_rejoins_beside_two_intact_replicas() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, hosts) = start_cluster(&simulation, 3, 3).await;
+        let old_id = hosts[0].get_node_id();
+        workload.start_clients(2);
+        corrupt_wal(&hosts[0]);
+        hosts[0].restart_process();
+        wait_until(RECOVERY_TIMEOUT, || hosts[0].is_ready()).await;
+        cluster.wait_for_convergence().await;
+        workload.finish_and_check().await;
+        assert!(hosts[0].get_node_id() > old_id);
+    });
+}
+
+#[test]
+fn node_keeps_its_id_until_a_stopped_replica_returns() {
+    run_seeds(async |simulation| {
+        let (_, workload, hosts) = start_cluster(&simulation, 5, 3).await;
+        hosts[1].machine.kill_process();
+        corrupt_wal(&hosts[0]);
+        assert_start_is_refused(&hosts[0], "running replicas of shard 0").await;
+        hosts[0].restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        hosts[1].restart_process();
+        wait_until(RECOVERY_TIMEOUT, || hosts[0].is_ready()).await;
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn two_corrupt_replicas_of_a_shard_keep_their_ids() {
+    for (host_count, expected_text) in [(3, "has no quorum"), (5, "running replicas of shard 0")] {
+        run_seeds(async |simulation| {
+            let (_, workload, hosts) = start_cluster(&simulation, host_count, 3).await;
+            let intact_image = hosts[1].machine.get_disk().save_image();
+            hosts[..2].iter().for_each(corrupt_wal);
+            tokio::join!(
+                assert_start_is_refused(&hosts[0], expected_text),
+                assert_start_is_refused(&hosts[1], expected_text)
+            );
+            hosts[1].machine.get_disk().restore_image(&intact_image);
+            hosts[..2].iter().for_each(Host::restart_process);
+            wait_until(RECOVERY_TIMEOUT, || hosts[0].is_ready()).await;
+            workload.finish_and_check().await;
+        });
+    }
+}
+
+#[test]
+fn one_of_two_replicas_rejoins_only_with_the_flag() {
+    run_seeds(async |simulation| {
+        let (_, _, hosts) = start_cluster(&simulation, 3, 2).await;
+        let old_id = hosts[0].get_node_id();
+        corrupt_wal(&hosts[0]);
+        assert_start_is_refused(&hosts[0], "--rejoin-if-wal-corrupt").await;
+        let removal = hosts[1].run_request(async move |node| node.remove_node(old_id, true).await);
+        removal.await.unwrap();
+        assert_start_is_refused(&hosts[0], "has been removed").await;
+        hosts[0].update_options(|options| options.rejoins_if_wal_is_corrupt = true);
+        hosts[0].restart_process();
+        wait_until(RECOVERY_TIMEOUT, || hosts[0].find_node_id() > Some(old_id)).await;
+    });
+}
+
+#[test]
+fn only_copy_does_not_rejoin_with_the_flag() {
+    run_seeds(async |simulation| {
+        let (_, _, hosts) = start_cluster(&simulation, 3, 1).await;
+        corrupt_wal(&hosts[0]);
+        hosts[0].update_options(|options| options.rejoins_if_wal_is_corrupt = true);
+        assert_start_is_refused(&hosts[0], "only copy of shard 0").await;
+    });
+}
+
+#[test]
+fn outdated_local_map_does_not_permit_a_rejoin() {
+    run_seeds(async |simulation| {
+        let (cluster, _, hosts) = start_cluster(&simulation, 3, 3).await;
+        let image = hosts[0].machine.get_disk().save_image();
+        Workload::create_collection(&cluster, "pairs", 3, 2).await;
+        hosts[0].machine.kill_process();
+        hosts[0].machine.get_disk().restore_image(&image);
+        corrupt_wal(&hosts[0]);
+        assert_start_is_refused(&hosts[0], "collection `pairs` has no majority").await;
+    });
+}
+
+#[test]
+fn outdated_files_are_deleted_early_only_if_the_rebuild_needs_their_space() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, hosts) = start_cluster(&simulation, 3, 3).await;
+        workload.load_static_points(4096).await;
+        sleep(4 * GUARANTEE_TIMEOUT).await;
+        let (host, disk) = (&hosts[0], hosts[0].machine.get_disk());
+        for has_space in [true, false] {
+            corrupt_wal(host);
+            // The reserve is 1/8 of the capacity.
+            disk.set_capacity((!has_space).then(|| disk.get_used_bytes() * 6 / 5));
+            let copies = (host.machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest");
+            host.restart_process();
+            wait_until(RECOVERY_TIMEOUT, || !disk.list_files("outdated").is_empty()).await;
+            sleep(10 * GUARANTEE_TIMEOUT).await;
+            assert_eq!(disk.list_files("outdated").is_empty(), !has_space);
+            drop(copies);
+            cluster.wait_for_convergence().await;
+            workload.finish_and_check().await;
+            assert!(host.find_replica(get_shard_key(&cluster)).is_some());
+        }
+    });
+}
+
+#[test]
+fn checkpoints_replace_entries_that_are_damaged_before_the_replicas_open() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, hosts) = start_cluster(&simulation, 3, 3).await;
+        let (host, disk) = (&hosts[0], hosts[0].machine.get_disk());
+        let node_id = host.get_node_id();
+        old_disk::write_key(&workload, host).await;
+        let openings = ["transfer.open_replica", "cluster.start_voter"]
+            .map(|name| host.machine.get_failpoints().hold_failpoint(name));
+        host.restart_process();
+        sleep(GUARANTEE_TIMEOUT / 4).await;
+        for path in disk.list_files("wal") {
+            let content = disk.get_file_content(&path).unwrap();
+            for offset in (0..content.len())
+                .step_by(8)
+                .filter(|&offset| content[offset] != 0)
+            {
+                disk.flip_bit(&path, offset as u64);
+            }
+        }
+        drop(openings);
+        sleep(10 * GUARANTEE_TIMEOUT).await;
+        assert_eq!(host.machine.get_stop_reason(), None);
+        cluster.wait_for_equal_replicas().await;
+        host.restart_process();
+        workload.finish_and_check().await;
+        assert_eq!(host.get_node_id(), node_id);
+    });
+}
