@@ -314,6 +314,23 @@ components:
         transfers: { type: array, items: { $ref: "#/components/schemas/Transfer" } }
         placement_problems: { type: array, items: { $ref: "#/components/schemas/PlacementProblem" } }
         cluster_conflicts: { type: array, items: { type: string } }
+        disk_waits: { type: array, items: { $ref: "#/components/schemas/DiskWait" } }
+    DiskWait:
+      type: object
+      description: Restarted nodes that wait for another node to confirm that their disks are current
+      required: [waiting_peer_ids, awaited_peer_id, awaited_address, advice, remedy]
+      properties:
+        waiting_peer_ids: { type: array, items: { type: integer } }
+        awaited_peer_id: { type: [integer, "null"] }
+        awaited_address: { type: [string, "null"] }
+        advice: { type: string }
+        remedy:
+          type: [object, "null"]
+          description: Ends the wait without the awaited node
+          required: [command, risk]
+          properties:
+            command: { type: string }
+            risk: { type: string }
     Node:
       type: object
       required: [peer_id, peer_address, rack, is_reachable, is_metadata_voter, is_draining,

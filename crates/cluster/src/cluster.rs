@@ -77,6 +77,7 @@ impl Cluster {
         cluster.register_recovery_handlers();
         cluster.register_removal_handler();
         cluster.register_description_handler();
+        cluster.register_disk_wait_handler();
         let server = cluster.clone();
         membership
             .transport

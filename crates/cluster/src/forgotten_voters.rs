@@ -2,6 +2,7 @@
 //! old disk has forgotten those that were added since. See `journal/old-disks.md`.
 
 use std::{
+    fmt,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -10,6 +11,7 @@ use futures::future::join_all;
 use itertools::Itertools;
 use liveshard_model::{NodeId, ReplicaId};
 use liveshard_replication::{Configuration, MapEvidence, Member};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -79,7 +81,39 @@ impl MapEvidence for CurrentMap {
     }
 }
 
+/// A node that may know of a later state than a restarted node's disk has.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum AwaitedPeer {
+    Member(NodeId),
+    SilentAddress(String),
+    NewerMapAddress(String),
+    ForgottenMember(NodeId),
+}
+
+impl fmt::Display for AwaitedPeer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Member(node_id) => write!(formatter, "Peer {node_id} is unreachable"),
+            Self::SilentAddress(address) => write!(formatter, "Peer {address} does not answer"),
+            Self::NewerMapAddress(address) => {
+                write!(formatter, "Peer {address} has a newer shard map")
+            }
+            Self::ForgottenMember(node_id) => {
+                write!(formatter, "An earlier process knew peer {node_id}")
+            }
+        }
+    }
+}
+
 impl Cluster {
+    /// Whether this node is the only metadata voter, and waits for `search_for_forgotten_members`.
+    pub(crate) fn is_sole_voter_waiting(&self) -> bool {
+        let (membership, map) = (&self.membership, self.load_map());
+        (map.metadata_group.voters.iter().map(|voter| voter.node_id)).eq([membership.node_id])
+            && !membership.knows_all_members.load(Ordering::SeqCst)
+            && !membership.has_read_current_map.load(Ordering::SeqCst)
+    }
+
     /// Returns once no evidence of a newer map remains, or the current map has been read.
     pub(crate) async fn search_for_forgotten_members(self) {
         let membership = &self.membership;
@@ -95,7 +129,7 @@ impl Cluster {
             {
                 warning_time = Instant::now();
                 tracing::warn!(
-                    reason = objections.join(". "),
+                    reason = objections.iter().join(". "),
                     "waiting to confirm that the cluster has not grown since this disk was written. \
                      Start those peers, or remove them from the cluster or from --join. If this disk \
                      was not restored from a copy, restart with --assume-current-disk instead"
@@ -105,7 +139,7 @@ impl Cluster {
         }
     }
 
-    async fn list_objections(&self) -> Vec<String> {
+    pub(crate) async fn list_objections(&self) -> Vec<AwaitedPeer> {
         let (membership, map) = (&self.membership, self.load_map());
         let mut addresses = membership.options.join_addresses.clone();
         addresses.retain(|address| {
@@ -114,13 +148,13 @@ impl Cluster {
         let probes = addresses.iter().map(async |address| {
             match probe_address(&membership.transport, address, &Probe(None)).await {
                 None if map.removed_addresses.contains(address) => None,
-                None => Some(format!("Peer {address} does not answer")),
+                None => Some(AwaitedPeer::SilentAddress(address.clone())),
                 Some(ProbeResponse::Member { announcement, .. })
                     if announcement.cluster_id == map.cluster_id
                         && announcement.map_version > map.version
                         && !map.is_node_removed(announcement.node_id) =>
                 {
-                    Some(format!("Peer {address} has a newer shard map"))
+                    Some(AwaitedPeer::NewerMapAddress(address.clone()))
                 }
                 Some(_) => None,
             }
@@ -131,13 +165,13 @@ impl Cluster {
                 && !is_removal_committed(&map, node_id)
                 && !self.removal_requests.has_request(node_id)
             {
-                objections.push(format!("Peer {node_id} is unreachable"));
+                objections.push(AwaitedPeer::Member(node_id));
             }
         }
         if let Some(node_id) = self.client.replication.get_last_recorded_peer_id()
             && node_id > map.get_last_node_id()
         {
-            objections.push(format!("An earlier process knew peer {node_id}"));
+            objections.push(AwaitedPeer::ForgottenMember(node_id));
         }
         objections
     }

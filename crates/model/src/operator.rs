@@ -97,6 +97,26 @@ pub struct ClusterOverview {
     /// One message for each other cluster that is in contact with the answering node.
     #[serde(default)]
     pub cluster_conflicts: Vec<String>,
+    #[serde(default)]
+    pub disk_waits: Vec<DiskWait>,
+}
+
+/// Restarted nodes whose replicas are passive until another node confirms their disks as current.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DiskWait {
+    pub waiting_peer_ids: Vec<NodeId>,
+    /// `None` for a `--join` address of no known member.
+    pub awaited_peer_id: Option<NodeId>,
+    pub awaited_address: Option<String>,
+    pub advice: String,
+    pub remedy: Option<Remedy>,
+}
+
+/// Ends a `DiskWait` without the awaited node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Remedy {
+    pub command: String,
+    pub risk: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Cluster-wide operations and the overview, planned from the observations of the answering node.
 
+mod disk_waits;
 mod overview;
 mod plans;
 
@@ -14,10 +15,10 @@ use crate::{Cluster, reports::collect_reports};
 impl Cluster {
     /// The caller adds the progress of the transfers.
     pub async fn get_overview(&self) -> ClusterOverview {
-        let leader_id = self.get_cluster_info().await.metadata_leader;
+        let (info, disk_waits) = tokio::join!(self.get_cluster_info(), self.collect_disk_waits());
         let transport = self.membership.transport.clone();
         self.observe_and_plan(self.load_map(), move |planner| {
-            overview::build_overview(planner, &transport, leader_id)
+            overview::build_overview(planner, &transport, info.metadata_leader, disk_waits)
         })
         .await
     }

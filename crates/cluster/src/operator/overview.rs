@@ -1,7 +1,7 @@
 //! Describes the nodes, shards and transfers of a map for operators.
 
 use liveshard_model::{
-    ClusterOverview, NodeId, NodeOverview, PlacementProblem, PlannedTransfer, ShardKey,
+    ClusterOverview, DiskWait, NodeId, NodeOverview, PlacementProblem, PlannedTransfer, ShardKey,
     ShardOverview, TransferOverview,
 };
 use liveshard_shard_map::{NodeState, Planner, Shard, TransferCause, TransferRequest};
@@ -11,6 +11,7 @@ pub(super) fn build_overview(
     planner: Planner,
     transport: &Transport,
     metadata_leader_id: Option<NodeId>,
+    disk_waits: Vec<DiskWait>,
 ) -> ClusterOverview {
     let (mut shards, mut placement_problems) = (Vec::new(), Vec::new());
     for shard in planner.map.iter_shards() {
@@ -40,6 +41,7 @@ pub(super) fn build_overview(
         transfers: describe_transfers(planner),
         placement_problems,
         cluster_conflicts: Vec::new(),
+        disk_waits,
     }
 }
 

@@ -32,6 +32,8 @@ pub enum OperatorCommand {
     Transfers(WithSession<transfers::TransfersArguments>),
     /// Move all replicas off nodes
     Drain(WithSession<nodes::DrainArguments>),
+    /// Remove a node from the cluster permanently
+    Remove(WithSession<nodes::RemoveArguments>),
     /// Drain all nodes of a rack whose replacement has joined
     ReplaceRack(WithSession<nodes::ReplaceRackArguments>),
     /// Spread replicas evenly over racks and nodes
@@ -79,6 +81,7 @@ pub fn run_operator_command(command: OperatorCommand) -> Result<()> {
         OperatorCommand::Shards(options) => options.run_command(list_shards),
         OperatorCommand::Transfers(options) => options.run_command(transfers::manage_transfers),
         OperatorCommand::Drain(options) => options.run_command(nodes::manage_drain),
+        OperatorCommand::Remove(options) => options.run_command(nodes::remove_node),
         OperatorCommand::ReplaceRack(options) => options.run_command(nodes::replace_rack),
         OperatorCommand::Rebalance(options) => options.run_command(transfers::rebalance_cluster),
         OperatorCommand::Maintenance(options) => options.run_command(nodes::manage_maintenance),
@@ -127,7 +130,12 @@ async fn init_cluster(session: &Session, _: NoArguments) -> Result<()> {
 }
 
 async fn show_status(session: &Session, _: NoArguments) -> Result<()> {
-    let status = tables::ClusterStatus::from_overview(session.fetch_overview().await?);
+    let mut overview = session.fetch_overview().await?;
+    let remedies = (overview.disk_waits.iter_mut()).filter_map(|wait| wait.remedy.as_mut());
+    for remedy in remedies.filter(|remedy| !remedy.command.starts_with("liveshard serve")) {
+        remedy.command += &format!(" --url {}", session.client.get_origin());
+    }
+    let status = tables::ClusterStatus::from_overview(overview);
     session.output.print_result(&status, status.to_string())?;
     if !status.is_available() {
         std::process::exit(UNAVAILABLE_EXIT_STATUS);

@@ -69,6 +69,15 @@ pub struct DrainArguments {
 }
 
 #[derive(clap::Args)]
+pub struct RemoveArguments {
+    /// An id from `liveshard nodes`
+    peer_id: u64,
+    /// Give up the node's replicas, and rebuild them from the other nodes
+    #[arg(long)]
+    force: bool,
+}
+
+#[derive(clap::Args)]
 pub struct ReplaceRackArguments {
     /// The rack to drain
     old_rack: String,
@@ -165,22 +174,42 @@ async fn drain_nodes(
     watch_transfers(session, |overview| is_drain_complete(overview, &peer_ids)).await?;
     eprintln!("Peers [{peer_list}] hold no replicas.");
     if options.remove {
-        // A removed node stops, so it cannot confirm its own removal.
-        let client = &session.client;
-        let answering_id = client.fetch_resource::<Value>(&["cluster"]).await?["peer_id"].as_u64();
-        ensure!(
-            answering_id.is_none_or(|id| !peer_ids.contains(&NodeId(id))),
-            "--url is one of the peers to remove; repeat the command with the --url of a node that remains"
-        );
-        for peer_id in &peer_ids {
-            let request = client.build_request(
-                Method::DELETE,
-                &["cluster", "peer", &peer_id.to_string()],
-                &[],
-            )?;
-            client.send_idempotent_request::<Value>(request).await?;
-        }
+        remove_peers(session, &peer_ids, false).await?;
         eprintln!("Removed peers [{peer_list}].");
+    }
+    Ok(())
+}
+
+pub(super) async fn remove_node(session: &Session, arguments: RemoveArguments) -> Result<()> {
+    let peer_id = NodeId(arguments.peer_id);
+    let nodes = session.fetch_overview().await?.nodes;
+    ensure!(
+        nodes.iter().any(|node| node.peer_id == peer_id),
+        "peer {peer_id} is not a member of the cluster"
+    );
+    remove_peers(session, &[peer_id].into(), arguments.force).await?;
+    (session.output).print_result(&true, format!("Removed peer {peer_id}."))
+}
+
+async fn remove_peers(
+    session: &Session,
+    peer_ids: &BTreeSet<NodeId>,
+    is_forced: bool,
+) -> Result<()> {
+    // A removed node stops, so it cannot confirm its own removal.
+    let client = &session.client;
+    let answering_id = client.fetch_resource::<Value>(&["cluster"]).await?["peer_id"].as_u64();
+    ensure!(
+        answering_id.is_none_or(|id| !peer_ids.contains(&NodeId(id))),
+        "--url is one of the peers to remove; repeat the command with the --url of a node that remains"
+    );
+    for peer_id in peer_ids {
+        let request = client.build_request(
+            Method::DELETE,
+            &["cluster", "peer", &peer_id.to_string()],
+            &[("force", is_forced.to_string())],
+        )?;
+        client.send_idempotent_request::<Value>(request).await?;
     }
     Ok(())
 }

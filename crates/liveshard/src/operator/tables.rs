@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, num::NonZeroU64, time::Duration};
 
 use itertools::Itertools;
 use liveshard_model::{
-    ClusterOverview, ClusterVersion, MapVersion, NodeId, NodeOverview, PlacementProblem,
+    ClusterOverview, ClusterVersion, DiskWait, MapVersion, NodeId, NodeOverview, PlacementProblem,
     PlannedTransfer, ShardHealth, TransferOverview, TransferPlan,
 };
 use serde::Serialize;
@@ -32,6 +32,7 @@ pub struct ClusterStatus {
     throttle_bytes_per_second: Option<NonZeroU64>,
     placement_problems: Vec<PlacementProblem>,
     cluster_conflicts: Vec<String>,
+    disk_waits: Vec<DiskWait>,
 }
 
 impl ClusterStatus {
@@ -77,6 +78,7 @@ impl ClusterStatus {
             throttle_bytes_per_second: overview.throttle_bytes_per_second,
             placement_problems: overview.placement_problems,
             cluster_conflicts: overview.cluster_conflicts,
+            disk_waits: overview.disk_waits,
         }
     }
 }
@@ -123,8 +125,31 @@ impl fmt::Display for ClusterStatus {
         for conflict in &self.cluster_conflicts {
             write!(formatter, "\nConflict:   {}", escape_text(conflict))?;
         }
+        for wait in &self.disk_waits {
+            write_disk_wait(formatter, wait)?;
+        }
         formatter.write_str(&format_problems(&self.placement_problems))
     }
+}
+
+fn write_disk_wait(formatter: &mut fmt::Formatter<'_>, wait: &DiskWait) -> fmt::Result {
+    write!(
+        formatter,
+        "\nWaiting:    peers [{}] need {} at {} to confirm that their disks are current\n  Advice:   {}",
+        wait.waiting_peer_ids.iter().join(", "),
+        (wait.awaited_peer_id).map_or("the node".to_owned(), |id| format!("peer {id}")),
+        escape_text(
+            wait.awaited_address
+                .as_deref()
+                .unwrap_or("an unknown address")
+        ),
+        escape_text(&wait.advice)
+    )?;
+    if let Some(remedy) = &wait.remedy {
+        let (command, risk) = (escape_text(&remedy.command), escape_text(&remedy.risk));
+        write!(formatter, "\n  Command:  {command}\n  Risk:     {risk}")?;
+    }
+    Ok(())
 }
 
 fn format_optional(value: Option<impl ToString>) -> String {

@@ -6,6 +6,7 @@ mod cluster;
 mod founding;
 mod migration;
 mod process;
+mod recovery;
 
 use std::{process::Output, sync::Arc, time::Duration};
 

@@ -1,0 +1,145 @@
+//! Tells operators for which nodes restarted replicas wait (G8), and how to end each wait.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::future::join_all;
+use itertools::Itertools;
+use liveshard_model::{DiskWait, NodeId, Remedy};
+use liveshard_shard_map::ShardMap;
+use liveshard_transport::{Rpc, TrafficClass};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{Cluster, forgotten_voters::AwaitedPeer, lost_nodes::is_removal_committed};
+
+/// Exceeds the timeout of the probes that the handler may send.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+struct FetchAwaitedPeers;
+
+impl Rpc for FetchAwaitedPeers {
+    const NAME: &'static str = "cluster.fetch_awaited_peers";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+    type Response = Vec<AwaitedPeer>;
+}
+
+impl Cluster {
+    pub(crate) fn register_disk_wait_handler(&self) {
+        let cluster = self.clone();
+        (self.membership.transport)
+            .register_handler(move |_, FetchAwaitedPeers| cluster.clone().list_awaited_peers());
+    }
+
+    async fn list_awaited_peers(self) -> Vec<AwaitedPeer> {
+        let node_ids = self.client.replication.list_awaited_nodes();
+        let mut peers = node_ids.into_iter().map(AwaitedPeer::Member).collect_vec();
+        if self.is_sole_voter_waiting() {
+            peers.extend(self.list_objections().await);
+        }
+        peers.into_iter().sorted().dedup().collect()
+    }
+
+    /// Needs no metadata quorum. Omits the nodes that do not answer, such as those of release 0.1.0.
+    pub(super) async fn collect_disk_waits(&self) -> Vec<DiskWait> {
+        let (map, transport) = (self.load_map(), &self.membership.transport);
+        let calls = (map.nodes.keys().copied())
+            .filter(|&node_id| self.is_node_reachable(node_id))
+            .map(|node_id| async move {
+                let call = transport.call(node_id, &FetchAwaitedPeers);
+                Some((node_id, timeout(FETCH_TIMEOUT, call).await.ok()?.ok()?))
+            });
+        let mut waiting_ids = BTreeMap::<_, Vec<_>>::new();
+        for (node_id, peers) in join_all(calls).await.into_iter().flatten() {
+            for peer in peers {
+                waiting_ids.entry(peer).or_default().push(node_id);
+            }
+        }
+        (waiting_ids.into_iter())
+            .map(|(peer, node_ids)| self.describe_wait(&map, peer, node_ids))
+            .collect()
+    }
+
+    fn describe_wait(&self, map: &ShardMap, peer: AwaitedPeer, node_ids: Vec<NodeId>) -> DiskWait {
+        const OLD_DISK_ADVICE: &str = "The waiting disk is an old copy. Restart its peer with the \
+                                       current data directory, or let it reach its cluster";
+        let (awaited_peer_id, awaited_address, (advice, remedy)) = match peer {
+            AwaitedPeer::Member(node_id) => (
+                Some(node_id),
+                (map.nodes.get(&node_id)).map(|node| node.location.peer_address.clone()),
+                self.choose_remedy(map, node_id),
+            ),
+            AwaitedPeer::SilentAddress(address) => {
+                let advice = "That --join address does not answer. Start its node. If no member ever \
+                              ran there, restart the waiting peer without that address, or add the \
+                              flag of this command to its arguments";
+                (
+                    None,
+                    Some(address),
+                    (advice.into(), Some(create_restart_remedy())),
+                )
+            }
+            AwaitedPeer::NewerMapAddress(address) => {
+                (None, Some(address), (OLD_DISK_ADVICE.into(), None))
+            }
+            AwaitedPeer::ForgottenMember(node_id) => {
+                (Some(node_id), None, (OLD_DISK_ADVICE.into(), None))
+            }
+        };
+        DiskWait {
+            waiting_peer_ids: node_ids,
+            awaited_peer_id,
+            awaited_address,
+            advice,
+            remedy,
+        }
+    }
+
+    /// Never proposes a removal after which a group would still have no majority.
+    fn choose_remedy(&self, map: &ShardMap, node_id: NodeId) -> (String, Option<Remedy>) {
+        if self.is_node_reachable(node_id) {
+            let advice = "is up. The wait ends when it has opened its replicas";
+            return (format!("Peer {node_id} {advice}"), None);
+        }
+        if is_removal_committed(map, node_id) {
+            let advice = "is removed. The wait ends when the metadata group has a quorum";
+            return (format!("Peer {node_id} {advice}"), None);
+        }
+        let voters = &map.metadata_group.voters;
+        let reachable_count = (voters.iter())
+            .filter(|voter| self.is_node_reachable(voter.node_id))
+            .count();
+        let dependent_group = map
+            .find_dependent_shard(node_id, |other_id, _| self.is_node_reachable(other_id))
+            .or_else(|| (2 * reachable_count <= voters.len()).then(|| "the metadata group".into()));
+        match dependent_group {
+            Some(group) => (
+                format!(
+                    "Start peer {node_id} and all other unreachable peers: {group} has no majority \
+                     without them. To resume the other shards first, restart each waiting peer with \
+                     the flag of this command added to its arguments"
+                ),
+                Some(create_restart_remedy()),
+            ),
+            None => (
+                format!("Start peer {node_id}, which loses nothing. If it is lost, remove it"),
+                Some(Remedy {
+                    command: format!("liveshard remove {node_id} --force"),
+                    risk: format!(
+                        "Peer {node_id} can return only with an empty data directory. {OLD_DISK_RISK}"
+                    ),
+                }),
+            ),
+        }
+    }
+}
+
+const OLD_DISK_RISK: &str =
+    "If the disk of a waiting peer was restored from a copy, acknowledged writes can be lost";
+
+fn create_restart_remedy() -> Remedy {
+    Remedy {
+        command: "liveshard serve --assume-current-disk".into(),
+        risk: OLD_DISK_RISK.into(),
+    }
+}

@@ -1,0 +1,105 @@
+//! The overview names the nodes for which restarted replicas wait, and a remedy (G8).
+
+use liveshard_fault_tests::GUARANTEE_TIMEOUT;
+use liveshard_model::{DiskWait, OperatorService, Service};
+use tokio::time::sleep;
+
+use super::*;
+
+async fn fetch_waits(host: &Host) -> Vec<DiskWait> {
+    let overview = host.run_request(async |node| node.get_overview().await);
+    overview.await.unwrap().disk_waits
+}
+
+/// Cuts the power of all hosts, and starts only `survivors`.
+async fn reboot_cluster(cluster: &TestCluster, survivors: &[Host]) {
+    sleep(GUARANTEE_TIMEOUT).await;
+    (cluster.list_hosts().iter()).for_each(|host| host.machine.cut_power());
+    survivors.iter().for_each(Host::restart_process);
+    sleep(10 * GUARANTEE_TIMEOUT).await;
+}
+
+fn restart_with_current_disk(host: &Host) {
+    host.update_options(|options| options.replication.assumes_current_disk = true);
+    host.restart_process();
+}
+
+#[test]
+fn every_node_names_the_dead_peer_and_its_removal() {
+    for host_count in [3, 6] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, host_count).await;
+            let workload = load_collection(&cluster, 3).await;
+            let mut replica_ids = cluster.get_collection(NAME).shards[0].list_node_ids();
+            let (dead_id, mut survivors) = (replica_ids.remove(0), cluster.list_hosts());
+            let dead = survivors.remove(cluster.find_host(dead_id).unwrap().index);
+            reboot_cluster(&cluster, &survivors).await;
+            for host in &survivors {
+                let [wait] = fetch_waits(host).await.try_into().unwrap();
+                assert_eq!(wait.awaited_peer_id, Some(dead_id));
+                assert!(
+                    replica_ids
+                        .iter()
+                        .all(|id| wait.waiting_peer_ids.contains(id))
+                );
+                let expected_command = format!("liveshard remove {dead_id} --force");
+                assert_eq!(wait.remedy.unwrap().command, expected_command);
+            }
+            let host = survivors.last().unwrap();
+            let removal = host.run_request(async move |node| node.remove_node(dead_id, true).await);
+            removal.await.unwrap();
+            sleep(GUARANTEE_TIMEOUT).await;
+            assert_eq!(fetch_waits(host).await, []);
+            workload.count_keys(host, None).await.unwrap();
+            dead.restart_with_empty_disk();
+            workload.finish_and_check().await;
+        });
+    }
+}
+
+#[test]
+fn removal_of_a_peer_with_an_only_copy_is_not_proposed() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 3).await;
+        Workload::create_collection(&cluster, "single", 3, 1).await;
+        let survivors = &cluster.list_hosts()[1..];
+        reboot_cluster(&cluster, survivors).await;
+        let [wait] = fetch_waits(&survivors[0]).await.try_into().unwrap();
+        assert!(wait.advice.contains("`single` has no majority"), "{wait:?}");
+        assert!(
+            wait.remedy
+                .unwrap()
+                .command
+                .ends_with("--assume-current-disk")
+        );
+        survivors.iter().for_each(restart_with_current_disk);
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        assert_eq!(fetch_waits(&survivors[0]).await, []);
+        workload.count_keys(&survivors[0], None).await.unwrap();
+    });
+}
+
+#[test]
+fn sole_metadata_voter_names_its_silent_join_address() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 2).await;
+        let (workload, hosts) = (load_collection(&cluster, 1).await, cluster.list_hosts());
+        hosts[0].update_options(|options| options.cluster.join_addresses.push("host9:7000".into()));
+        reboot_cluster(&cluster, &hosts).await;
+        for host in &hosts {
+            let [wait] = fetch_waits(host).await.try_into().unwrap();
+            assert_eq!(wait.waiting_peer_ids, [hosts[0].get_node_id()]);
+            assert_eq!(wait.awaited_address.unwrap(), "host9:7000");
+            assert!(
+                wait.remedy
+                    .unwrap()
+                    .command
+                    .ends_with("--assume-current-disk")
+            );
+        }
+        restart_with_current_disk(&hosts[0]);
+        workload.finish_and_check().await;
+        assert_eq!(fetch_waits(&hosts[1]).await, []);
+    });
+}
