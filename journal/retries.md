@@ -22,6 +22,9 @@ Metadata requests keep their maximum of 20 ms, because the foreground preset wou
 read barrier keeps its own timer, which is also the timeout after which it asks further voters. Raft counts ticks, because it has no
 clock. The load generator and the test harnesses keep fixed intervals, which are part of their method.
 
+The controller was converted, and the change was reverted. Its pause before it reuses a failed target doubles up to 64 s. With
+`Backoff`, the second pause was still 1 s, and each attempt changes the map and a shard's configuration.
+
 ## S3
 
 Raising the limits of `RetryConfig` would also retry a wrong endpoint for minutes. Retrying in `BackupStore` cannot distinguish

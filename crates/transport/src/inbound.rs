@@ -1,13 +1,13 @@
 //! Accepts connections and runs the handlers of their frames.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use liveshard_model::NodeId;
-use liveshard_runtime::{Connection, Executor, Listener, Task};
+use liveshard_runtime::{Backoff, Connection, Executor, Listener, Task};
 use parking_lot::Mutex;
 use tokio::{
     io::AsyncWriteExt,
-    time::{Instant, sleep, timeout},
+    time::{Instant, timeout},
 };
 
 use crate::{
@@ -23,7 +23,6 @@ use crate::{
 
 /// The limit on running handlers per connection.
 const MAX_RUNNING_REQUESTS: usize = 8192;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Acceptor {
     pub shared: Arc<Shared>,
@@ -32,9 +31,11 @@ pub(crate) struct Acceptor {
 
 impl Acceptor {
     pub(crate) async fn accept_connections(mut self) {
+        let mut backoff = Backoff::for_background();
         loop {
             match self.listener.accept().await {
                 Ok(connection) => {
+                    backoff.record_success();
                     let (shared, accept_time) = (self.shared.clone(), Instant::now());
                     let admission = async move {
                         // The caller has timed out. Without this check, a saturated executor would
@@ -54,7 +55,7 @@ impl Acceptor {
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a peer connection");
-                    sleep(ACCEPT_RETRY_DELAY).await;
+                    backoff.wait_for_retry().await;
                 }
             }
         }

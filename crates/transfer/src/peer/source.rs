@@ -10,10 +10,11 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use liveshard_model::{ContentHash, Error, NodeId, Result};
+use liveshard_runtime::Backoff;
 use liveshard_storage::FileDescriptor;
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::{LeaseId, ReadChunk, Target};
 use crate::chunk_source::ChunkSource;
@@ -23,8 +24,7 @@ use crate::context::Context;
 /// throttled transfer that makes progress (F04).
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The retries of one read on one peer after connection errors and errors in transit.
-const MAX_RETRY_COUNT: u32 = 3;
-const RETRY_DELAY: Duration = Duration::from_millis(200);
+const RETRY_TIMEOUT: Duration = Duration::from_millis(600);
 
 /// Sends each read to the peer with the fewest pending reads, so a busy disk receives fewer.
 /// Files are named by content, so any peer that has the name has the same bytes.
@@ -96,7 +96,7 @@ impl PeerSource {
         file: &FileDescriptor,
         request: &ReadChunk,
     ) -> Result<Bytes> {
-        let mut retry_count = 0;
+        let mut backoff = Backoff::for_bulk_io().with_timeout(RETRY_TIMEOUT);
         loop {
             let mut call = pin!(self.transport.call(peer.node_id, request));
             let mut deadline = Instant::now() + IDLE_TIMEOUT;
@@ -122,11 +122,10 @@ impl PeerSource {
                 }
                 Err(error) => Err(Error::Unavailable(error.to_string())),
             };
-            if result.is_ok() || retry_count == MAX_RETRY_COUNT {
+            if result.is_ok() || backoff.is_expired() {
                 return result;
             }
-            retry_count += 1;
-            sleep(RETRY_DELAY).await;
+            backoff.wait_for_retry().await;
         }
     }
 
