@@ -25,22 +25,26 @@ fn nodes_with_stalled_disks_receive_changes() {
 
 #[test]
 fn a_node_that_cannot_reach_the_leader_receives_changes() {
-    run_simulation(2, async |simulation| {
-        let harness = Harness::start_cluster(&simulation, 4).await;
-        let hosts = harness.list_hosts_by_role().await;
-        let failpoints = hosts.iter().map(|host| host.node.get_failpoints());
-        let _relay_checks = Vec::from_iter(
-            failpoints.map(|failpoints| failpoints.hold_failpoint("transport.check_link")),
-        );
-        simulation
-            .get_network()
-            .block_link(&hosts[0].node, &hosts[3].node);
-        let version = hosts[1]
-            .submit_command(create_empty_command())
-            .await
-            .unwrap();
-        wait_for_delivery(&hosts, version).await;
-    });
+    for disables_relays in [false, true] {
+        run_simulation(2, async |simulation| {
+            let harness = Harness::start_cluster(&simulation, 4).await;
+            let hosts = harness.list_hosts_by_role().await;
+            let failpoints = (hosts.iter())
+                .filter(|_| disables_relays)
+                .map(|host| host.node.get_failpoints());
+            let _relay_checks = Vec::from_iter(
+                failpoints.map(|failpoints| failpoints.hold_failpoint("transport.check_link")),
+            );
+            simulation
+                .get_network()
+                .block_link(&hosts[0].node, &hosts[3].node);
+            let version = hosts[1]
+                .submit_command(create_empty_command())
+                .await
+                .unwrap();
+            wait_for_delivery(&hosts, version).await;
+        });
+    }
 }
 
 #[test]

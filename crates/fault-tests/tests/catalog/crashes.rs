@@ -142,7 +142,9 @@ fn transfer_finishes_when_its_target_dies_in_the_joint_configuration() {
 
 #[test]
 fn transfer_is_aborted_when_a_reachable_target_blocks_the_joint_configuration() {
-    for (replication_factor, is_disk_stalled) in [(1, true), (2, true), (1, false), (2, false)] {
+    for (replication_factor, is_disk_stalled, disables_relays) in
+        itertools::iproduct!([1, 2], [true, false], [true, false])
+    {
         Layout::new(7, 1)
             .with_replication_factor(replication_factor)
             .run_scenario(async |scenario| {
@@ -157,7 +159,8 @@ fn transfer_is_aborted_when_a_reachable_target_blocks_the_joint_configuration() 
                 let mut transfer = scenario.plan_move(0);
                 transfer.target = scenario.list_spare_hosts(0).pop().unwrap();
                 let (source, target) = (&transfer.source.machine, &transfer.target.machine);
-                let _relay_checks = scenario.hold_on_all_hosts("transport.check_link");
+                let _relay_checks =
+                    disables_relays.then(|| scenario.hold_on_all_hosts("transport.check_link"));
                 scenario
                     .get_network()
                     .set_link_latency_ms(source, target, 20..=20);
@@ -169,8 +172,10 @@ fn transfer_is_aborted_when_a_reachable_target_blocks_the_joint_configuration() 
                     }
                 });
                 // With two replicas and a blocked link, the other replica can lead the cutover.
+                // A relay bypasses the link.
+                let has_other_path = replication_factor == 2 || !disables_relays;
                 let has_moved = transfer.wait_for_outcome().await;
-                assert!(!has_moved || (replication_factor == 2 && !is_disk_stalled));
+                assert!(!has_moved || (has_other_path && !is_disk_stalled));
                 scenario.upsert_scripted_keys(&controller).await.unwrap();
                 target.get_disk().release_operations();
                 if !is_disk_stalled {
