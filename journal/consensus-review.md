@@ -19,6 +19,7 @@ Each test failed before its fix.
 | ABC changes to ABD. C leads, and B acknowledges a write. B returns with an old disk and knows the completion, so it asks only A and D. Then D acknowledges, and C commits a write without which A and B can elect. A forgotten vote elects C in the same way. | Unless a leader reports that its configuration has committed, the voters enter a term 1,000 higher and report again. | `departing_leader_commits_nothing_with_a_forgotten_acknowledgement`, `departing_candidate_is_not_elected_by_a_forgotten_vote` |
 | Two of five metadata voters start without their volumes, and their joins are refused. A third has an old disk. It stops waiting for both, and commits with the two lagging voters, although the first two return with longer logs. | A refused request counts only while it is the only one. | `refused_joins_of_two_metadata_voters_do_not_end_the_wait_of_a_third` |
 | The metadata voters ABC change to BCD while C is down. B returns with an old disk and an old map. A's node reports its deleted log as empty, so B and C elect a leader. | A node reports no stored log for a replica that may be retired. | `deleted_log_of_a_retired_metadata_voter_is_no_report` |
+| A forced removal fails with 503 for lack of a quorum. A passive metadata replica has heard it, then continues because its own disk is current, and removes the node after its return. The promise check found this one. | Only a replica whose disk may be old relies on the request. The failure is reported as an unknown outcome. | `failed_forced_removal_is_not_completed_by_a_voter_with_a_current_disk` |
 
 Two survivors are not enough for the first fix. One can have applied an entry of term 2 that committed in
 term 4, while the other ends in an uncommitted entry of term 3, and wins. This case is by reading.

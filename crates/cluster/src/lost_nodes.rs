@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
-use liveshard_model::{MapVersion, NodeId, Result};
+use liveshard_model::{Error, MapVersion, NodeId, Result};
 use liveshard_shard_map::{Command, NodeState, ShardMap, apply_command};
 use liveshard_transport::{Rpc, TrafficClass};
 use parking_lot::Mutex;
@@ -65,7 +65,7 @@ impl Cluster {
         let cluster = self.clone();
         let handle_announcement = move |_, announcement: AnnounceRemoval| {
             let node_id = announcement.node_id;
-            if cluster.is_metadata_replica_passive() && !cluster.is_node_reachable(node_id) {
+            if cluster.needs_removal_evidence() && !cluster.is_node_reachable(node_id) {
                 cluster
                     .removal_requests
                     .record_request(node_id, announcement.is_refused);
@@ -102,7 +102,13 @@ impl Cluster {
         };
         tokio::select! {
             biased;
-            result = self.submit_command(command) => result,
+            result = self.submit_command(command) => result.map_err(|error| match error {
+                // A metadata replica may have accepted an announcement.
+                Error::Unavailable(cause) if is_forced => {
+                    Error::UnknownOutcome(format!("{cause}. The removal may still take effect"))
+                }
+                error => error,
+            }),
             never = announce_removals => never,
         }
     }
@@ -119,9 +125,7 @@ impl Cluster {
     /// longer log, even if the requester has failed or timed out.
     async fn complete_forced_removal(self, node_id: NodeId) {
         sleep(ANNOUNCEMENT_LIFETIME + ANNOUNCEMENT_INTERVAL).await;
-        while !self.is_metadata_replica_passive()
-            && !is_removal_committed(&self.load_map(), node_id)
-        {
+        while !self.needs_removal_evidence() && !is_removal_committed(&self.load_map(), node_id) {
             let command = Command::RemoveNode {
                 node_id,
                 force: true,
@@ -133,10 +137,11 @@ impl Cluster {
         }
     }
 
-    fn is_metadata_replica_passive(&self) -> bool {
+    /// Whether the metadata replica is passive, and its disk may be old.
+    fn needs_removal_evidence(&self) -> bool {
         let map = self.membership.store.load_received_map();
         (map.metadata_group.find_member(self.get_node_id()))
             .and_then(|member| self.client.replication.find_group(member.replica_id))
-            .is_some_and(|group| group.get_status().is_recovering)
+            .is_some_and(|group| group.get_status().is_recovering && !group.is_disk_current())
     }
 }

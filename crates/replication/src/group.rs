@@ -65,6 +65,11 @@ impl Group {
         self.0.member
     }
 
+    /// Whether the replica is known to have forgotten no vote and no entry (G8).
+    pub fn is_disk_current(&self) -> bool {
+        (self.0.context.stamps).is_replica_intact(self.0.member.replica_id)
+    }
+
     pub fn get_status(&self) -> GroupStatus {
         self.0.status.borrow().clone()
     }

@@ -310,3 +310,24 @@ fn deleted_log_of_a_retired_metadata_voter_is_no_report() {
         workload.finish_and_check().await;
     });
 }
+
+#[test]
+fn failed_forced_removal_is_not_completed_by_a_voter_with_a_current_disk() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        cluster.wait_for_convergence().await;
+        sleep(GUARANTEE_TIMEOUT).await;
+        let node_id = hosts[2].get_node_id();
+        hosts.iter().for_each(|host| host.machine.kill_process());
+        hosts[0].restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        let removal = hosts[0].run_request(async move |node| node.remove_node(node_id, true).await);
+        let result = removal.await;
+        hosts[1..].iter().for_each(Host::restart_process);
+        sleep(RECOVERY_TIMEOUT).await;
+        assert!(cluster.load_latest_map().nodes.contains_key(&node_id));
+        assert_error_contains(result, "may still take effect");
+        workload.finish_and_check().await;
+    });
+}
