@@ -92,6 +92,8 @@ fn one_of_two_replicas_rejoins_only_with_the_flag() {
         let old_id = hosts[0].get_node_id();
         corrupt_wal(&hosts[0]);
         assert_start_is_refused(&hosts[0], "--rejoin-if-wal-corrupt").await;
+        let peer = hosts[1].get_node().get_cluster().unwrap().clone();
+        wait_until(GUARANTEE_TIMEOUT, || !peer.is_node_reachable(old_id)).await;
         let removal = hosts[1].run_request(async move |node| node.remove_node(old_id, true).await);
         removal.await.unwrap();
         assert_start_is_refused(&hosts[0], "has been removed").await;
