@@ -47,10 +47,10 @@ sector beside two intact replicas needed an operator. These rules for a default 
 | **The current map, and a report from each counted replica (chosen)** | A corrupt, dead or unconfirmed replica does not count. The read of the map proves the metadata quorum. |
 | Wait for that evidence without a timeout | The node answers heartbeats meanwhile, so no other node would take its replicas. It exits after 30 s. |
 
-A simulated test then showed that three nodes with disks more than half full never finished: the files in `outdated/`
+By reading, three nodes with disks more than half full could never finish: the files in `outdated/`
 waited for the rebuild, which waited for their space. They are now deleted in that case, provided that each affected
 shard has an operational majority. The first version looked only for a placement problem, and missed a rebuild that the
-controller had started before the new node's first report of free space.
+controller had started although it did not fit; the simulated test found that.
 
 The start verifies every batch, so an opening replica meets only later damage. Its votes are in memory by then, and a
 peer's checkpoint replaces the entries. A file that stays unreadable for 10 s at the start counts as corrupt.
