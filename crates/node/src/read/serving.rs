@@ -78,7 +78,7 @@ pub(crate) enum ReplicaFailure {
 /// Gives reads a lower priority than the executor's other tasks, which are short. A backlog then
 /// forms here, in arrival order, and does not delay admission, barriers or replication.
 pub(crate) struct ReadQueue {
-    permits: Semaphore,
+    permits: Arc<Semaphore>,
     permit_count: usize,
     read_count: AtomicUsize,
 }
@@ -87,7 +87,7 @@ impl ReadQueue {
     pub(crate) fn new(runtime: &Runtime) -> Self {
         let permit_count = runtime.get_thread_count(Pool::Query);
         Self {
-            permits: Semaphore::new(permit_count),
+            permits: Arc::new(Semaphore::new(permit_count)),
             permit_count,
             read_count: AtomicUsize::new(0),
         }
@@ -95,12 +95,21 @@ impl ReadQueue {
 
     /// During a backlog, returns after the current thread has polled its sockets and run its ready
     /// tasks. Otherwise most reads skip this, because a yield wakes another thread.
-    async fn wait_for_turn(&self) {
+    async fn wait_for_turn(&self, runtime: &Runtime) {
         if self.permits.available_permits() < self.permit_count
             || (self.read_count.fetch_add(1, Relaxed)).is_multiple_of(YIELD_INTERVAL_READ_COUNT)
         {
-            let _permit = self.permits.acquire().await;
-            tokio::task::yield_now().await;
+            let permits = self.permits.clone();
+            let turn = async move {
+                let _permit = permits.acquire().await;
+                tokio::task::yield_now().await;
+            };
+            // A read can become expensive during a wait, and would then keep its permit until a
+            // low-priority thread polls it.
+            match self.permits.available_permits() {
+                0 => runtime.spawn_task(turn).await,
+                _ => turn.await,
+            }
         }
     }
 }
@@ -140,7 +149,7 @@ pub(super) async fn read_local_shards<O: ReadOperation>(
         }
     }
     if !is_request_expensive() {
-        context.read_queue.wait_for_turn().await;
+        context.read_queue.wait_for_turn(&context.runtime).await;
     }
     let minimum_version = replicas
         .iter()
