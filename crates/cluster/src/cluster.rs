@@ -17,6 +17,7 @@ use tokio::{
 
 use crate::{
     Membership, ReplicaReport,
+    fences::StopProgress,
     forgotten_voters::CurrentMap,
     identity::Predecessor,
     join::JoinRequest,
@@ -32,6 +33,7 @@ pub struct Cluster {
     pub(crate) membership: Arc<Membership>,
     pub(crate) client: Arc<Client>,
     pub(crate) removal_requests: Arc<RemovalRequests>,
+    pub(crate) stop_progress: Arc<StopProgress>,
 }
 
 /// Why the node cannot continue under its id.
@@ -58,6 +60,7 @@ impl Cluster {
             membership: membership.clone(),
             client: client.clone(),
             removal_requests,
+            stop_progress: Arc::default(),
         };
         cluster.identify_earlier_replicas();
         let runtime = &membership.runtime;
@@ -73,6 +76,9 @@ impl Cluster {
             .detach();
         runtime
             .spawn_task(cluster.clone().search_for_forgotten_members())
+            .detach();
+        runtime
+            .spawn_task(cluster.clone().maintain_fences())
             .detach();
         cluster.register_recovery_handlers();
         cluster.register_removal_handler();

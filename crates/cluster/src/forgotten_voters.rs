@@ -29,7 +29,7 @@ pub(crate) struct CurrentMap {
     pub removal_requests: Arc<RemovalRequests>,
 }
 
-impl CurrentMap {
+impl MapEvidence for CurrentMap {
     fn is_metadata_replica(&self, member: Member) -> bool {
         let map = self.membership.store.load_received_map();
         map.metadata_group
@@ -37,9 +37,7 @@ impl CurrentMap {
             .map(to_member)
             == Some(member)
     }
-}
 
-impl MapEvidence for CurrentMap {
     fn is_replica_current(&self, replica_id: ReplicaId) -> bool {
         self.membership.has_read_current_map.load(Ordering::SeqCst)
             && !self.membership.load_map().is_replica_retired(replica_id)

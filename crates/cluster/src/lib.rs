@@ -14,6 +14,7 @@ mod corrupt_wal;
 mod descriptions;
 mod discovery;
 mod distribution;
+mod fences;
 mod forgotten_voters;
 mod identity;
 mod init;

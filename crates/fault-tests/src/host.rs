@@ -70,6 +70,16 @@ impl Host {
         runtime.spawn_task(run_process).detach();
     }
 
+    /// Runs the steps of an orderly stop, except for the end of the process.
+    pub async fn shut_down_node(&self) -> Result<()> {
+        self.run_request(|node| async move {
+            node.prepare_shutdown().await;
+            node.finish_shutdown().await;
+            Ok(())
+        })
+        .await
+    }
+
     pub fn restart_with_empty_disk(&self) {
         self.machine.kill_process();
         self.machine.get_disk().wipe_content();

@@ -336,6 +336,8 @@ fn node_coordinates_writes_after_its_process_id_has_decreased() {
             .await
             .unwrap();
         host.machine.set_clock_offset_ms(-3_600_000);
+        // Otherwise the metadata command of the start raises the id before any write.
+        host.update_options(|options| options.replication.assumes_current_disk = true);
         host.restart_process();
         cluster.wait_for_convergence().await;
 

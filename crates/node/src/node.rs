@@ -114,10 +114,11 @@ impl Node {
 
     /// The last call before the process ends. Writes may fail afterwards.
     pub async fn finish_shutdown(&self) {
-        const DISK_TIMEOUT: Duration = Duration::from_secs(2);
+        const STOP_RECORD_TIMEOUT: Duration = Duration::from_secs(2);
         if let Some(context) = self.context.get() {
             let _ =
-                tokio::time::timeout(DISK_TIMEOUT, context.replication.write_shutdown_mark()).await;
+                tokio::time::timeout(STOP_RECORD_TIMEOUT, context.cluster.record_orderly_stop())
+                    .await;
         }
     }
 

@@ -10,6 +10,7 @@
 
 mod configuration;
 mod entry;
+mod fence_state;
 mod log;
 mod message;
 mod progress;
@@ -19,9 +20,10 @@ mod waivers;
 
 pub use configuration::{Change, ChangeStep, Configuration, Decision, Member, Origin, Stage};
 pub use entry::{Entry, LogId, LoggedConfiguration, Payload};
+pub use fence_state::{FencePlan, FenceState, PeerVoters};
 pub use log::Log;
 pub use message::{Append, Body, Condition, Message, Report};
 pub use progress::MAX_APPEND_BYTES;
 pub use raft::{AUDIT_INTERVAL, Effect, HardState, Raft, Rejection, Startup, TICK_INTERVAL};
 pub use read_quorum::{Answer, Observation, ReadQuorum, ReadState, Ticket};
-pub use waivers::{Absence, Evidence, list_waived_voters};
+pub use waivers::{Absence, Evidence, MAX_FENCED_VOTER_COUNT, list_waived_voters};

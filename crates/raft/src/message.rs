@@ -73,6 +73,13 @@ pub enum Body {
         nonce: u64,
         last_id: LogId,
     },
+    /// Like `AppendAccepted`, but counts only for entries that are durable on the leader. Cluster
+    /// version 2.
+    FencedAppendAccepted {
+        received_index: u64,
+        durable_index: u64,
+        condition: Condition,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

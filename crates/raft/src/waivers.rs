@@ -3,7 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use liveshard_model::ReplicaId;
+
 use crate::Member;
+
+/// A larger group tolerates two old disks, so the recipients of a fence may have forgotten too. Its
+/// other voters elect a leader without the restarted replica.
+pub const MAX_FENCED_VOTER_COUNT: usize = 4;
 
 /// What a node knows about one restarted replica, beyond the messages of its group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -12,6 +18,12 @@ pub struct Evidence {
     pub is_disk_current: bool,
     /// The newest known configuration has every voter of the current shard map.
     pub has_all_voters: bool,
+    /// The size of the largest voter set of that configuration.
+    pub voter_count: usize,
+    /// The recipients of a fence that is both on the disk and in the current shard map.
+    pub recipient_ids: Option<BTreeSet<ReplicaId>>,
+    /// The voters that have reported since this start.
+    pub reported_ids: BTreeSet<ReplicaId>,
     /// The voters that do not report, with the cause. Any other voter is awaited.
     pub absences: BTreeMap<Member, Absence>,
 }
@@ -28,11 +40,21 @@ pub enum Absence {
 
 /// Returns the voters without whose reports the replica may continue.
 pub fn list_waived_voters(evidence: &Evidence) -> BTreeSet<Member> {
-    let is_waived = |absence: Absence| {
-        evidence.is_disk_current || (evidence.has_all_voters && absence != Absence::Temporary)
+    let recipient_ids = evidence.recipient_ids.as_ref();
+    let has_forgotten_nothing =
+        evidence.is_disk_current || recipient_ids.is_some_and(BTreeSet::is_empty);
+    let is_excluded = |voter: Member| {
+        evidence.voter_count <= MAX_FENCED_VOTER_COUNT
+            && recipient_ids.is_some_and(|ids| {
+                !ids.contains(&voter.replica_id) && ids.is_subset(&evidence.reported_ids)
+            })
+    };
+    let is_waived = |voter, absence| {
+        has_forgotten_nothing
+            || (evidence.has_all_voters && (absence != Absence::Temporary || is_excluded(voter)))
     };
     (evidence.absences.iter())
-        .filter(|(_, absence)| is_waived(**absence))
+        .filter(|(voter, absence)| is_waived(**voter, **absence))
         .map(|(voter, _)| *voter)
         .collect()
 }

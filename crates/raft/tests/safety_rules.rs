@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use liveshard_model::{NodeId, ReplicaId};
 use liveshard_raft::{
-    Append, Body, Condition, Configuration, Effect, HardState, Log, LogId, LoggedConfiguration,
-    Member, Message, Payload, Raft, Rejection, Report, Startup,
+    Absence, Append, Body, Condition, Configuration, Effect, Evidence, HardState, Log, LogId,
+    LoggedConfiguration, Member, Message, Payload, Raft, Rejection, Report, Startup,
+    list_waived_voters,
 };
 
 const TERM: u64 = 3;
@@ -177,4 +178,74 @@ fn unacknowledged_and_unapplied_bytes_are_bounded() {
     assert_eq!(execute_effects(&mut raft).len(), 4);
     // The entry that starts the term, and two commands.
     assert_eq!(acknowledge_index(&mut raft, LAST_ID.index + 3).len(), 2);
+}
+
+#[test]
+fn a_fenced_leader_sends_entries_to_an_excluded_voter_only_after_the_release() {
+    let mut raft = start_leader();
+    raft.set_recipients(Some([ReplicaId(2)].into()));
+    raft.propose_command(Payload::default()).unwrap();
+    assert_eq!(execute_effects(&mut raft), []);
+    raft.set_recipients(None);
+    assert!(matches!(execute_effects(&mut raft)[..], [Body::Append(_)]));
+}
+
+#[test]
+fn a_fenced_follower_votes_for_and_acknowledges_only_a_recipient() {
+    let list_responses = |recipient_number| {
+        let mut raft = Raft::new(build_startup());
+        execute_effects(&mut raft);
+        raft.set_recipients(Some([ReplicaId(recipient_number)].into()));
+        let mut leader = start_leader();
+        leader.audit_peers();
+        let Some(Body::Append(probe)) = execute_effects(&mut leader).pop() else {
+            panic!("an audit sends a probe");
+        };
+        let append = Body::Append(Append {
+            previous_id: LAST_ID,
+            ..probe
+        });
+        [Body::Vote { last_id: LAST_ID }, append]
+            .map(|body| deliver_message(&mut raft, 1, TERM + 1, body))
+            .concat()
+    };
+    assert!(matches!(
+        list_responses(1)[..],
+        [Body::VoteGranted { .. }, Body::FencedAppendAccepted { .. }]
+    ));
+    assert_eq!(list_responses(2), []);
+}
+
+#[test]
+fn a_fenced_acknowledgement_counts_once_the_entry_is_durable_on_the_leader() {
+    let mut raft = start_leader();
+    let index = raft.propose_command(Payload::default()).unwrap().index;
+    drop(raft.take_effects());
+    acknowledge_index(&mut raft, index);
+    let body = Body::FencedAppendAccepted {
+        received_index: index,
+        durable_index: index,
+        condition: Condition::default(),
+    };
+    deliver_message(&mut raft, 2, TERM + 1, body);
+    assert_eq!(raft.get_log().get_commit_index(), index - 1);
+    raft.confirm_writes(1);
+    execute_effects(&mut raft);
+    assert_eq!(raft.get_log().get_commit_index(), index);
+}
+
+#[test]
+fn a_fence_with_recipients_needs_all_voters_of_a_small_group() {
+    let is_waived = |has_all_voters, voter_count| {
+        let evidence = Evidence {
+            is_disk_current: false,
+            has_all_voters,
+            voter_count,
+            recipient_ids: Some([ReplicaId(1)].into()),
+            reported_ids: [ReplicaId(1)].into(),
+            absences: [(get_member(2), Absence::Temporary)].into(),
+        };
+        list_waived_voters(&evidence).contains(&get_member(2))
+    };
+    assert!(is_waived(true, 3) && !is_waived(false, 3) && !is_waived(true, 5));
 }

@@ -42,8 +42,6 @@ pub(crate) struct StartIds {
 }
 
 pub(crate) struct BootRecord {
-    /// Whether the disk is the one that the previous process left.
-    pub has_matched: bool,
     runtime: Runtime,
     wal: Wal,
     file: Arc<dyn VolatileFile>,
@@ -54,12 +52,7 @@ pub(crate) struct BootRecord {
 
 impl BootRecord {
     /// Takes over the record of the previous process. No replica may run yet.
-    pub fn open(
-        runtime: &Runtime,
-        wal: &Wal,
-        ids: StartIds,
-        inherits_replicas: bool,
-    ) -> io::Result<Self> {
+    pub fn open(runtime: &Runtime, wal: &Wal, ids: StartIds) -> io::Result<Self> {
         let file =
             runtime.open_volatile_file(&format!("liveshard-{:016x}", ids.first_process_id))?;
         let start_sequence = wal.get_durable_sequence();
@@ -70,9 +63,8 @@ impl BootRecord {
         let previous = previous.filter(|(sequence, previous)| {
             previous.process_id == ids.previous_process_id && *sequence <= start_sequence
         });
-        let has_matched = previous.is_some();
-        let intact_replica_ids = (previous.filter(|_| inherits_replicas))
-            .map_or_else(BTreeSet::new, |(_, previous)| previous.intact_replica_ids);
+        let intact_replica_ids =
+            previous.map_or_else(BTreeSet::new, |(_, previous)| previous.intact_replica_ids);
         let content = Content {
             process_id: ids.process_id,
             intact_replica_ids,
@@ -82,7 +74,6 @@ impl BootRecord {
         write_content(&*file, &content)?;
         file.write_at(0, &start_sequence.to_le_bytes())?;
         Ok(Self {
-            has_matched,
             runtime: runtime.clone(),
             wal: wal.clone(),
             file,

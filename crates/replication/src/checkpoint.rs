@@ -12,15 +12,16 @@ use liveshard_runtime::FileFormat;
 use liveshard_wal::{LogPosition, Wal, WalError};
 use serde::{Deserialize, Serialize};
 
-use crate::{StartError, deduplication::DeduplicationTable};
+use crate::{StartError, deduplication::DeduplicationTable, fences::StoredFences};
 
 pub(crate) const REPLICATION_STATE_FORMAT: FileFormat = FileFormat {
     magic: *b"LVSREPLS",
     version: 1,
 };
-pub(crate) const HARD_STATE_FORMAT: FileFormat = FileFormat {
+/// Version 2 appends the fences, and is written only while there are any.
+const HARD_STATE_FORMAT: FileFormat = FileFormat {
     magic: *b"LVSHARDS",
-    version: 1,
+    version: 2,
 };
 
 /// The state that a [`crate::StateMachine`] holds when its group starts.
@@ -46,6 +47,7 @@ pub(crate) struct StoredReplica {
     pub state: ReplicationState,
     pub checkpoint_index: Option<u64>,
     pub hard_state: HardState,
+    pub fences: StoredFences,
     pub log: Log,
 }
 
@@ -76,7 +78,7 @@ pub(crate) async fn load_replica(
         wal.wait_until_durable(wal.get_submitted_sequence()).await;
     }
     let mut stored = stored.unwrap_or_default();
-    let hard_state = decode_hard_state(stored.hard_state).map_err(to_start_error)?;
+    let (hard_state, fences) = decode_hard_state(stored.hard_state).map_err(to_start_error)?;
 
     let LogId { term, index } = state.applied_id;
     let offset = index
@@ -115,13 +117,26 @@ pub(crate) async fn load_replica(
         state,
         checkpoint_index: has_checkpoint.then_some(index),
         hard_state,
+        fences,
         log: Log::new(purged_id, &stored.entry_terms, index, configurations),
     })
 }
 
-fn decode_hard_state(encoded: Option<Bytes>) -> io::Result<HardState> {
-    let hard_state = encoded.map(|encoded| HARD_STATE_FORMAT.decode_value(&encoded));
-    Ok(hard_state.transpose()?.unwrap_or_default())
+pub(crate) fn encode_hard_state(hard_state: HardState, fences: &StoredFences) -> Bytes {
+    match *fences == StoredFences::default() {
+        true => HARD_STATE_FORMAT.with_version(1).encode_value(&hard_state),
+        false => HARD_STATE_FORMAT.encode_value(&(hard_state, fences)),
+    }
+}
+
+fn decode_hard_state(encoded: Option<Bytes>) -> io::Result<(HardState, StoredFences)> {
+    let decoded = encoded.map(|encoded| {
+        HARD_STATE_FORMAT.decode_by_version(&encoded, |version, body| match version {
+            1 => Ok((postcard::from_bytes(body)?, StoredFences::default())),
+            _ => postcard::from_bytes(body),
+        })
+    });
+    Ok(decoded.transpose()?.unwrap_or_default())
 }
 
 /// Returns the term and the last id that the WAL holds for `replica_id`.
@@ -131,7 +146,7 @@ pub(crate) fn read_log_end(wal: &Wal, replica_id: ReplicaId) -> io::Result<(u64,
         term: *stored.entry_terms.last().unwrap_or(&stored.purged.term),
         index: stored.purged.index + stored.entry_terms.len() as u64,
     };
-    let term = decode_hard_state(stored.hard_state)?.term;
+    let term = decode_hard_state(stored.hard_state)?.0.term;
     Ok((term.max(last_id.term), last_id))
 }
 

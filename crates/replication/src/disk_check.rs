@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use liveshard_model::{ClusterVersion, NodeId, ReplicaId};
-use liveshard_raft::{
-    Absence, Body, Configuration, Evidence, Member, Message, Raft, list_waived_voters,
-};
+use liveshard_raft::{Absence, Body, Configuration, Evidence, Member, Message, list_waived_voters};
 
-use crate::{Group, Replication, checkpoint::read_log_end};
+use crate::{Group, Replication, checkpoint::read_log_end, driver::Driver};
 
 /// What the shard map says about the local replicas. No method may block or call into a group.
 pub trait MapEvidence: Send + Sync + 'static {
+    fn is_metadata_replica(&self, member: Member) -> bool;
+
     /// Whether `configuration` has every voter that can report to the local replica `member`.
     fn has_all_voters(&self, member: Member, configuration: &Configuration) -> bool;
 
@@ -44,10 +44,11 @@ impl Replication {
             return;
         }
         group.step_driver(|driver| {
-            let raft = &mut driver.raft;
-            let evidence = self.collect_evidence(group, raft);
-            let waived_voters = list_waived_voters(&evidence);
-            raft.clear_waivers();
+            let evidence = self.collect_evidence(group, driver);
+            let (raft, waived_voters) = (&mut driver.raft, list_waived_voters(&evidence));
+            let mut required_ids = evidence.recipient_ids.unwrap_or_default();
+            required_ids.retain(|id| waived_voters.iter().all(|voter| voter.replica_id != *id));
+            raft.reset_waivers(required_ids);
             for voter in raft.list_awaited_voters() {
                 if waived_voters.contains(&voter)
                     && self.0.context.stamps.request_waiver(voter.node_id)
@@ -60,20 +61,26 @@ impl Replication {
         });
     }
 
-    fn collect_evidence(&self, group: &Group, raft: &Raft) -> Evidence {
-        let (member, stamps) = (group.0.member, &self.0.context.stamps);
-        let absences: std::collections::BTreeMap<_, _> = (raft.list_awaited_voters().into_iter())
-            .filter_map(|voter| Some((voter, self.classify_absence(group, voter)?)))
-            .collect();
-        let is_marked =
-            |voter: &Member| stamps.has_confirmed_mark(member.replica_id, voter.node_id);
+    fn collect_evidence(&self, group: &Group, Driver { raft, fences, .. }: &Driver) -> Evidence {
+        let (member, configuration) = (group.0.member, raft.get_newest_configuration());
         Evidence {
-            is_disk_current: stamps.is_replica_intact(member.replica_id)
-                || absences.keys().all(is_marked),
+            is_disk_current: fences.is_stop_confirmed
+                || self.0.context.stamps.is_replica_intact(member.replica_id),
             has_all_voters: (self.0.map_evidence.get())
-                .is_none_or(|map| map.has_all_voters(member, raft.get_newest_configuration())),
-            absences,
+                .is_none_or(|map| map.has_all_voters(member, configuration)),
+            voter_count: (configuration.voters.len()).max(configuration.incoming_voters.len()),
+            recipient_ids: (fences.state.get_confirmed_fence())
+                .map(|fence| fence.recipient_ids.clone()),
+            reported_ids: raft.list_reported_voters(),
+            absences: (raft.list_awaited_voters().into_iter())
+                .filter_map(|voter| Some((voter, self.classify_absence(group, voter)?)))
+                .collect(),
         }
+    }
+
+    /// Whether the shard map can record fences of the local replica `member`.
+    pub fn is_shard_replica(&self, member: Member) -> bool {
+        (self.0.map_evidence.get()).is_some_and(|map| !map.is_metadata_replica(member))
     }
 
     fn classify_absence(&self, group: &Group, voter: Member) -> Option<Absence> {

@@ -11,7 +11,8 @@ use crate::{
     BarrierError, Group, GroupStatus,
     applier::Outcome,
     barrier::PublishedState,
-    checkpoint::{HARD_STATE_FORMAT, ReplicationState, read_entries},
+    checkpoint::{ReplicationState, encode_hard_state, read_entries},
+    fences::Fences,
     retention::Retention,
 };
 
@@ -22,6 +23,7 @@ const STALL_TICKS: u32 = 20;
 /// The state behind a group's lock.
 pub(crate) struct Driver {
     pub raft: Raft,
+    pub fences: Fences,
     pub retention: Retention,
     /// The appended commands of this replica that are not applied yet, in log order.
     pub proposals: VecDeque<(LogId, oneshot::Sender<Outcome>)>,
@@ -71,9 +73,16 @@ pub(crate) struct Tick {
 }
 
 impl Driver {
-    pub fn new(raft: Raft, state: &ReplicationState, checkpoint_index: Option<u64>) -> Self {
+    pub fn new(
+        mut raft: Raft,
+        fences: Fences,
+        state: &ReplicationState,
+        checkpoint_index: Option<u64>,
+    ) -> Self {
+        raft.set_recipients(fences.compute_recipients());
         Self {
             raft,
+            fences,
             retention: Retention {
                 checkpoint_index,
                 requested_index: None,
@@ -266,11 +275,10 @@ impl Group {
         let (context, replica_id) = (&self.0.context, self.0.member.replica_id);
         match effect {
             Effect::Send { to, message } => context.outbox.queue_message(replica_id, to, message),
-            Effect::WriteHardState(hard_state) => self.submit_write(driver, || {
-                context
-                    .wal
-                    .set_hard_state(replica_id, HARD_STATE_FORMAT.encode_value(&hard_state))
-            }),
+            Effect::WriteHardState(hard_state) => {
+                let encoded = encode_hard_state(hard_state, &driver.fences.to_stored());
+                self.submit_write(driver, || context.wal.set_hard_state(replica_id, encoded))
+            }
             Effect::WriteEntries(entries) => self.submit_write(driver, || {
                 let convert_entry = |Entry { id, payload }| liveshard_wal::Entry {
                     index: id.index,
@@ -353,9 +361,11 @@ impl Group {
             term: raft.get_term(),
             leader: raft.get_leader(),
             is_leader: raft.is_leader(),
-            has_caught_up: raft
-                .get_catch_up_index()
-                .is_some_and(|index| log.get_applied_index() >= index),
+            has_caught_up: previous.has_caught_up
+                || (raft
+                    .get_catch_up_index()
+                    .is_some_and(|index| log.get_applied_index() >= index)
+                    && (driver.fences.compute_recipients()).is_none_or(|ids| !ids.is_empty())),
             is_recovering: raft.is_recovering(),
             effective_configuration: raft.get_configuration().clone(),
             applied_configuration: applied_configuration.clone(),

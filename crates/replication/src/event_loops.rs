@@ -104,6 +104,7 @@ impl Replication {
             let caught_up_ids = (groups.iter())
                 .filter(|group| !record.is_replica_intact(group.0.member.replica_id))
                 .filter(|group| has_repaired_log(group))
+                .filter(|group| !group.0.driver.lock().fences.state.may_lack_fence())
                 .map(|group| group.0.member.replica_id);
             record.record_intact_replicas(caught_up_ids.collect());
         }
@@ -116,12 +117,10 @@ impl Replication {
         durable_sequences.mark_changed();
         while durable_sequences.changed().await.is_ok() {
             let durable_sequence = *durable_sequences.borrow_and_update();
-            if context.stamps.is_sealed.load(Ordering::SeqCst) {
-                return;
-            }
             if let Some(record) = &context.stamps.boot_record {
                 record.record_sequence(durable_sequence);
             }
+            (context.stamps.recorded_sequence).store(durable_sequence, Ordering::SeqCst);
             std::mem::swap(&mut replica_ids, &mut context.unsynced_replicas.lock());
             for group in replica_ids
                 .drain(..)
@@ -201,7 +200,10 @@ impl Replication {
             context.stamps.advance_rollback(|| self.has_repaired_logs());
             let is_audit = tick_number == TICKS_PER_AUDIT;
             self.record_intact_replicas(&groups);
-            groups.iter().for_each(|group| self.refresh_waivers(group));
+            for group in &groups {
+                self.release_witnessed_stop(group);
+                self.refresh_waivers(group);
+            }
             if warning_time.elapsed() >= WARNING_INTERVAL {
                 warning_time = Instant::now();
                 warn_about_awaited_nodes(&self.list_awaited_nodes());

@@ -15,6 +15,7 @@ mod disk_check;
 mod driver;
 mod error;
 mod event_loops;
+mod fences;
 mod group;
 mod outbox;
 mod replication;

@@ -28,6 +28,7 @@ use crate::{
     context::Context,
     deduplication::RequestIdAllocator,
     driver::Driver,
+    fences::Fences,
     group::{HANDOVER_TIMEOUT, POLL_INTERVAL},
     outbox::Outbox,
     stamps::Stamps,
@@ -131,7 +132,14 @@ impl Replication {
             vote_floor: vote_floor.unwrap_or(Some(LogId::default())),
             random_seed: context.runtime.generate_random_u64(),
         });
-        let driver = Driver::new(raft, &stored.state, stored.checkpoint_index);
+        let may_lack_fence = vote_floor.is_some()
+            && self.is_shard_replica(member)
+            && !context.stamps.is_replica_intact(replica_id);
+        let fences = match context.options.assumes_current_disk {
+            true => Fences::default(),
+            false => Fences::new(stored.fences, may_lack_fence),
+        };
+        let driver = Driver::new(raft, fences, &stored.state, stored.checkpoint_index);
         let group = Group::new(member, context.clone(), driver);
         let applier = Applier::new(group.clone(), Box::new(state_machine), stored.state);
         let running = RunningGroup {
@@ -283,13 +291,6 @@ impl Replication {
         }
     }
 
-    /// Lets the next process continue without a dead peer, also after a reboot (G8). The groups may
-    /// acknowledge nothing afterwards.
-    pub async fn write_shutdown_mark(&self) {
-        let context = &self.0.context;
-        context.stamps.write_shutdown_mark(&context.runtime).await;
-    }
-
     /// Resolves once a peer has proved that this node's disk is older than one that it used before
     /// (G8). From then on, also after restarts, its replicas are stopped. The caller must discard
     /// the data directory and join as a new node.
@@ -346,7 +347,7 @@ impl Replication {
         Some(self.0.groups.read().get(&replica_id)?.group.clone())
     }
 
-    pub(crate) fn list_groups(&self) -> Vec<Group> {
+    pub fn list_groups(&self) -> Vec<Group> {
         self.0
             .groups
             .read()

@@ -7,13 +7,11 @@
 //! If that peer was unreachable, a group may need the node for its quorum by the time it is told.
 //! The node then continues, and waives no voter until all its replicas have caught up.
 
-mod waivers;
-
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     path::Path,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{Arc, atomic::AtomicU64},
     time::Duration,
 };
 
@@ -23,13 +21,9 @@ use liveshard_transport::{Message, TrafficClass, Transport};
 use liveshard_wal::{Wal, WalSequence};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use self::waivers::ShutdownMark;
 use crate::{
     ReplicationOptions,
     boot_record::{BootRecord, StartIds},
@@ -98,7 +92,8 @@ struct StampFile {
     process_id: u64,
     is_behind: bool,
     peers: BTreeMap<NodeId, PeerRecord>,
-    shutdown_mark: Option<ShutdownMark>,
+    /// Release 0.1.0 expects this field. Decoding ignores the content of its marks.
+    shutdown_mark: Option<()>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -132,18 +127,15 @@ pub(crate) struct Stamps {
     transport: Transport,
     wal: Wal,
     options: ReplicationOptions,
-    start_time: Instant,
+    pub start_time: Instant,
     /// `None` if the machine has no usable shared memory.
     pub boot_record: Option<BootRecord>,
     pub opening_replica_ids: Mutex<BTreeSet<ReplicaId>>,
     process_id: u64,
     start_sequence: WalSequence,
-    /// That of the previous process.
-    shutdown_mark: Option<ShutdownMark>,
-    /// Once set, no further WAL record is reported as durable to a group.
-    pub is_sealed: AtomicBool,
+    /// The durable WAL sequence that the boot record has.
+    pub recorded_sequence: AtomicU64,
     file: Mutex<StampFile>,
-    save_permit: Semaphore,
     verification: Mutex<Verification>,
     /// Locked after `verification`.
     rollback: Mutex<Option<Rollback>>,
@@ -166,9 +158,9 @@ impl Stamps {
             process_id,
         };
         file.process_id = process_id;
-        let shutdown_mark = file.shutdown_mark.take();
+        file.shutdown_mark = None;
         save_file(runtime, &file).await;
-        let boot_record = BootRecord::open(runtime, wal, ids, shutdown_mark.is_none()).inspect_err(|error| {
+        let boot_record = BootRecord::open(runtime, wal, ids).inspect_err(|error| {
             tracing::warn!(%error, "cannot write the boot record in /dev/shm, so the next restart counts as a reboot")
         });
         let stamps = Arc::new(Self {
@@ -180,10 +172,8 @@ impl Stamps {
             opening_replica_ids: Mutex::default(),
             process_id: file.process_id,
             start_sequence: wal.get_durable_sequence(),
-            shutdown_mark,
-            is_sealed: AtomicBool::new(false),
+            recorded_sequence: AtomicU64::default(),
             file: Mutex::new(file.clone()),
-            save_permit: Semaphore::new(1),
             verification: Mutex::default(),
             rollback: Mutex::default(),
             found_behind: CancellationToken::new(),
@@ -332,6 +322,41 @@ impl Stamps {
         }
     }
 
+    /// Returns whether enough peers have accepted the stamp for a replica to continue without the
+    /// voter on `node_id`. If so, a later rejection of the stamp makes this node rejoin.
+    pub fn request_waiver(&self, node_id: NodeId) -> bool {
+        let peers = self.transport.list_peers();
+        let mut verification = self.verification.lock();
+        let mut silent_peers = peers.clone();
+        silent_peers.retain(|peer| !verification.witnesses.contains_key(peer));
+        let is_accepted = if node_id == self.transport.get_node_id() {
+            // To an isolated node all peers are down, so their silence alone proves nothing.
+            2 * silent_peers.len() <= peers.len() + 1
+                && (silent_peers.iter()).all(|&peer| self.transport.get_peer_status(peer).is_down)
+        } else {
+            2 * silent_peers.len() <= peers.len()
+        };
+        let is_waived = is_accepted && !self.found_behind.is_cancelled() && !self.is_catching_up();
+        verification.has_waived_node |= is_waived;
+        is_waived
+    }
+
+    /// Whether `node_id` has accepted the stamp of this process.
+    pub fn has_verdict(&self, node_id: NodeId) -> bool {
+        self.verification.lock().witnesses.contains_key(&node_id)
+    }
+
+    /// Returns the latest other process of this node that `witness_id` has heard since its own start.
+    pub fn find_previous_process_id(&self, witness_id: NodeId) -> Option<u64> {
+        (self.verification.lock().witnesses.get(&witness_id)?).last_other_process_id
+    }
+
+    pub fn is_replica_intact(&self, replica_id: ReplicaId) -> bool {
+        self.options.assumes_current_disk
+            || (self.boot_record.as_ref())
+                .is_some_and(|record| record.is_replica_intact(replica_id))
+    }
+
     /// Returns false, and changes nothing, if a node has already been waived.
     fn disable_waivers(&self) -> bool {
         let verification = self.verification.lock();
@@ -344,7 +369,7 @@ impl Stamps {
             self.found_behind
                 .run_until_cancelled(sleep(SAVE_INTERVAL))
                 .await;
-            let _permit = self.save_permit.acquire().await;
+            runtime.pass_failpoint("replication.save_stamps").await;
             let file = self.file.lock().clone();
             if file == saved_file || save_file(&runtime, &file).await {
                 saved_file = file;

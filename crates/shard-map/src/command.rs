@@ -1,10 +1,16 @@
 //! The entries of the metadata log.
 
-use std::{collections::BTreeSet, num::NonZeroU64, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU64,
+    sync::Arc,
+    time::Duration,
+};
 
 use liveshard_model::{
-    AliasOperation, ClusterVersion, CollectionConfig, CollectionId, ContentHash, FieldSchema,
-    JsonPath, MapVersion, NodeId, ShardKey, TransferId, UpdateCollection, VectorName,
+    AliasOperation, ClusterVersion, CollectionConfig, CollectionId, ContentHash, Fence,
+    FieldSchema, JsonPath, MapVersion, NodeId, ReplicaId, ShardKey, TransferId, UpdateCollection,
+    VectorName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -129,6 +135,13 @@ pub enum Command {
     RaiseClusterVersion {
         version: ClusterVersion,
         last_node_id: NodeId,
+    },
+    /// Replaces the fences of a node's replicas. Fails unless their record has `expected_version`,
+    /// so that a delayed command cannot record a fence after its release.
+    SetFences {
+        node_id: NodeId,
+        expected_version: MapVersion,
+        fences: BTreeMap<ReplicaId, Fence>,
     },
 }
 

@@ -14,7 +14,7 @@ mod snapshot;
 mod suspension;
 mod transfer;
 
-pub use apply::{apply_command, create_recovered_map};
+pub use apply::{FenceRecord, apply_command, create_recovered_map};
 pub use collection::*;
 pub use command::*;
 pub use invariants::check_invariants;

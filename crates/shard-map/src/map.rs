@@ -10,8 +10,9 @@ use liveshard_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Collection, FinishedRestore, JoinToken, MetadataGroup, Node, NodeLocation, NodeState, Rebind,
-    Replica, RequeuedTransfer, Restore, Shard, Snapshot, Transfer, TransferRequest, apply,
+    Collection, FenceRecord, FinishedRestore, JoinToken, MetadataGroup, Node, NodeLocation,
+    NodeState, Rebind, Replica, RequeuedTransfer, Restore, Shard, Snapshot, Transfer,
+    TransferRequest, apply,
 };
 
 /// One version of the agreed cluster state. A clone shares all structure with its original, and
@@ -59,6 +60,7 @@ pub struct MapAdditions {
     pub upgrade_version: MapVersion,
     /// May include ended transfers, which `ShardMap::find_requeued_transfer` ignores.
     pub(crate) requeued_transfers: OrdMap<ShardKey, RequeuedTransfer>,
+    pub(crate) fence_records: OrdMap<NodeId, Arc<FenceRecord>>,
 }
 
 /// The highest allocated id of each kind. Ids start at 1.

@@ -51,21 +51,11 @@ impl Run {
     /// Two of three voters commit writes. Then one of them forgets these writes while the other is
     /// cut off, so that no reachable voter has them.
     pub(super) async fn roll_back_disk_with_lagging_voter(&self) {
-        let shard = self.choose_element(&self.cluster.get_collection(COLLECTION_NAME).shards);
-        let mut hosts: Vec<_> = shard
-            .replicas
-            .iter()
-            .filter_map(|replica| self.cluster.find_host(replica.node_id))
-            .collect();
-        hosts.sort_by_cached_key(|_| self.simulation.generate_in_range(0..u32::MAX));
-        let [lagging_host, rolled_back_host, intact_host] = &hosts[..] else {
+        let [lagging_host, rolled_back_host, intact_host] = &self.choose_shard_hosts()[..] else {
             return;
         };
-        let list_host_links = |host: &Host| {
-            self.list_links(|source, target| source == host.index || target == host.index)
-        };
         let image = rolled_back_host.machine.get_disk().save_image();
-        self.block_links(list_host_links(lagging_host), sleep(LAG_DURATION))
+        self.block_links(self.list_host_links(lagging_host), sleep(LAG_DURATION))
             .await;
         let period = async {
             self.simulation
@@ -74,7 +64,24 @@ impl Run {
             self.replace_disk(rolled_back_host, Some(&image)).await;
             sleep(LAG_DURATION).await;
         };
-        self.block_links(list_host_links(intact_host), period).await;
+        self.block_links(self.list_host_links(intact_host), period)
+            .await;
+    }
+
+    /// Returns the hosts of a random shard, in random order.
+    pub(super) fn choose_shard_hosts(&self) -> Vec<Host> {
+        let shard = self.choose_element(&self.cluster.get_collection(COLLECTION_NAME).shards);
+        let mut hosts: Vec<_> = shard
+            .replicas
+            .iter()
+            .filter_map(|replica| self.cluster.find_host(replica.node_id))
+            .collect();
+        hosts.sort_by_cached_key(|_| self.simulation.generate_in_range(0..u32::MAX));
+        hosts
+    }
+
+    pub(super) fn list_host_links(&self, host: &Host) -> Vec<(usize, usize)> {
+        self.list_links(|source, target| source == host.index || target == host.index)
     }
 
     fn is_loss_tolerated(&self, node_id: NodeId) -> bool {

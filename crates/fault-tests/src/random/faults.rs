@@ -93,6 +93,7 @@ pub(super) enum Fault {
     OldDisk,
     /// An old disk on a voter that can form a majority with a lagging one.
     OldDiskWithLaggingVoter,
+    RebootBesideIsolatedHost,
 }
 
 impl Run {
@@ -137,12 +138,7 @@ impl Run {
                 .await,
             ),
             Fault::GracefulRestart => {
-                let _ = host
-                    .run_request(|node| async move {
-                        node.prepare_shutdown().await;
-                        node.finish_shutdown().map(Ok).await
-                    })
-                    .await;
+                let _ = host.shut_down_node().await;
                 self.crash_host(host).await;
             }
             Fault::Failpoint => self.hold_failpoint().await,
@@ -222,6 +218,7 @@ impl Run {
                 disk.set_failure_probability(operation, 0.0);
             }
             Fault::EmptyDisk => self.replace_disk(host, None).await,
+            Fault::RebootBesideIsolatedHost => self.reboot_beside_isolated_host().await,
             Fault::OldDisk => self.roll_back_disk(host).await,
             Fault::OldDiskWithLaggingVoter => self.roll_back_disk_with_lagging_voter().await,
         }

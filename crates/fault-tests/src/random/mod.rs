@@ -7,6 +7,7 @@ mod lasting_faults;
 mod names;
 mod operator;
 mod partitions;
+mod reboots;
 mod snapshots;
 mod stalls;
 mod supervisor;
@@ -239,5 +240,6 @@ impl Run {
         self.delete_collections_founded_on_lost_disks().await;
         self.workload.finish_and_check().await;
         self.check_lasting_fault().await;
+        self.check_final_reboot().await;
     }
 }

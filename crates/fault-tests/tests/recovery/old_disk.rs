@@ -155,13 +155,7 @@ fn rebooted_host_continues_if_its_disk_is_assumed_to_be_current() {
 }
 
 async fn power_off_in_order(host: &Host) {
-    host.run_request(|node| async move {
-        node.prepare_shutdown().await;
-        node.finish_shutdown().await;
-        Ok(())
-    })
-    .await
-    .unwrap();
+    host.shut_down_node().await.unwrap();
     host.machine.cut_power();
 }
 

@@ -196,6 +196,7 @@ impl Raft {
                 .find(|progress| progress.member == voter);
             progress.expect("every voter is tracked").match_index
         });
+        let quorum_index = quorum_index.min(self.get_commit_limit());
         if quorum_index > self.log.get_commit_index()
             && quorum_index >= self.get_min_quorum_index()
             && self.log.get_id(quorum_index).term == self.get_term()

@@ -8,6 +8,7 @@ mod leader;
 mod membership;
 #[cfg(test)]
 mod model_check;
+mod recipients;
 mod recovery;
 
 use std::{
@@ -17,7 +18,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::NodeId;
+use liveshard_model::{NodeId, ReplicaId};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
 
@@ -110,6 +111,10 @@ pub struct Raft {
     following: Following,
     election: Election,
     recovery: Option<Recovery>,
+    /// Set while the replica has a fence.
+    recipient_ids: Option<BTreeSet<ReplicaId>>,
+    /// The highest index that a fenced follower has acknowledged in this term.
+    fenced_index: u64,
     live_nodes: Arc<BTreeSet<NodeId>>,
     condition: Condition,
     replicated_index: u64,
@@ -137,6 +142,8 @@ impl Raft {
             following: Following::default(),
             election: Election::default(),
             recovery: Some(Recovery::new(startup.vote_floor)),
+            recipient_ids: None,
+            fenced_index: 0,
             live_nodes: startup.live_nodes,
             condition: Condition::default(),
             replicated_index: 0,
@@ -254,6 +261,19 @@ impl Raft {
                     progress.record_acceptance(received_index, durable_index, condition);
                 }
             }
+            Body::FencedAppendAccepted {
+                received_index,
+                durable_index,
+                condition,
+            } => {
+                self.fenced_index = self.fenced_index.max(durable_index);
+                let body = Body::AppendAccepted {
+                    received_index,
+                    durable_index,
+                    condition,
+                };
+                self.handle_message(from, Message { term, body });
+            }
             Body::AppendRejected {
                 previous_index,
                 hint,
@@ -356,6 +376,7 @@ impl Raft {
         } else {
             self.advance_following();
         }
+        self.restrict_messages();
         self.effects.drain(..)
     }
 
@@ -380,6 +401,7 @@ impl Raft {
     fn enter_term(&mut self, hard_state: HardState) {
         self.write_hard_state(hard_state);
         self.leadership = None;
+        self.fenced_index = 0;
         self.following = Following::default();
         self.wait_for_new_leader();
     }

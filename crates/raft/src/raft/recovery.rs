@@ -14,7 +14,7 @@ use std::{
     sync::Arc,
 };
 
-use liveshard_model::NodeId;
+use liveshard_model::{NodeId, ReplicaId};
 
 use super::{Election, HardState, Raft};
 use crate::{Body, Configuration, LogId, Member, Report, configuration::is_majority};
@@ -33,6 +33,8 @@ pub(super) struct Recovery {
     waived_nodes: BTreeSet<NodeId>,
     /// Once set, reports of lower terms only name the voters to ask.
     min_report_term: Option<u64>,
+    /// The waivers rely on the reports of these replicas, even if a decision removes them.
+    required_ids: BTreeSet<ReplicaId>,
     /// Any log that ends at or above this id has every committed entry that this replica may have
     /// forgotten. `None` while reports are missing.
     vote_floor: Option<LogId>,
@@ -127,9 +129,21 @@ impl Raft {
         }
     }
 
-    pub fn clear_waivers(&mut self) {
+    /// Returns the voters of the newest configuration that have reported since this start.
+    pub fn list_reported_voters(&self) -> BTreeSet<ReplicaId> {
+        (self.get_newest_configuration().list_voters())
+            .filter(|voter| {
+                (self.recovery.iter()).any(|recovery| recovery.has_report(*voter))
+            })
+            .map(|voter| voter.replica_id)
+            .collect()
+    }
+
+    /// Ends all waivers. Later ones rely on the reports of `required_ids`.
+    pub fn reset_waivers(&mut self, required_ids: BTreeSet<ReplicaId>) {
         if let Some(recovery) = &mut self.recovery {
             recovery.waived_nodes.clear();
+            recovery.required_ids = required_ids;
         }
     }
 
@@ -319,6 +333,10 @@ impl Raft {
         let last_ids = configuration
             .list_voters()
             .filter(|voter| self.is_live(*voter) || !is_waived(*voter))
+            .chain(
+                (reports.keys().copied())
+                    .filter(|member| recovery.required_ids.contains(&member.replica_id)),
+            )
             .filter_map(|voter| reports.get(&voter))
             .map(|(_, report)| report.last_id);
         Some((term, last_ids.max().unwrap_or_default()))

@@ -1,6 +1,7 @@
 //! The single mutation path of the shard map.
 
 mod collections;
+mod fences;
 mod names;
 mod nodes;
 mod operations;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 use liveshard_model::{CollectionId, NodeId, Result, ShardKey};
 
+pub use fences::FenceRecord;
 pub use recovery::create_recovered_map;
 
 pub(crate) use self::{
@@ -101,6 +103,11 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
         } => names::update_aliases(map, operations, *rebind_version),
         Command::Operation(command) => operations::apply_operation(map, command),
         Command::Snapshot(command) => snapshots::apply_snapshot_command(map, command),
+        Command::SetFences {
+            node_id,
+            expected_version,
+            fences,
+        } => fences::set_fences(map, *node_id, *expected_version, fences),
         Command::RemoveLostNodes(node_ids) => recovery::remove_lost_nodes(map, node_ids),
         Command::RecoverShard {
             expected_shard,

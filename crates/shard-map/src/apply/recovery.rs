@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_model::{Error, NodeId, Result, ShardKey, TransferId};
 
-use super::{edit_shard, nodes::remove_matching_nodes, remove_entries};
+use super::{edit_shard, fences::clear_fences, nodes::remove_matching_nodes, remove_entries};
 use crate::{
     NodeState, RecoverySource, Replica, Shard, ShardMap, Transfer, TransferCause, TransferOutcome,
     TransferStage, check_invariants, map::allocate_id,
@@ -46,6 +46,7 @@ pub fn create_recovered_map(
     }
     map.metadata_group.voters = vec![map.allocate_replica(founder_id)];
     map.metadata_group.change = None;
+    clear_fences(&mut map);
     for (&shard_key, voters) in logged_voters {
         // The voters may have lost their majority, and this replica may be the only copy.
         let losing_replica = map.require_shard(shard_key)?.iter_members().find(|member| {

@@ -1,0 +1,116 @@
+//! Records the fences of the local shard replicas in the shard map, and releases them there (G8).
+//! See `journal/old-disks.md`.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use liveshard_model::{ClusterVersion, Result};
+use liveshard_replication::Group;
+use liveshard_shard_map::{Command, ShardMap};
+use tokio::{sync::SetOnce, time::sleep};
+
+use crate::{Cluster, map_store::wait_for_map};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// With fewer nodes, a dead one and a restarting one leave no metadata quorum to consult.
+const MIN_NODE_COUNT: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct StopProgress {
+    requested: SetOnce<()>,
+    finished: SetOnce<()>,
+}
+
+fn records_fences(map: &ShardMap) -> bool {
+    map.cluster_version >= ClusterVersion::V2 && map.nodes.len() >= MIN_NODE_COUNT
+}
+
+impl Cluster {
+    /// Lets the next process continue without a dead peer, also after a reboot. The local shard
+    /// replicas acknowledge nothing afterwards. Has no deadline.
+    pub async fn record_orderly_stop(&self) {
+        if records_fences(&self.load_map()) {
+            let _ = self.stop_progress.requested.set(());
+            self.stop_progress.finished.wait().await;
+        } else {
+            self.client.replication.write_witnessed_stop().await;
+        }
+    }
+
+    /// The only task that changes fences, so that each confirmation belongs to the latest plan.
+    pub(crate) async fn maintain_fences(self) {
+        loop {
+            let is_stopping = self.stop_progress.requested.initialized();
+            let result = self.synchronize_fences(is_stopping).await;
+            if let Err(error) = &result {
+                tracing::debug!(%error, "cannot record the fences of the local replicas");
+            }
+            if is_stopping && !matches!(result, Ok(false)) {
+                let _ = self.stop_progress.finished.set(());
+                return;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns false if a fence is not durable yet, and so not recorded.
+    async fn synchronize_fences(&self, is_stopping: bool) -> Result<bool> {
+        let replication = &self.client.replication;
+        let mut groups = replication.list_groups();
+        groups.retain(|group| replication.is_shard_replica(group.get_member()));
+        if records_fences(&self.load_map())
+            && groups.iter().any(|group| group.needs_fence(is_stopping))
+        {
+            // Without a metadata quorum, a fence could be neither recorded nor released.
+            self.client.read_version().await?;
+            groups.iter().for_each(|group| group.add_fence(is_stopping));
+        }
+        let are_fences_durable = groups.iter().all(Group::has_durable_fences);
+        self.commit_fences(&groups, is_stopping).await?;
+        Ok(are_fences_durable)
+    }
+
+    async fn commit_fences(&self, groups: &[Group], is_stopping: bool) -> Result<()> {
+        let (node_id, store) = (self.get_node_id(), &self.membership.store);
+        let map = store.load_received_map();
+        let record = map.get_fence_record(node_id);
+        let get_id = |group: &Group| group.get_member().replica_id;
+        let plans = (groups.iter())
+            .map(|group| group.plan_fence(record.fences.get(&get_id(group)), is_stopping))
+            .collect_vec();
+        // A replica that is still opening keeps its fence.
+        let mut fences = record.fences.clone();
+        fences.retain(|&id, _| {
+            groups.iter().all(|group| get_id(group) != id) && !map.is_replica_retired(id)
+        });
+        for (group, plan) in groups.iter().zip(&plans) {
+            fences.extend(plan.fence.clone().map(|fence| (get_id(group), fence)));
+        }
+        if fences == record.fences && !plans.iter().any(|plan| plan.needs_commit) {
+            return Ok(());
+        }
+
+        let mut maps = store.subscribe_received_map();
+        if map.cluster_version < ClusterVersion::V2 {
+            // If the current map has cluster version 1 too, no process has created a fence.
+            let version = self.client.read_version().await?.version;
+            let current_map = wait_for_map(&mut maps, |map| map.version >= version).await;
+            if current_map.cluster_version >= ClusterVersion::V2 {
+                return Ok(());
+            }
+        } else {
+            let command = Command::SetFences {
+                node_id,
+                expected_version: record.version,
+                fences,
+            };
+            let outcome = self.client.submit_command(command).await?;
+            wait_for_map(&mut maps, |map| map.version >= outcome.version).await;
+            outcome.result?;
+        }
+        for (group, plan) in groups.iter().zip(plans) {
+            group.confirm_fence(plan.fence);
+        }
+        Ok(())
+    }
+}

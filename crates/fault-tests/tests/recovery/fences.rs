@@ -1,0 +1,143 @@
+//! Reboots beside a dead node in a cluster whose metadata group records fences (G8).
+
+use liveshard_fault_tests::{
+    GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT,
+    checkers::{REBOOT_TIMEOUT, check_reboot_beside_dead_host, check_service_returns},
+};
+use liveshard_simulator::DiskImage;
+use tokio::time::sleep;
+
+use super::{
+    old_disk::{assert_remains_unavailable, write_key},
+    *,
+};
+
+/// Returns the three hosts of the shard. No rebuild starts during a test.
+async fn start_cluster(simulation: &Simulation) -> (TestCluster, Workload, [Host; 3]) {
+    let cluster = TestCluster::start_with_options(simulation, 5, |options| {
+        options.cluster.policy.rebuild_delay = 10 * RECOVERY_TIMEOUT
+    })
+    .await;
+    let workload = load_collection(&cluster, 3).await;
+    let hosts = cluster.list_first_shard_hosts(NAME);
+    (
+        cluster,
+        workload,
+        [0, 1, 2].map(|index| hosts[index].clone()),
+    )
+}
+
+#[test]
+fn any_voter_reboots_beside_any_dead_one() {
+    for (rebooted_index, dead_index, is_orderly) in itertools::iproduct!(0..3, 0..3, [false, true])
+    {
+        if rebooted_index != dead_index {
+            run_seeds(async |simulation| {
+                let (_, workload, hosts) = start_cluster(&simulation).await;
+                let (rebooted, dead) = (&hosts[rebooted_index], &hosts[dead_index]);
+                workload.start_clients(1);
+                check_reboot_beside_dead_host(&workload, rebooted, dead, is_orderly).await;
+                dead.restart_process();
+                workload.finish_and_check().await;
+            });
+        }
+    }
+}
+
+#[test]
+fn both_survivors_lose_power_repeatedly_during_a_rebuild() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 7).await;
+        let workload = load_collection(&cluster, 3).await;
+        let hold_transfers = |host: Host| {
+            host.machine
+                .get_failpoints()
+                .hold_failpoint("transfer.sync")
+        };
+        let transfers = Vec::from_iter(cluster.list_hosts().into_iter().map(hold_transfers));
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        workload.start_clients(1);
+        hosts[0].machine.cut_power();
+        sleep(2 * REBOOT_TIMEOUT).await;
+        assert!(cluster.get_collection(NAME).shards[0].transfer.is_some());
+        for _ in 0..3 {
+            hosts[1..].iter().for_each(|host| host.machine.cut_power());
+            hosts[1..].iter().for_each(Host::restart_process);
+            check_service_returns(&workload, &hosts[1]).await;
+        }
+        drop(transfers);
+        hosts[0].restart_process();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn fenced_voter_counts_again_once_it_returns() {
+    run_seeds(async |simulation| {
+        let (_, workload, [first, second, survivor]) = start_cluster(&simulation).await;
+        sleep(GUARANTEE_TIMEOUT).await;
+        first.machine.kill_process();
+        sleep(REBOOT_TIMEOUT).await;
+        second.machine.cut_power();
+        first.restart_process();
+        check_service_returns(&workload, &survivor).await;
+        second.restart_process();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn simultaneous_power_losses_leave_no_evidence() {
+    run_seeds(async |simulation| {
+        let (_, workload, [dead, rebooted, intact]) = start_cluster(&simulation).await;
+        dead.machine.cut_power();
+        rebooted.machine.cut_power();
+        rebooted.restart_process();
+        assert_remains_unavailable(&workload, [&rebooted, &intact]).await;
+        dead.restart_process();
+        workload.finish_and_check().await;
+    });
+}
+
+/// Restarts the running hosts without the stamps that would expose the rollback.
+fn restore_undetected(cluster: &TestCluster, old: &Host, image: &DiskImage) {
+    let hosts = cluster.list_running_hosts();
+    hosts.iter().for_each(|host| host.machine.kill_process());
+    old.machine.cut_power();
+    old.machine.get_disk().restore_image(image);
+    hosts.iter().for_each(Host::restart_process);
+}
+
+#[test]
+fn image_with_a_released_fence_is_no_evidence() {
+    for is_orderly in [false, true] {
+        run_seeds(async |simulation| {
+            let (cluster, workload, [witness, old, lagging]) = start_cluster(&simulation).await;
+            let hold_stamps = |host: Host| {
+                host.machine
+                    .get_failpoints()
+                    .hold_failpoint("replication.save_stamps")
+            };
+            let _saves = Vec::from_iter(cluster.list_hosts().into_iter().map(hold_stamps));
+            sleep(GUARANTEE_TIMEOUT).await;
+            witness.machine.kill_process();
+            sleep(REBOOT_TIMEOUT).await;
+            if is_orderly {
+                old.shut_down_node().await.unwrap();
+            }
+            let image = old.machine.get_disk().save_image();
+            lagging.machine.kill_process();
+            old.restart_process();
+            witness.restart_process();
+            sleep(GUARANTEE_TIMEOUT).await;
+            write_key(&workload, &old).await;
+
+            witness.machine.kill_process();
+            lagging.restart_process();
+            restore_undetected(&cluster, &old, &image);
+            assert_remains_unavailable(&workload, [&old, &lagging]).await;
+            witness.restart_process();
+            workload.finish_and_check().await;
+        });
+    }
+}

@@ -1,0 +1,269 @@
+//! Explores all schedules of one replica's fences, with the production `FenceState` and
+//! `list_waived_voters`. The replica restarts, reboots and returns with any of two disk images,
+//! while its metadata commands are delayed and their responses are lost.
+//!
+//! The log is one write, which commits on the replica and on one of its two peers. No recovery may
+//! end without it.
+
+use std::collections::BTreeSet;
+
+use liveshard_model::{Fence, NodeId, ReplicaId};
+use liveshard_raft::{Absence, Evidence, FenceState, Member, PeerVoters, list_waived_voters};
+use rustc_hash::FxHashSet;
+
+const MAX_FENCE_COUNT: u64 = 2;
+const PEER_IDS: [ReplicaId; 2] = [ReplicaId(1), ReplicaId(2)];
+
+/// A rule that a run omits, to show that the model needs it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rule {
+    CommandsHaveExpectedVersion,
+    RebootedReplicaCommitsFirst,
+    RestartedProcessEnforcesFences,
+    EvidenceIsConfirmed,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Disk {
+    has_write: bool,
+    fences: Vec<Fence>,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+struct Process {
+    fences: FenceState,
+    is_recovering: bool,
+    /// The fence of the submitted command, and whether that command has committed.
+    command: Option<(Option<Fence>, bool)>,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+struct State {
+    process: Process,
+    lacks_boot_record: bool,
+    disk: Disk,
+    images: [Disk; 2],
+    recorded_fence: Option<Fence>,
+    /// A command whose sender has stopped waiting, and which can still commit.
+    delayed_command: Option<Option<Fence>>,
+    /// The peer that has the committed write.
+    write_peer_id: Option<ReplicaId>,
+    fence_count: u64,
+}
+
+#[derive(Default)]
+struct Search {
+    omitted_rule: Option<Rule>,
+    visited_states: FxHashSet<State>,
+    pending_states: Vec<State>,
+    has_lost_write: bool,
+    /// The recipient counts of the fences by which a rebooted replica has omitted a report.
+    used_recipient_counts: BTreeSet<usize>,
+}
+
+fn list_peer_subsets() -> [BTreeSet<ReplicaId>; 4] {
+    [0..0, 0..1, 1..2, 0..2].map(|range| PEER_IDS[range].iter().copied().collect())
+}
+
+impl Search {
+    fn explore_states(omitted_rule: Option<Rule>) -> Self {
+        let mut search = Self {
+            omitted_rule,
+            pending_states: vec![State::default()],
+            ..Self::default()
+        };
+        while let Some(state) = search
+            .pending_states
+            .pop()
+            .filter(|_| !search.has_lost_write)
+        {
+            search.explore_faults(&state);
+            search.explore_commands(&state);
+            for peer_ids in list_peer_subsets() {
+                search.submit_command(&state, &peer_ids);
+                match state.process.is_recovering {
+                    true => search.recover_replica(&state, peer_ids),
+                    false => search.explore_active_replica(&state, peer_ids),
+                }
+            }
+        }
+        search
+    }
+
+    fn omits_rule(&self, rule: Rule) -> bool {
+        self.omitted_rule == Some(rule)
+    }
+
+    fn add_successor(&mut self, state: &State, update: impl FnOnce(&mut State)) {
+        let mut next = state.clone();
+        update(&mut next);
+        next.lacks_boot_record &=
+            next.process.is_recovering || next.process.fences.may_lack_fence();
+        next.images.sort();
+        if self.visited_states.insert(next.clone()) {
+            self.pending_states.push(next);
+        }
+    }
+
+    fn explore_faults(&mut self, state: &State) {
+        let fences = state.process.fences.get_stored_fences();
+        self.add_successor(state, |next| next.disk.fences = fences.to_vec());
+        self.restart_process(state, &state.disk, state.lacks_boot_record);
+        self.restart_process(state, &state.disk, true);
+        for (index, image) in state.images.iter().enumerate() {
+            self.add_successor(state, |next| next.images[index] = state.disk.clone());
+            self.restart_process(state, image, true);
+        }
+    }
+
+    fn restart_process(&mut self, state: &State, disk: &Disk, lacks_boot_record: bool) {
+        let mut fences = disk.fences.clone();
+        if !lacks_boot_record && self.omits_rule(Rule::RestartedProcessEnforcesFences) {
+            fences.clear();
+        }
+        let may_lack_fence =
+            lacks_boot_record && !self.omits_rule(Rule::RebootedReplicaCommitsFirst);
+        self.add_successor(state, |next| {
+            (next.disk, next.lacks_boot_record) = (disk.clone(), lacks_boot_record);
+            next.process = Process {
+                fences: FenceState::new(fences, may_lack_fence),
+                is_recovering: true,
+                command: None,
+            };
+        });
+    }
+
+    fn explore_active_replica(&mut self, state: &State, peer_ids: BTreeSet<ReplicaId>) {
+        let Process {
+            fences, command, ..
+        } = &state.process;
+        if state.write_peer_id.is_none()
+            && peer_ids.len() == 1
+            && (fences.compute_recipients()).is_none_or(|ids| peer_ids.is_subset(&ids))
+        {
+            self.add_successor(state, |next| {
+                (next.disk.has_write, next.write_peer_id) = (true, peer_ids.first().copied());
+            });
+        }
+        if command.is_none()
+            && state.fence_count < MAX_FENCE_COUNT
+            && fences.accepts_candidate(&peer_ids)
+        {
+            self.add_successor(state, |next| {
+                next.fence_count += 1;
+                next.process.fences.add_candidate(Fence {
+                    id: next.fence_count,
+                    recipient_ids: peer_ids,
+                });
+            });
+        }
+    }
+
+    fn submit_command(&mut self, state: &State, live_ids: &BTreeSet<ReplicaId>) {
+        let process = &state.process;
+        let peers = (!process.is_recovering).then(|| PeerVoters {
+            live_ids: live_ids.clone(),
+            down_ids: &BTreeSet::from(PEER_IDS) - live_ids,
+        });
+        let is_durable = state.disk.fences == process.fences.get_stored_fences();
+        let plan =
+            (process.fences).plan_fence(state.recorded_fence.as_ref(), is_durable, peers.as_ref());
+        // Another replica of the node may need the command, so `needs_commit` is no condition.
+        self.add_successor(state, |next| {
+            next.process.command.get_or_insert((plan.fence, false));
+        });
+    }
+
+    fn explore_commands(&mut self, state: &State) {
+        let has_expected_version = !self.omits_rule(Rule::CommandsHaveExpectedVersion);
+        if let Some(fence) = state.delayed_command.clone() {
+            self.add_successor(state, |next| {
+                (next.recorded_fence, next.delayed_command) = (fence, None);
+                (next.process.command).take_if(|(_, is_committed)| !*is_committed);
+            });
+        }
+        match state.process.command.clone() {
+            Some((fence, false)) => {
+                self.add_successor(state, |next| {
+                    (next.process.command, next.delayed_command) = (None, Some(fence.clone()));
+                });
+                self.add_successor(state, |next| {
+                    next.recorded_fence = fence.clone();
+                    next.process.command = Some((fence, true));
+                    next.delayed_command.take_if(|_| has_expected_version);
+                });
+            }
+            Some((fence, true)) => {
+                self.add_successor(state, |next| next.process.command = None);
+                self.add_successor(state, |next| {
+                    next.process.command = None;
+                    next.process.fences.confirm_fence(fence);
+                });
+            }
+            None => {}
+        }
+    }
+
+    fn recover_replica(&mut self, state: &State, reported_ids: BTreeSet<ReplicaId>) {
+        let fence = match self.omits_rule(Rule::EvidenceIsConfirmed) {
+            true => state.disk.fences.first(),
+            false => state.process.fences.get_confirmed_fence(),
+        };
+        let has_write = state.disk.has_write
+            || (state.write_peer_id).is_some_and(|id| reported_ids.contains(&id));
+        let absences =
+            (PEER_IDS.into_iter().filter(|id| !reported_ids.contains(id))).map(|replica_id| {
+                let node_id = NodeId(replica_id.0);
+                (
+                    Member {
+                        replica_id,
+                        node_id,
+                    },
+                    Absence::Temporary,
+                )
+            });
+        let evidence = Evidence {
+            is_disk_current: !state.lacks_boot_record,
+            has_all_voters: true,
+            voter_count: PEER_IDS.len() + 1,
+            recipient_ids: fence.map(|fence| fence.recipient_ids.clone()),
+            absences: absences.collect(),
+            reported_ids,
+        };
+        if list_waived_voters(&evidence)
+            .iter()
+            .eq(evidence.absences.keys())
+        {
+            self.has_lost_write |= state.write_peer_id.is_some() && !has_write;
+            if state.lacks_boot_record && !evidence.absences.is_empty() {
+                (self.used_recipient_counts).extend(fence.map(|fence| fence.recipient_ids.len()));
+            }
+            self.add_successor(state, |next| {
+                (next.process.is_recovering, next.disk.has_write) = (false, has_write);
+            });
+        }
+    }
+}
+
+#[test]
+fn no_schedule_loses_a_write_and_both_kinds_of_fence_end_a_wait() {
+    let search = Search::explore_states(None);
+    println!("{} states", search.visited_states.len());
+    assert!(!search.has_lost_write);
+    assert_eq!(search.used_recipient_counts, BTreeSet::from([0, 1]));
+}
+
+#[test]
+fn omitting_any_rule_loses_a_write() {
+    for rule in [
+        Rule::CommandsHaveExpectedVersion,
+        Rule::RebootedReplicaCommitsFirst,
+        Rule::RestartedProcessEnforcesFences,
+        Rule::EvidenceIsConfirmed,
+    ] {
+        assert!(
+            Search::explore_states(Some(rule)).has_lost_write,
+            "{rule:?}"
+        );
+    }
+}

@@ -1,0 +1,201 @@
+//! Stores and enforces the fences of a group (G8). The caller records them in the shard map. See
+//! `journal/old-disks.md`.
+
+use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
+
+use liveshard_model::{ClusterVersion, Fence, NodeId, ReplicaId};
+use liveshard_raft::{FencePlan, FenceState, LogId, MAX_FENCED_VOTER_COUNT};
+use liveshard_wal::WalSequence;
+use serde::{Deserialize, Serialize};
+
+use crate::{Group, Replication, checkpoint::encode_hard_state, context::Context, driver::Driver};
+
+/// A shorter outage of a voter, such as a reconnection, causes no metadata command.
+const MIN_FENCED_DOWNTIME: Duration = Duration::from_secs(2);
+
+/// Stored with the hard state. A disk that has it therefore has all earlier votes and entries.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StoredFences {
+    fences: Vec<Fence>,
+    witnessed_stop: Option<WitnessedStop>,
+}
+
+/// A fence without recipients for three nodes, whose metadata group has no quorum while one is dead
+/// and another restarts. The third node takes its role: the fence holds until that node hears a
+/// later process.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct WitnessedStop {
+    process_id: u64,
+    witness_id: NodeId,
+}
+
+#[derive(Default)]
+pub(crate) struct Fences {
+    pub state: FenceState,
+    /// Whether a witness has confirmed that no process ran between the stop and this one.
+    pub is_stop_confirmed: bool,
+    witnessed_stop: Option<WitnessedStop>,
+    /// The WAL record that holds the newest fence.
+    sequence: WalSequence,
+}
+
+impl Fences {
+    pub fn new(stored: StoredFences, may_lack_fence: bool) -> Self {
+        Self {
+            state: FenceState::new(stored.fences, may_lack_fence),
+            witnessed_stop: stored.witnessed_stop,
+            ..Self::default()
+        }
+    }
+
+    pub fn to_stored(&self) -> StoredFences {
+        StoredFences {
+            fences: self.state.get_stored_fences().to_vec(),
+            witnessed_stop: self.witnessed_stop,
+        }
+    }
+
+    pub fn compute_recipients(&self) -> Option<BTreeSet<ReplicaId>> {
+        match self.witnessed_stop {
+            Some(_) => Some(BTreeSet::new()),
+            None => self.state.compute_recipients(),
+        }
+    }
+}
+
+impl Driver {
+    fn has_completed_disk_check(&self) -> bool {
+        self.raft.get_vote_floor() == Some(LogId::default())
+    }
+}
+
+impl Group {
+    /// Whether [`Self::add_fence`] would add one.
+    pub fn needs_fence(&self, is_stopping: bool) -> bool {
+        (self.select_recipients(&self.0.driver.lock(), is_stopping)).is_some()
+    }
+
+    /// Excludes the voters that are down, or all voters if `is_stopping`. Only a metadata command
+    /// ends the exclusion.
+    pub fn add_fence(&self, is_stopping: bool) {
+        self.update_fences(|driver| {
+            if let Some(recipient_ids) = self.select_recipients(driver, is_stopping) {
+                let id = self.0.context.runtime.generate_random_u64();
+                (driver.fences.state).add_candidate(Fence { id, recipient_ids });
+            }
+        });
+    }
+
+    /// `recorded` is this replica's fence in the record that the next command replaces.
+    pub fn plan_fence(&self, recorded: Option<&Fence>, is_stopping: bool) -> FencePlan {
+        let Driver { raft, fences, .. } = &*self.0.driver.lock();
+        // A passive replica still needs its fence as evidence.
+        let may_widen =
+            !is_stopping && !raft.is_recovering() && !fences.state.get_stored_fences().is_empty();
+        let peers = may_widen.then(|| raft.list_peer_voters());
+        (fences.state).plan_fence(recorded, self.is_recorded(fences.sequence), peers.as_ref())
+    }
+
+    /// Whether the WAL and the boot record cover the newest fence.
+    pub fn has_durable_fences(&self) -> bool {
+        self.is_recorded(self.0.driver.lock().fences.sequence)
+    }
+
+    /// Reports that the shard map has recorded the `fence` of the latest plan.
+    pub fn confirm_fence(&self, fence: Option<Fence>) {
+        self.update_fences(|driver| driver.fences.state.confirm_fence(fence));
+    }
+
+    fn is_recorded(&self, sequence: WalSequence) -> bool {
+        sequence <= (self.0.context.stamps.recorded_sequence).load(Ordering::SeqCst)
+    }
+
+    fn select_recipients(&self, driver: &Driver, is_stopping: bool) -> Option<BTreeSet<ReplicaId>> {
+        let (context, raft) = (&self.0.context, &driver.raft);
+        let configuration = raft.get_configuration();
+        let is_dead = |node_id| has_been_down_for(context, node_id, MIN_FENCED_DOWNTIME);
+        // A smaller group has no quorum without a voter.
+        let is_useful = configuration.voters.len() >= 3
+            && !context.options.assumes_current_disk
+            && !driver.is_stopped
+            && driver.has_completed_disk_check()
+            && (is_stopping
+                || (configuration.voters.len() <= MAX_FENCED_VOTER_COUNT
+                    && raft.has_live_quorum()
+                    && (configuration.list_voters()).any(|voter| is_dead(voter.node_id))));
+        let recipient_ids = is_useful.then(|| match is_stopping {
+            true => BTreeSet::new(),
+            false => raft.list_peer_voters().live_ids,
+        });
+        recipient_ids.filter(|ids| driver.fences.state.accepts_candidate(ids))
+    }
+
+    fn update_fences(&self, update: impl FnOnce(&mut Driver)) {
+        self.step_driver(|driver| {
+            let previous = driver.fences.to_stored();
+            update(driver);
+            let Driver { raft, fences, .. } = driver;
+            let stored = fences.to_stored();
+            if stored != previous {
+                let encoded = encode_hard_state(raft.get_hard_state(), &stored);
+                fences.sequence =
+                    (self.0.context.wal).set_hard_state(self.0.member.replica_id, encoded);
+            }
+            raft.set_recipients(fences.compute_recipients());
+        });
+    }
+}
+
+impl Replication {
+    /// In a cluster of three nodes, one of which is dead, lets the next process continue without
+    /// that one. The groups acknowledge nothing afterwards.
+    pub async fn write_witnessed_stop(&self) {
+        let context = &self.0.context;
+        // A peer that is only restarting may be the one with which the next process must continue.
+        let (dead_ids, live_ids): (Vec<_>, Vec<_>) = (context.transport.list_peers().into_iter())
+            .partition(|&node_id| {
+                has_been_down_for(context, node_id, context.options.rebuild_delay)
+            });
+        if let ([_], &[witness_id]) = (&dead_ids[..], &live_ids[..])
+            && !context.transport.get_peer_status(witness_id).is_down
+            && context.runtime.get_cluster_version() >= ClusterVersion::V2
+        {
+            let stop = WitnessedStop {
+                process_id: context.stamps.get_own_stamp().process_id,
+                witness_id,
+            };
+            for group in self.list_groups() {
+                group.update_fences(|driver| {
+                    if driver.has_completed_disk_check() {
+                        driver.fences.witnessed_stop.get_or_insert(stop);
+                    }
+                });
+            }
+            let wal = &context.wal;
+            wal.wait_until_durable(wal.get_submitted_sequence()).await;
+        }
+    }
+
+    /// Ends the stop of an earlier process once its witness has heard this one, or is removed.
+    pub(crate) fn release_witnessed_stop(&self, group: &Group) {
+        let stamps = &self.0.context.stamps;
+        let Some(stop) = group.0.driver.lock().fences.witnessed_stop else {
+            return;
+        };
+        if stop.process_id != stamps.get_own_stamp().process_id
+            && (stamps.has_verdict(stop.witness_id)
+                || self.is_node_removed(group.0.member, stop.witness_id))
+        {
+            let previous_id = stamps.find_previous_process_id(stop.witness_id);
+            group.update_fences(|Driver { fences, .. }| {
+                fences.witnessed_stop = None;
+                fences.is_stop_confirmed = previous_id == Some(stop.process_id);
+            });
+        }
+    }
+}
+
+fn has_been_down_for(context: &Context, node_id: NodeId, duration: Duration) -> bool {
+    let status = context.transport.get_peer_status(node_id);
+    status.is_down && (status.last_heard.unwrap_or(context.stamps.start_time)).elapsed() >= duration
+}
