@@ -24,8 +24,10 @@ impl ShardBackoff {
     pub(crate) async fn wait_for_retry(&mut self, transport: &Transport, shard: &Shard) -> bool {
         let elapsed = self.0.get_outage_duration();
         let is_recent = |node_id| {
-            let last_heard = transport.get_peer_status(node_id).last_heard;
-            last_heard.map_or(elapsed, |time| time.elapsed()) < QUORUM_LOSS_DELAY
+            let status = transport.get_peer_status(node_id);
+            // After a pause of this process, `last_heard` is old although no heartbeat has failed.
+            status.is_reachable
+                || (status.last_heard).map_or(elapsed, |time| time.elapsed()) < QUORUM_LOSS_DELAY
         };
         let recent_count = shard
             .replicas
