@@ -99,6 +99,7 @@ impl Cluster {
                 return Ok(());
             }
         } else {
+            tracing::debug!(?fences, "recording the fences of the local replicas");
             let command = Command::SetFences {
                 node_id,
                 expected_version: record.version,

@@ -113,6 +113,8 @@ pub struct Raft {
     recovery: Option<Recovery>,
     /// Set while the replica has a fence.
     recipient_ids: Option<BTreeSet<ReplicaId>>,
+    /// The latest candidate from which a fence has withheld a vote, until a leader is known.
+    refused_candidate: Option<Member>,
     /// The highest index that a fenced follower has acknowledged in this term.
     fenced_index: u64,
     live_nodes: Arc<BTreeSet<NodeId>>,
@@ -143,6 +145,7 @@ impl Raft {
             election: Election::default(),
             recovery: Some(Recovery::new(startup.vote_floor)),
             recipient_ids: None,
+            refused_candidate: None,
             fenced_index: 0,
             live_nodes: startup.live_nodes,
             condition: Condition::default(),

@@ -20,8 +20,13 @@ impl Raft {
                 .map(|voter| voter.replica_id)
                 .collect()
         };
+        // The configuration of a lagging replica may lack its leader or candidate.
+        let contact = (self.get_leader().or(self.refused_candidate))
+            .filter(|contact| *contact != self.member && self.is_live(*contact));
+        let mut live_ids: BTreeSet<_> = list_ids(true);
+        live_ids.extend(contact.map(|contact| contact.replica_id));
         PeerVoters {
-            live_ids: list_ids(true),
+            live_ids,
             down_ids: list_ids(false),
         }
     }
@@ -43,6 +48,9 @@ impl Raft {
 
     /// Removes the messages that the fences forbid, and marks the remaining acknowledgements.
     pub(super) fn restrict_messages(&mut self) {
+        if self.get_leader().is_some() {
+            self.refused_candidate = None;
+        }
         let Some(recipient_ids) = &self.recipient_ids else {
             return;
         };
@@ -66,10 +74,13 @@ impl Raft {
                 }
                 // A learner counts only after a joint configuration that it receives as a voter.
                 Body::Append(_) => is_recipient || !self.configuration.has_voter(*to),
-                Body::PreVote { .. }
-                | Body::PreVoteResponse { is_granted: true }
-                | Body::Vote { .. }
-                | Body::VoteGranted { .. } => is_recipient,
+                Body::PreVote { .. } | Body::Vote { .. } => is_recipient,
+                Body::PreVoteResponse { is_granted: true } | Body::VoteGranted { .. }
+                    if !is_recipient =>
+                {
+                    self.refused_candidate = Some(*to);
+                    false
+                }
                 _ => true,
             }
         });

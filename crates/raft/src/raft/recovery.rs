@@ -132,9 +132,7 @@ impl Raft {
     /// Returns the voters of the newest configuration that have reported since this start.
     pub fn list_reported_voters(&self) -> BTreeSet<ReplicaId> {
         (self.get_newest_configuration().list_voters())
-            .filter(|voter| {
-                (self.recovery.iter()).any(|recovery| recovery.has_report(*voter))
-            })
+            .filter(|voter| (self.recovery.iter()).any(|recovery| recovery.has_report(*voter)))
             .map(|voter| voter.replica_id)
             .collect()
     }

@@ -93,6 +93,7 @@ impl Hash for Raft {
             election,
             recovery,
             recipient_ids,
+            refused_candidate,
             fenced_index,
             live_nodes,
             condition,
@@ -105,7 +106,7 @@ impl Hash for Raft {
         (member, hard_state, durable_hard_state, log, pending_writes).hash(hasher);
         (configuration, decided_configuration, last_stale_vote_term).hash(hasher);
         (leadership, following, election, recovery, live_nodes).hash(hasher);
-        (recipient_ids, fenced_index).hash(hasher);
+        (recipient_ids, refused_candidate, fenced_index).hash(hasher);
         (condition, replicated_index, catch_up_index, nonce, effects).hash(hasher);
     }
 }
