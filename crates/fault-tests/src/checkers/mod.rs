@@ -13,11 +13,11 @@
 mod isolation;
 mod log_monitor;
 mod minority;
-mod service;
 mod reboot;
+mod service;
 
 pub use isolation::check_transfer_isolation;
 pub use log_monitor::LogMonitor;
 pub use minority::check_minority_refuses_writes;
-pub use service::check_service;
 pub use reboot::{REBOOT_TIMEOUT, check_reboot_beside_dead_host, check_service_returns};
+pub use service::check_service;

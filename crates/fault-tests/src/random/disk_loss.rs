@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use liveshard_model::{Error, NodeId, Service};
 use liveshard_node::Node;
-use liveshard_shard_map::{Replica, Shard};
+use liveshard_shard_map::{Command, JoinNode, JoinToken, Replica, Shard, apply_command};
 use liveshard_simulator::DiskImage;
 use tokio::time::sleep;
 
@@ -129,9 +129,40 @@ impl Run {
             < voters.len()
     }
 
+    /// Rebooted metadata voters keep waiting for a node with a lost disk if their map refuses the
+    /// join of its successor. The operator then removes that node.
+    async fn remove_irreplaceable_nodes(&self) {
+        for host in self.cluster.list_hosts() {
+            let Some(map) = host.load_map() else { continue };
+            for node in map.nodes.values() {
+                let node_id = node.id;
+                let join = Command::JoinNode(JoinNode {
+                    join_token: JoinToken(0),
+                    location: node.location.clone(),
+                    predecessor_id: None,
+                    observed_version: map.version,
+                });
+                if !self.monitor.has_lost_disk(node_id) || apply_command(&map, &join).is_ok() {
+                    continue;
+                }
+                let removal = host.run_request(|node| async move {
+                    match node.get_cluster() {
+                        Some(cluster) if cluster.read_linearizable_map().await.is_err() => {
+                            cluster.remove_node(node_id, true).await
+                        }
+                        _ => Ok(()),
+                    }
+                });
+                let result = removal.await;
+                tracing::info!(%node_id, ?result, "handled a node that cannot be replaced");
+            }
+        }
+    }
+
     /// A collection that is created on fewer than three nodes, after one of them has lost its disk
     /// and before the cluster knows, never has a majority. The operator deletes it.
     pub(super) async fn delete_collections_founded_on_lost_disks(&self) {
+        self.remove_irreplaceable_nodes().await;
         // A creation with an unknown outcome can commit once the metadata group has a leader again.
         let read_map = async |node: Arc<Node>| match node.get_cluster() {
             Some(cluster) => cluster.read_linearizable_map().await,
