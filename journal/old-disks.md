@@ -16,41 +16,71 @@ costs availability in the second. Only evidence outside B's disk and outside C s
 
 ## Options
 
-They were compared by reasoning; only the chosen ones were built.
+They were compared by reasoning; only the chosen ones and the shutdown mark were built.
 
 | Evidence or rule | Verdict |
 | --- | --- |
 | Inode and change time of a marker file | A block-level or file system snapshot preserves both, and so does moving a directory back. |
 | Boot id stored on the disk | A copy can be restored without a reboot. |
-| A shutdown mark, or a final stamp that half of the peers acknowledge | An image of a stopped node has the mark too, and the first start from it may have reached only A. |
-| **A shutdown mark that names the dead peer (chosen)** | Covers an orderly reboot; see below. |
-| More witnesses | Three nodes have no more. Stamps also arrive after the acknowledgement, unless every write waits for a third node. |
-| B durably refuses A until C has recorded the end of that refusal | Sound, but A and B cannot form a quorum after a partition if C has died meanwhile. |
+| A final stamp that half of the peers acknowledge | An image of a stopped node has it too, and the first start from it may have reached only A. |
+| More witnesses of stamps | Stamps arrive after the acknowledgement, unless every write waits for a third node. |
+| A shutdown mark that names the one dead peer | Release 0.1.0. Every other node had to confirm it from memory, which rarely holds with 120 nodes. It covered no power loss. |
+| A timeout for a voter that is up but cannot open its replica | Release 0.1.0. It lost that voter's writes. |
+| B durably refuses A until C has recorded the end of that refusal | Sound, but A and B cannot form a quorum if C has died meanwhile. |
+| B and C both exclude A, catch up, and record one joint fence | Needs a protocol between the survivors, and again for each change of the voters. |
+| **A fence per replica, recorded by the metadata group (chosen)** | One rule for an orderly stop and for a dead voter. |
 | **The durable WAL sequence in shared memory (chosen)** | Exact for every restart without a reboot. One 8-byte write to `/dev/shm` per group commit. |
-| **No timeout without that proof (chosen)** | Loses nothing. A power loss beside a permanently dead node needs one action by an operator. |
-| Trust the disk, as plain Raft does | `--assume-current-disk`, off by default. It suits containers whose volumes are never restored. |
+| **No timeout without evidence (chosen)** | Loses nothing. Two simultaneous power losses, one of them final, need an operator. |
+| Trust the disk, as plain Raft does | `--assume-current-disk`, off by default. It suits volumes that are never restored. |
 
-Waiting for a node is pointless once its data is known to be gone. So a removed node is not awaited, and
-neither is one for which a forced removal or a replacing join is in progress. The request counts before it
-commits, because the metadata voters may be among those that wait.
+## Fences
 
-The original design let the stamps decide once a voter had been dead for the rebuild delay. That rule was
-dropped, because it contradicts G1 and G8, and no guarantee promises availability with two faults.
+A fence is a random id and a set of recipients. B sends votes, acknowledgements and, as a leader, entries to no other
+voter. Once A has been down for 2 s, the recipients are {C}. At an orderly stop there are none.
 
-## An orderly reboot
+1. B enforces the fence, writes it to its WAL with its hard state, and then records it in the shard map.
+2. B adds a recipient, or releases the fence, in the shard map first.
+3. Each command names the version of the record that it replaces, so a delayed one cannot undo a release.
+4. A start that may have an old disk has no recipients until one of its commands has committed. That command removes
+   every fence that the disk lacks.
 
-A node that stops in order beside one dead peer writes a mark that names it. A start from that mark may waive
-only that peer, whatever its boot record says, so some other peer hears from it before it votes. If all other
-peers have run since the mark and have heard no later process, there was none. They answer from memory, so a
-restarted peer confirms nothing, and no peer has to write to its disk first.
+Suppose that a start finds the same id on its disk and in the map. The disk has everything from before the fence. Every
+later quorum with B had a recipient. So the recipients' reports suffice, even if the disk is an old image. This holds for
+one lost disk, so groups of five or more voters use only the fence of a stop; they elect a leader without B anyway.
 
-The restriction costs availability if the dead peer returns and another dies before the start. The mark is
-therefore written only once the peer has been down for the rebuild delay, and not during a shutdown of the
-whole cluster.
+The cost is that shards depend on the metadata group after a reboot, after an orderly restart, and when a fenced voter
+returns. A node creates no fence while it reaches no metadata quorum.
 
-The test of this mark found an unrelated stall. A leader with a hung disk could not commit, because its third
-voter needed entries from that disk, and a handover waited for the commit. After 250 ms it now signals a
-successor that has the whole log.
+With three nodes, that group has no quorum without A and B. The third node then witnesses the stop: the next process has
+no recipients until C has heard it, and C answers from memory whether it has heard another one since.
+
+### Wrong guesses
+
+- **A fence names the excluded voter.** B could then acknowledge to a leader that a later transfer retires, and nobody
+  would ask that leader. A fence names the recipients instead, and their reports count even after such a decision.
+- **What B acknowledges to C is on C.** A leader sends entries before it syncs them, and can commit on A and B alone. A
+  fenced acknowledgement therefore counts only once the leader's copy is durable. While A is dead, the commit needs that
+  copy anyway.
+- **Only a start that finds a fence must commit first.** A start from an older image violates the fence without knowing
+  it, and a later start from the newer image trusts it. Hence rule 4.
+- **The fence can be in the stamp file.** The boot record does not detect a rollback of that file alone.
+- **A start releases the fence at once.** A second reboot while the replica opens would then have no evidence.
+- `recover metadata` can revive a released fence, so it clears all of them.
+
+## Voters that do not run, and removals
+
+The log and the vote of a replica are in the WAL, so its node reports them even if its files are corrupt. That report has
+no configuration, and counts only if a known log is at least as up to date. A retired replica has no log to report.
+
+Release 0.1.0 counted a node as lost for 10 s from any request to remove or replace it, even a refused one. A shard now
+relies only on a committed removal. The metadata group cannot, because it must commit that removal:
+
+- A forced removal is announced only for an unreachable node, which no map can refuse. A replica that has continued
+  because of it commits the removal itself, in case the requester fails.
+- A join is announced only if the local map accepts it. That alone blocked a test for good, because the voters' cached
+  maps were stale. With five voters, a map that is not known to be current therefore does not block a single join. A
+  join can still be refused at its commit, but its node has started without its disk, so a loss needs a majority of bad disks.
+- Waivers are recomputed at every tick, so none outlasts its request.
 
 ## Details that the first draft lacked
 
@@ -59,13 +89,6 @@ successor that has the whole log.
   writes are durable.
 - A sequence alone is not enough. After a rollback, a newer image of the abandoned history has a higher
   sequence. The record also names the process.
-- A peer used to report every node outside its own map as dead, including a new one that it had not heard
-  of. It now reports only nodes that its map has removed.
-- The wait for a voter that is up but not running counted from B's own start. If A returned after a longer
-  absence, and had not saved B's stamp, B waived it in the moment before its replica opened, and the writes
-  were lost. Simulated replicas open too quickly to show this; it was found by reading. The wait now counts
-  from A's return, and cannot end while A reports that it is opening the replica: at 200 GB that takes about
-  as long as the default delay.
 
 ## Forgotten voters
 
@@ -102,5 +125,13 @@ the retired voter still ran its replica and reported. Both now fail without thei
 
 ## Result
 
-The random simulation uses a rebuild delay of 5 s for old disks again, with faults of up to 8 s.
-`crates/fault-tests/tests/recovery/old_disk.rs` scripts the loss and each way to end the wait.
+`crates/raft/tests/fence_model.rs` explores 506,615 states of the production `FenceState` and `list_waived_voters`, with
+two fences, two disk images and delayed commands. It loses no write, and loses one if any of four rules is omitted. It
+has three fixed voters and an abstract log; `safety_rules.rs` tests the enforcement in the Raft core.
+
+The random simulation restores images with released fences. With five or more nodes, it ends with a reboot beside a dead
+node, after which writes and reads must succeed within 5 s.
+
+It found one deadlock: a lagging replica admitted only the voters of its outdated configuration, and so never its new
+leader. It also reaches one wait that the unsafe rule used to end: one of three metadata voters is refused its join, and
+the others reboot. The simulated operator then removes that node.
