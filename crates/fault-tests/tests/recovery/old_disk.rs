@@ -280,3 +280,21 @@ fn refused_removal_does_not_end_the_wait_for_the_node() {
         workload.finish_and_check().await;
     });
 }
+
+#[test]
+fn forced_removal_ends_the_wait_for_a_node_whose_successor_is_refused() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, [emptied, rebooted, intact]) = start_cluster(&simulation).await;
+        Workload::create_collection(&cluster, "unreplicated", 3, 1).await;
+        let node_id = emptied.get_node_id();
+        emptied.restart_with_empty_disk();
+        sleep(GUARANTEE_TIMEOUT).await;
+        rebooted.machine.cut_power();
+        rebooted.restart_process();
+        assert_remains_unavailable(&workload, [&rebooted, &intact]).await;
+        let removal =
+            intact.run_request(|node| async move { node.remove_node(node_id, true).await });
+        removal.await.unwrap();
+        write_key(&workload, &rebooted).await;
+    });
+}
