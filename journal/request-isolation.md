@@ -21,6 +21,15 @@ Estimates remain only where one step is long (`announce_cost`). They must be exp
 
 Wrong guess: measuring alone would do. 3,000 concurrent exact searches each stayed below 20 ms, and 1,058 to 1,545 of
 3,100 ordinary searches failed, as many as before. An exact search of more than 8 MiB of vectors is now expensive from its start.
+That ended the failures, but the p99 was still 302 to 719 ms. A read could be demoted while it waited in `ReadQueue`, and
+then hold a permit behind 3,000 low-priority tasks. With the wait in a foreground task, the p99 is 74 to 104 ms. The cause
+of the rest is not known; each call still does its routing, barriers and input lookup on the foreground threads.
+
+One of three runs beside gRPC scrolls had a p99 of 75 ms while the benchmark decoded those responses on the threads
+that sent its searches. With separate threads, three runs had 11 to 13 ms.
+
+Filtered searches per CPU-second were 725 to 798 before requests used scopes, and 709 to 757 afterwards, in three
+alternating runs. Other changes lie between those commits.
 
 Expensive reads also get their own admission controller, disk threads and peer connection, and skip the coalescer and
 `ReadQueue`, where a low-priority task would hold what ordinary searches wait for.
