@@ -52,7 +52,10 @@ The field indexes are updated on a copy-on-write clone outside the lock, so one 
 | That of searches | Its queue is first in, first out, and 64 shards would each put a step in it. |
 | That of expensive reads | Ordinary searches wait for the entry, and would then wait for those reads. |
 
-Neither was built. A payload update skips each index whose top-level key has the same text as before.
+Neither was built. With applying off its threads, the Raft driver took any entry of over 1 s for a stall: the leader
+handed over, and a deletion of 15 s ended with 504 on every run. Steps now count as progress.
+
+A payload update skips each index whose top-level key has the same text as before.
 
 ## Writes by filter
 

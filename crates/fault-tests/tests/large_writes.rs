@@ -4,6 +4,7 @@ use liveshard_fault_tests::{Host, TestCluster, create_collection_request, create
 use liveshard_model::*;
 use liveshard_simulator::{DiskOperation, Simulation, run_simulation};
 use serde_json::json;
+use tokio::time::{Duration, Instant, sleep};
 
 const NAME: &str = "products";
 const POINT_COUNT: u64 = 10_000;
@@ -15,21 +16,22 @@ async fn write_points(host: &Host, request: WriteRequest) -> Result<u64> {
 }
 
 /// The field `upsert_id` of each point equals its id.
-async fn start_cluster(simulation: &Simulation) -> Host {
-    let host = TestCluster::start(simulation, 1).await.get_host(0);
-    let request = create_collection_request(1, 1);
+async fn start_cluster(simulation: &Simulation, host_count: usize) -> TestCluster {
+    let cluster = TestCluster::start(simulation, host_count).await;
+    let host = cluster.get_host(0);
+    let request = create_collection_request(1, host_count as u32);
     host.run_request(|node| async move { node.create_collection(NAME, request).await })
         .await
         .unwrap();
     let points = (0..POINT_COUNT).map(|key| create_point(key, key));
     (write_points(&host, WriteRequest::Upsert(points.collect())).await).unwrap();
-    host
+    cluster
 }
 
 #[test]
 fn large_filter_is_logged_only_for_points_that_change_during_the_write() {
     run_simulation(1, async |simulation| {
-        let host = start_cluster(&simulation).await;
+        let host = start_cluster(&simulation, 1).await.get_host(0);
         let filter = Filter::from(Condition::Field {
             key: "upsert_id".parse().unwrap(),
             predicate: Predicate::MatchAny(
@@ -76,7 +78,7 @@ fn large_filter_is_logged_only_for_points_that_change_during_the_write() {
 #[test]
 fn payload_for_too_many_listed_points_is_refused_before_it_is_proposed() {
     run_simulation(1, async |simulation| {
-        let host = start_cluster(&simulation).await;
+        let host = start_cluster(&simulation, 1).await.get_host(0);
         let payload =
             Payload::from_object(json!({"text": "x".repeat(30_000)}).as_object().unwrap());
         let request = WriteRequest::Change {
@@ -95,5 +97,34 @@ fn payload_for_too_many_listed_points_is_refused_before_it_is_proposed() {
             "{error}"
         );
         assert_eq!(batches.get_hit_count(), 0);
+    });
+}
+
+#[test]
+fn write_that_makes_progress_for_a_long_time_is_acknowledged() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, 3).await;
+        let hosts = cluster.list_hosts();
+        let deletion = WriteRequest::Change {
+            selector: PointSelector::Ids((0..3 * POINT_COUNT).map(PointId::Integer).collect()),
+            change: PointChange::Delete,
+        };
+        let delay_steps = async {
+            loop {
+                let _failpoints = Vec::from_iter(hosts.iter().map(|host| {
+                    host.machine
+                        .get_failpoints()
+                        .hold_failpoint("storage.apply_step")
+                }));
+                sleep(Duration::from_millis(500)).await;
+            }
+        };
+        let start_time = Instant::now();
+        tokio::select! {
+            biased;
+            () = delay_steps => {}
+            result = write_points(&hosts[0], deletion) => assert!(result.is_ok(), "{result:?}"),
+        }
+        assert!(start_time.elapsed() > Duration::from_secs(20));
     });
 }

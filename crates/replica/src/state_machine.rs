@@ -103,6 +103,10 @@ impl StateMachine for ShardStateMachine {
         self.0.store.publish_view();
     }
 
+    fn get_progress_counter(&self) -> Arc<AtomicU64> {
+        self.0.store.get_write_progress_counter()
+    }
+
     fn is_checkpoint_due(&self) -> bool {
         self.0.store.is_checkpoint_due()
     }

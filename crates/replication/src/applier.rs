@@ -30,6 +30,7 @@ impl Applier {
         state_machine: Box<dyn StateMachine>,
         state: ReplicationState,
     ) -> Self {
+        group.0.driver.lock().apply_progress = state_machine.get_progress_counter();
         Self {
             group,
             state_machine,

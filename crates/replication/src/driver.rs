@@ -1,6 +1,15 @@
 //! Steps a group's Raft core, executes its effects and publishes its state.
 
-use std::{collections::VecDeque, fmt, ops::Range, sync::atomic::Ordering};
+use std::{
+    collections::VecDeque,
+    fmt,
+    ops::Range,
+    sync::atomic::Ordering,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use liveshard_model::SpaceLevel;
 use liveshard_raft::{Condition, Effect, Entry, LogId, LoggedConfiguration, Member, Raft};
@@ -38,6 +47,8 @@ pub(crate) struct Driver {
     published_read_state: Option<PublishedState>,
     sync_timer: StallTimer,
     apply_timer: StallTimer,
+    /// From `StateMachine::get_progress_counter`.
+    pub apply_progress: Arc<AtomicU64>,
     full_log_tick_count: u32,
     effects: Vec<Effect>,
 }
@@ -96,6 +107,7 @@ impl Driver {
             published_read_state: None,
             sync_timer: StallTimer::default(),
             apply_timer: StallTimer::default(),
+            apply_progress: Arc::default(),
             full_log_tick_count: 0,
             effects: Vec::new(),
         }
@@ -206,9 +218,11 @@ impl Group {
         let mut guard = self.0.driver.lock();
         let driver = &mut *guard;
         let log = driver.raft.get_log();
-        driver
-            .apply_timer
-            .count_tick(log.get_applied_index(), log.get_commit_index());
+        let progress = driver.apply_progress.load(Relaxed);
+        driver.apply_timer.count_tick(
+            log.get_applied_index() + progress,
+            log.get_commit_index() + progress,
+        );
         let submitted_sequence = driver.unsynced_writes.back().copied().unwrap_or(0);
         driver
             .sync_timer

@@ -1,6 +1,9 @@
 //! The replicated state that a group drives.
 
-use std::io;
+use std::{
+    io,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -22,6 +25,12 @@ pub trait StateMachine: Send + 'static {
     /// Makes all applied commands visible to readers. Called after each batch, before its
     /// proposals and read barriers complete.
     fn publish_state(&mut self);
+
+    /// Returns a counter that rises while a long command makes progress, so that the replica does
+    /// not count as stalled.
+    fn get_progress_counter(&self) -> Arc<AtomicU64> {
+        Arc::default()
+    }
 
     /// Polled after each batch and about once a second, while no checkpoint is running.
     fn is_checkpoint_due(&self) -> bool;

@@ -1,6 +1,9 @@
 //! The owner's interface to one replica.
 
-use std::{path::Path, sync::Arc};
+use std::{
+    path::Path,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 use bytes::Bytes;
 use liveshard_model::{Error, Result, VectorSchema};
@@ -16,6 +19,7 @@ use crate::{
 pub struct ReplicaStore {
     pub(crate) replica: Arc<Replica>,
     pub(crate) cancellation: CancellationToken,
+    pub(crate) write_progress: Arc<AtomicU64>,
 }
 
 impl ReplicaStore {
@@ -69,6 +73,7 @@ impl ReplicaStore {
         Ok(Self {
             replica,
             cancellation,
+            write_progress: Arc::default(),
         })
     }
 
@@ -79,6 +84,11 @@ impl ReplicaStore {
 
     pub fn get_runtime(&self) -> &Runtime {
         self.replica.get_runtime()
+    }
+
+    /// Returns a counter that rises with each part of a write.
+    pub fn get_write_progress_counter(&self) -> Arc<AtomicU64> {
+        self.write_progress.clone()
     }
 
     pub fn load_view(&self) -> Arc<View> {

@@ -1,7 +1,10 @@
 //! Applies a write in steps of bounded memory and duration. Readers see none of the steps until
 //! the last has ended. See `journal/bounded-writes.md`.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use futures::future::try_join_all;
 use liveshard_model::{Payload, PointChange, Result, limits};
@@ -165,6 +168,7 @@ impl ReplicaStore {
     /// Earlier steps change only other points, so it is irrelevant whether they have been applied.
     async fn stage_step(&self, cursor: &mut Cursor) -> Result<Vec<StagedMutation>> {
         let view = self.get_applied_view();
+        self.write_progress.fetch_add(1, Relaxed);
         if cursor.inputs.is_empty() {
             self.read_inputs(&view, cursor).await?;
         }
@@ -238,6 +242,7 @@ impl ReplicaStore {
         let runtime = self.replica.get_runtime();
         runtime.pass_failpoint("storage.apply_step").await;
         let _permit = self.replica.field_index_permit.acquire().await;
+        self.write_progress.fetch_add(1, Relaxed);
         let (updates, cost_ns) = {
             let mut state = self.replica.state.lock();
             state.has_partial_write = true;
@@ -250,7 +255,11 @@ impl ReplicaStore {
             (updates, cost_ns)
         };
         let mut indexes = self.get_applied_view().field_indexes.clone();
+        let progress = self.get_write_progress_counter();
         let job = move || {
+            let updates = updates
+                .into_iter()
+                .inspect(|_| _ = progress.fetch_add(1, Relaxed));
             apply_field_updates(&mut indexes, updates);
             indexes
         };
