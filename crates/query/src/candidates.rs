@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use itertools::Itertools;
 use liveshard_index::{
-    AbandonReason, AllowedRows, Candidate, CandidateRequest, LazyFilter, ShardPostings,
-    try_find_candidates,
+    AbandonReason, AllowedRows, Candidate, CandidateRequest, LazyFilter, SearchScope,
+    ShardPostings, try_find_candidates,
 };
 use liveshard_model::SearchEffort;
 use liveshard_payload_index::ROW_TEST_COST_NS;
@@ -42,10 +42,15 @@ pub(crate) struct CandidateSet {
 }
 
 impl CandidateSet {
+    pub fn count_indexed_rows(&self) -> usize {
+        self.indexed.len()
+    }
+
     pub fn count_scanned_rows(&self) -> usize {
         self.scanned.iter().map(|(_, rows)| rows.len()).sum()
     }
 
+    /// Yields the indexed rows first.
     pub fn iterate_candidates(&self) -> impl Iterator<Item = Candidate> + Send {
         let scanned = self
             .scanned
@@ -61,8 +66,9 @@ impl CandidateSet {
 pub(crate) async fn collect_candidates(
     selection: &Arc<Selection>,
     request: &Arc<SearchRequest>,
-    matching_rows: Option<Vec<RowSet>>,
+    matching_rows: Option<Arc<[RowSet]>>,
     limit: usize,
+    scope: Option<SearchScope>,
 ) -> CandidateSet {
     let mut cost_ns = estimate_probing_cost_ns(selection, request, limit);
     if !selection.filter.is_empty() {
@@ -78,6 +84,7 @@ pub(crate) async fn collect_candidates(
             selection,
             request: &request,
             limit,
+            scope,
             max_cost_ns,
             columns: iterate_columns(selection, &request).collect(),
         };
@@ -159,6 +166,7 @@ struct Planner<'a> {
     selection: &'a Selection,
     request: &'a SearchRequest,
     limit: usize,
+    scope: Option<SearchScope>,
     max_cost_ns: u64,
     columns: Vec<(usize, &'a VectorColumn)>,
 }
@@ -297,11 +305,7 @@ impl Planner<'_> {
                 query: &self.request.vector,
                 limit: self.limit,
                 effort: self.request.effort,
-                // A deeper ranking needs rows that the merged results do not include.
-                scope: self
-                    .request
-                    .scope
-                    .filter(|_| self.limit == self.request.limit),
+                scope: self.scope,
                 probe_plan: self
                     .request
                     .probe_plan

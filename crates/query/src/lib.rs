@@ -13,6 +13,7 @@ mod examples;
 mod facets;
 mod field_order;
 mod fusion;
+mod manhattan;
 mod merge;
 mod mmr;
 mod paging;

@@ -10,11 +10,12 @@ use crate::{
     SearchRequest,
     batch_reader::{Batches, read_vectors},
     candidates::CandidateSet,
+    manhattan::DistanceSample,
     selection::Selection,
 };
 
 /// The approximate cost per candidate of a large sort.
-const SORT_COST_NS: f64 = 60.0;
+pub(crate) const SORT_COST_NS: f64 = 60.0;
 
 /// An exact search of more vectors is expensive from its start. Otherwise a burst of them, each
 /// just too short to count as expensive, would overload the foreground threads.
@@ -56,13 +57,14 @@ fn compare_scores(distance: Distance, left: f32, right: f32) -> Ordering {
     }
 }
 
-/// Returns the best `limit` candidates that pass the score threshold, best first.
+/// Returns the best `limit` candidates that pass the score threshold, best first. The sample is
+/// empty unless the distance is Manhattan.
 pub(crate) async fn rescore_candidates(
     selection: &Arc<Selection>,
     request: &SearchRequest,
     candidates: &CandidateSet,
     limit: usize,
-) -> Result<Vec<ScoredCandidate>> {
+) -> Result<(Vec<ScoredCandidate>, DistanceSample)> {
     let (views, distance) = (&selection.views, request.distance);
     let compare_candidates = move |left: &ScoredCandidate, right: &ScoredCandidate| {
         compare_ranks(distance, (left.score, left.id), (right.score, right.id))
@@ -75,6 +77,8 @@ pub(crate) async fn rescore_candidates(
     }
     let _row_sets = reserve_temporary_memory(scanned_count / 8).await?;
     let mut best = Vec::new();
+    let mut sample = DistanceSample::default();
+    let mut scored_count = 0;
     let mut batches = Batches::new(candidates.iterate_candidates());
     while let Some(batch) = batches.take_batch(|_| size_of_val(&*request.vector)).await {
         let vectors = read_vectors(views, &request.vector_name, &batch).await?;
@@ -85,6 +89,10 @@ pub(crate) async fn rescore_candidates(
             .collect();
         for ((candidate, vector), id) in batch.into_iter().zip(vectors).zip(ids) {
             let score = compute_score(distance, &request.vector, &vector);
+            if distance == Distance::Manhattan && scored_count < candidates.count_indexed_rows() {
+                sample.add_vector(&request.vector, &vector, score);
+            }
+            scored_count += 1;
             if request
                 .score_threshold
                 .is_none_or(|threshold| compare_scores(distance, score, threshold).is_lt())
@@ -107,5 +115,5 @@ pub(crate) async fn rescore_candidates(
         best.truncate(limit);
         best
     };
-    Ok(selection.run_job(cost_ns, sort_candidates).await)
+    Ok((selection.run_job(cost_ns, sort_candidates).await, sample))
 }

@@ -7,6 +7,7 @@ use liveshard_model::{
     Condition, ContentHash, Distance, Filter, PointId, Projection, Result, ScoredRecord,
     SearchEffort, Vector, VectorName,
 };
+use liveshard_rows::RowSet;
 use liveshard_runtime::{Runtime, request_scope::reserve_temporary_memory};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,8 @@ use crate::{
     Views,
     candidates::{collect_candidates, estimate_ranking_cost_ns},
     find_matching_ids,
-    rescoring::{ScoredCandidate, rescore_candidates},
+    manhattan::MIN_SAMPLE_COUNT,
+    rescoring::{SORT_COST_NS, ScoredCandidate, rescore_candidates},
     retrieve::read_records,
     selection::Selection,
 };
@@ -24,6 +26,12 @@ const VERIFICATION_COST_NS: f64 = 2_000.0;
 
 /// The approximate memory of the candidates for one position of a ranking.
 const RANK_BYTES: usize = 256;
+
+/// A Manhattan search first asks the index for this many rows per result.
+const FIRST_DEPTH_FACTOR: usize = 2;
+
+/// A Manhattan search whose candidates may omit a result repeats with this many times the depth.
+const DEPTH_GROWTH_FACTOR: usize = 4;
 
 /// What a coordinator sends to each node of a search.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -141,8 +149,7 @@ async fn rank_then_verify(
         {
             return Ok(None);
         }
-        let candidates = collect_candidates(selection, request, None, depth).await;
-        let ranking = rescore_candidates(selection, request, &candidates, depth).await?;
+        let ranking = rank_rows(selection, request, None, depth).await?;
         let matches = selection
             .take_matches(&ranking, |scored| scored.candidate, request.limit)
             .await?;
@@ -159,7 +166,67 @@ async fn verify_then_rank(
     request: &Arc<SearchRequest>,
 ) -> Result<Vec<ScoredCandidate>> {
     let matching_rows = selection.find_matching_rows().await?;
-    let candidates =
-        collect_candidates(selection, request, Some(matching_rows), request.limit).await;
-    rescore_candidates(selection, request, &candidates, request.limit).await
+    rank_rows(
+        selection,
+        request,
+        Some(matching_rows.into()),
+        request.limit,
+    )
+    .await
+}
+
+/// Returns the best `limit` rows by exact score. See `collect_candidates` for `matching_rows`.
+async fn rank_rows(
+    selection: &Arc<Selection>,
+    request: &Arc<SearchRequest>,
+    matching_rows: Option<Arc<[RowSet]>>,
+    limit: usize,
+) -> Result<Vec<ScoredCandidate>> {
+    // Searches the index for `depth` rows, and returns the best `result_count` candidates.
+    let search_index = async |depth: usize, result_count| {
+        // A ranking beyond `request.limit` needs rows that the merged results do not include.
+        let scope = request.scope.filter(|_| limit == request.limit);
+        let scope = scope.map(|scope| SearchScope {
+            limit: scope.limit.saturating_mul(depth / limit.max(1)),
+            ..scope
+        });
+        let candidates =
+            collect_candidates(selection, request, matching_rows.clone(), depth, scope).await;
+        rescore_candidates(selection, request, &candidates, result_count).await
+    };
+    if request.distance != Distance::Manhattan {
+        return Ok(search_index(limit, limit).await?.0);
+    }
+    let result_count = limit.max(MIN_SAMPLE_COUNT / FIRST_DEPTH_FACTOR);
+    let mut depth = result_count.saturating_mul(FIRST_DEPTH_FACTOR);
+    let mut previous_count = 0;
+    loop {
+        let _candidates =
+            reserve_temporary_memory((depth - limit).min(selection.row_count) * RANK_BYTES).await?;
+        let (mut ranking, mut sample) = search_index(depth, result_count).await?;
+        let last_score = ranking.get(result_count - 1).map(|scored| scored.score);
+        let max_distance = last_score
+            .or(request.score_threshold)
+            .unwrap_or(f32::INFINITY);
+        ranking.truncate(limit);
+        if sample.count_vectors() < depth {
+            // The index returned all its rows.
+            return Ok(ranking);
+        }
+        let cost_ns = sample.count_vectors() as f64 * SORT_COST_NS;
+        let test_coverage = move |_: &Selection| {
+            let distinct_count = sample.remove_duplicates();
+            (
+                distinct_count,
+                sample.covers_distance(max_distance, result_count),
+            )
+        };
+        let (distinct_count, is_covered) = selection.run_job(cost_ns, test_coverage).await;
+        // Without the second condition, a search near a placeholder vector would read all its copies.
+        if is_covered || distinct_count == previous_count {
+            return Ok(ranking);
+        }
+        previous_count = distinct_count;
+        depth *= DEPTH_GROWTH_FACTOR;
+    }
 }

@@ -22,6 +22,7 @@ pub struct Collection {
     pub points: BTreeMap<PointId, (Point, u64)>,
     /// Encodes the unnamed vector of later upserts.
     pub codebook: Option<Arc<StoredCodebook>>,
+    dimension: usize,
     context: Arc<StorageContext>,
     stores: Vec<ReplicaStore>,
     generator: ChaCha8Rng,
@@ -38,6 +39,15 @@ pub fn create_id(number: u64) -> PointId {
 
 impl Collection {
     pub async fn new(runtime: Runtime, distance: Distance, shard_count: usize) -> Self {
+        Self::with_dimension(runtime, distance, shard_count, DIMENSION).await
+    }
+
+    pub async fn with_dimension(
+        runtime: Runtime,
+        distance: Distance,
+        shard_count: usize,
+        dimension: usize,
+    ) -> Self {
         let options = StorageOptions {
             posting_buffer_rows: 64,
             min_record_file_bytes: 32 << 10,
@@ -47,7 +57,7 @@ impl Collection {
             .await
             .unwrap();
         let params = VectorParams {
-            dimension: DIMENSION,
+            dimension,
             distance,
         };
         let schema = [(String::new(), params), ("image".into(), params)].into();
@@ -65,6 +75,7 @@ impl Collection {
             distance,
             points: BTreeMap::new(),
             codebook: None,
+            dimension,
             context,
             stores,
             generator: ChaCha8Rng::seed_from_u64(1),
@@ -78,7 +89,7 @@ impl Collection {
 
     /// Each category is one cluster of vectors.
     pub fn generate_vector(&mut self, category: usize) -> Vector {
-        let mut vector: Vec<f32> = (0..DIMENSION)
+        let mut vector: Vec<f32> = (0..self.dimension)
             .map(|_| self.generator.random_range(-1.0..1.0))
             .collect();
         vector[category] += 5.0;
@@ -179,7 +190,7 @@ impl Collection {
     /// Leaves the stored vectors as they are indexed.
     pub async fn train_codebook(&mut self) {
         let params = VectorParams {
-            dimension: DIMENSION,
+            dimension: self.dimension,
             distance: self.distance,
         };
         let mut sample = TrainingSample::new(params, self.points.len() as u64, self.log_index);

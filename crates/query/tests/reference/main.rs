@@ -2,6 +2,7 @@
 
 mod collection;
 mod fields;
+mod manhattan;
 mod rankings;
 
 use std::{collections::BTreeSet, ops::Bound, pin::pin};
