@@ -82,9 +82,50 @@ Thousands of instructions per search under callgrind with AVX2, before and after
 The last row is the data of the isolated match, on which every query scans. The filtered dot products rose from 0.941
 to 1.000. At effort 400, recall on 200,000 real vectors fell from 0.998 to 0.996.
 
-## What remains
+## Manhattan distance after a change of shape
 
-Manhattan distance, after isotropic vectors are replaced by strongly anisotropic ones, gave 0.79 to 0.87 until the
+After isotropic vectors were replaced by strongly anisotropic ones, Manhattan distance still gave 0.79 to 0.87 until the
 retraining. In a model with exact Euclidean distances, measuring `metric_deviation` on the rescored vectors and
 searching again raised 0.83 only to 0.89, because the ratio of the two distances is skewed. A larger factor for the
 query's coordinates costs too much: 0.8 instead of 0.6 tripled the rescored vectors on sparse data.
+
+Replacing centered noise does not reproduce this (0.967 or more in 21 cases), since the query's coordinates then show
+the shape. Isotropic cluster centers or an offset hide it, and recall falls to 0.65.
+
+The query layer now computes both distances of each rescored vector, and repeats the search at four times the depth
+until a test passes. The tests were compared on recorded candidates of 24 such data sets, of 12,000 vectors with 32 to
+384 dimensions. `T` is the Manhattan distance of the last result, the ratio is Manhattan over Euclidean distance, and
+`r(q)` is a quantile of the candidates' Euclidean distances.
+
+| Test, with a first depth of 10 | Lowest recall@10 |
+| --- | --- |
+| No result is beyond `r(0.5)` | 0.902 |
+| The Manhattan distances beyond `r(0.5)` are 3 deviations above `T` | 0.875 |
+| `T <= r(0.75)` times the mean ratio minus 3 deviations | 0.886 |
+| `T <= r(0.75)` times the lowest ratio | 0.917 |
+| `T <= r(0.6)` times the lowest ratio (chosen) | 0.968 |
+
+The first depth is twice the limit, which avoids most repetitions on ordinary data: by the cost model, 1.3 instead of
+2.0 times the index work. Limits below 5 are tested like 5; without that, mixed data had a recall@1 of 0.86.
+The rigorous ratio of 1 was not tried: Gaussian differences have 0.8 times the square root of the dimension, so it
+would exclude almost nothing. The test remains statistical, and cannot detect a rare row unlike all candidates.
+
+These are single runs through `search_points` in a test build on the simulated disk, before and after, with 30,000
+generated vectors of 128 to 384 dimensions and 100 queries. Each repetition rescores all its candidates.
+
+| Data | Recall@1 | Recall@10 | Rescored for 10 results | CPU time factor |
+| --- | --- | --- | --- | --- |
+| Stale: scales fall as 1/i | 0.93, 1.00 | 0.901, 0.993 | 111, 1,486 | 5.3 |
+| Stale: clusters, 4 coordinates times 10 | 0.91, 0.97 | 0.824, 0.958 | 412, 10,267 | 6.5 |
+| Stale: noise, 4 coordinates times 10 | 0.79, 0.95 | 0.801, 0.979 | 277, 30,440 | 26 |
+| Stale: half of the vectors anisotropic | 0.75, 0.94 | 0.740, 0.966 | 166, 13,750 | 17 |
+| Stale: clustered replaced by full rank | 0.77, 1.00 | 0.773, 0.966 | 41, 8,806 | 19 |
+| Clustered | 0.99, 0.98 | 0.988, 0.994 | 25, 58 | 1.5 |
+| Log-normal lengths | 1.00, 1.00 | 0.997, 0.999 | 56, 126 | 1.5 |
+| Uniform | 0.99, 1.00 | 1.000, 1.000 | 649, 1,028 | 1.2 |
+| Copies | 1.00, 1.00 | 1.000, 1.000 | 442, 450 | 1.1 |
+| Full rank | 1.00, 1.00 | 0.980, 0.990 | 10,987, 25,639 | 1.9 |
+| Sparse | 0.98, 0.99 | 0.961, 0.981 | 248, 1,066 | 3.2 |
+| Noise, 4 coordinates times 10 | 0.99, 1.00 | 0.974, 1.000 | 2,392, 52,254 | 12 |
+
+A search does not know whether the codebook is current, so the last row is as expensive as its stale form.
