@@ -138,3 +138,7 @@ the others reboot. The simulated operator then removes that node.
 
 Before that step existed, 3,998 of 4,000 seeds passed. The other two ended with a metadata group that waited for a
 rejoining node.
+
+A sweep of 20,000 seeds then found two waits without an end. A metadata replica ignored the removal of a voter that had
+reported the longest log and then lost its disk. And a voter whose old disk predated its replica reported nothing without
+a metadata quorum. A metadata replica is now deleted only after the cached map has retired it, so a missing log is empty.

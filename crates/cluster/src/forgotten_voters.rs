@@ -39,8 +39,11 @@ impl MapEvidence for CurrentMap {
     }
 
     fn is_replica_current(&self, replica_id: ReplicaId) -> bool {
-        self.membership.has_read_current_map.load(Ordering::SeqCst)
-            && !self.membership.load_map().is_replica_retired(replica_id)
+        let map = self.membership.store.load_received_map();
+        // A metadata replica is deleted only once the cached map has retired it.
+        (map.metadata_group.iter_members()).any(|member| member.replica_id == replica_id)
+            || (self.membership.has_read_current_map.load(Ordering::SeqCst)
+                && !self.membership.load_map().is_replica_retired(replica_id))
     }
 
     fn is_node_removed(&self, member: Member, node_id: NodeId) -> bool {

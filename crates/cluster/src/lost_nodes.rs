@@ -137,11 +137,11 @@ impl Cluster {
         }
     }
 
-    /// Whether the metadata replica is passive, and its disk may be old.
+    /// Whether the metadata replica waits for a voter, and its disk may be old.
     fn needs_removal_evidence(&self) -> bool {
         let map = self.membership.store.load_received_map();
         (map.metadata_group.find_member(self.get_node_id()))
             .and_then(|member| self.client.replication.find_group(member.replica_id))
-            .is_some_and(|group| group.get_status().is_recovering && !group.is_disk_current())
+            .is_some_and(|group| group.is_awaiting_voter() && !group.is_disk_current())
     }
 }

@@ -48,6 +48,7 @@ pub(crate) struct MapStore {
     received: watch::Sender<Arc<ShardMap>>,
     published: ArcSwap<ShardMap>,
     publications: watch::Sender<Arc<ShardMap>>,
+    cached_version: watch::Sender<MapVersion>,
 }
 
 impl MapStore {
@@ -69,6 +70,7 @@ impl MapStore {
             received: watch::Sender::new(map.clone()),
             published: ArcSwap::new(map.clone()),
             publications: watch::Sender::new(map),
+            cached_version: watch::Sender::default(),
         }
     }
 
@@ -176,17 +178,24 @@ impl MapStore {
         }
     }
 
-    /// Writes published maps to the cache file. Nothing waits for these writes.
+    /// Waits until the cache file has every version that has been received so far.
+    pub async fn wait_until_cached(&self) {
+        let (version, mut versions) =
+            (self.get_received_version(), self.cached_version.subscribe());
+        drop(versions.wait_for(|cached| *cached >= version).await);
+    }
+
+    /// Writes published maps to the cache file. No read or write of points waits for it.
     pub async fn persist_maps(&self, runtime: &Runtime) {
         let mut publications = self.subscribe_map();
-        let mut cached_version = MapVersion(0);
         loop {
+            let cached_version = *self.cached_version.borrow();
             let map = wait_for_map(&mut publications, |map| map.version > cached_version).await;
             match CACHE_FORMAT
                 .write_file(runtime, Path::new(CACHE_PATH), &map)
                 .await
             {
-                Ok(()) => cached_version = map.version,
+                Ok(()) => _ = self.cached_version.send_replace(map.version),
                 Err(error) => tracing::warn!(%error, "cannot write the cached shard map"),
             }
             sleep(CACHE_WRITE_INTERVAL).await;

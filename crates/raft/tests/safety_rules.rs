@@ -249,3 +249,33 @@ fn a_fence_with_recipients_needs_all_voters_of_a_small_group() {
     };
     assert!(is_waived(true, 3) && !is_waived(false, 3) && !is_waived(true, 5));
 }
+
+#[test]
+fn a_dead_voter_with_the_only_log_at_the_vote_floor_blocks_until_it_is_waived() {
+    let mut raft = Raft::new(Startup {
+        vote_floor: None,
+        ..build_startup()
+    });
+    let [Body::ReportRequest { nonce }] = execute_effects(&mut raft)[..] else {
+        panic!("a restarted replica requests a report");
+    };
+    for (sender_number, index) in [(1, LAST_ID.index), (2, LAST_ID.index + 1)] {
+        let report = Report {
+            last_id: LogId { index, ..LAST_ID },
+            leader_commit_id: None,
+            configuration: raft.get_configuration().clone(),
+        };
+        deliver_message(
+            &mut raft,
+            sender_number,
+            TERM,
+            Body::Report { nonce, report },
+        );
+    }
+    assert_eq!(raft.list_blocking_voters(), []);
+    raft.set_live_nodes(Arc::new([NodeId(1)].into()));
+    assert_eq!(raft.list_blocking_voters(), [get_member(2)]);
+    raft.waive_node(NodeId(2));
+    execute_effects(&mut raft);
+    assert_eq!(raft.get_vote_floor(), Some(LogId::default()));
+}

@@ -17,8 +17,16 @@ pub trait MapEvidence: Send + Sync + 'static {
     /// Whether the local replica `member` may rely on the removal of `node_id`.
     fn is_node_removed(&self, member: Member, node_id: NodeId) -> bool;
 
-    /// Whether the current map is known not to have retired `replica_id`.
+    /// Whether no process can have deleted the log of `replica_id` after its retirement.
     fn is_replica_current(&self, replica_id: ReplicaId) -> bool;
+}
+
+impl Group {
+    /// Whether the replica takes part in no election until a voter returns or is waived.
+    pub fn is_awaiting_voter(&self) -> bool {
+        let raft = &self.0.driver.lock().raft;
+        raft.is_recovering() || !raft.list_blocking_voters().is_empty()
+    }
 }
 
 impl Replication {

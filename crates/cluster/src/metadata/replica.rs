@@ -143,6 +143,8 @@ impl ReplicaHost {
             self.slot.store(None);
             self.client.replication.stop_group(replica.replica_id).await;
         }
+        // A later process must not mistake the deleted log for an empty one (G8).
+        store.wait_until_cached().await;
         Checkpoint::remove_file(runtime).await?;
         self.client
             .replication

@@ -298,3 +298,26 @@ fn forced_removal_ends_the_wait_for_a_node_whose_successor_is_refused() {
         write_key(&workload, &rebooted).await;
     });
 }
+
+#[test]
+fn metadata_voter_without_a_log_blocks_no_start_of_all_nodes() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 2).await;
+        let (workload, old) = (load_collection(&cluster, 1).await, cluster.add_host());
+        let hold_stamps =
+            |host: Host| (host.machine.get_failpoints()).hold_failpoint("replication.save_stamps");
+        let _saves = Vec::from_iter(cluster.list_hosts().into_iter().map(hold_stamps));
+        let install = (old.machine.get_failpoints()).hold_failpoint("cluster.fetch_checkpoint");
+        old.restart_process();
+        install.wait_for_hits(1).await;
+        let image = old.machine.get_disk().save_image();
+        drop(install);
+        cluster.wait_for_convergence().await;
+
+        let hosts = cluster.list_hosts();
+        hosts.iter().for_each(|host| host.machine.cut_power());
+        old.machine.get_disk().restore_image(&image);
+        hosts.iter().for_each(Host::restart_process);
+        workload.finish_and_check().await;
+    });
+}

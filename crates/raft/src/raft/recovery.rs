@@ -95,12 +95,22 @@ impl Raft {
             .collect()
     }
 
-    /// Returns the other voters that keep this replica passive.
+    /// Returns the other voters that keep this replica passive, or from voting for any live log.
     pub fn list_blocking_voters(&self) -> Vec<Member> {
-        let recovery = self.recovery.as_ref().filter(|_| self.is_recovering());
+        let Some(recovery) = &self.recovery else {
+            return Vec::new();
+        };
+        let can_vote = self.get_leader().is_some()
+            || (recovery.reports.iter()).any(|(member, (_, report))| {
+                self.is_live(*member) && self.is_above_vote_floor(report.last_id)
+            });
         let mut voters = self.list_awaited_voters();
         voters.retain(|voter| {
-            *voter != self.member && recovery.is_some_and(|recovery| recovery.lacks_report(*voter))
+            *voter != self.member
+                && match self.is_recovering() {
+                    true => recovery.lacks_report(*voter),
+                    false => !can_vote && !recovery.waived_nodes.contains(&voter.node_id),
+                }
         });
         voters
     }
