@@ -130,11 +130,18 @@ impl Run {
     }
 
     /// Rebooted metadata voters keep waiting for a node with a lost disk if their map refuses the
-    /// join of its successor. The operator then removes that node.
+    /// join of its successor. The operator then removes that node. Five voters must tolerate one
+    /// such node without an operator.
     async fn remove_irreplaceable_nodes(&self) {
         for host in self.cluster.list_hosts() {
-            let Some(map) = host.load_map() else { continue };
-            for node in map.nodes.values() {
+            let map = self.cluster.load_latest_map();
+            let lost_nodes = Vec::from_iter(
+                (map.nodes.values()).filter(|node| self.monitor.has_lost_disk(node.id)),
+            );
+            if map.metadata_group.voters.len() >= 5 && lost_nodes.len() == 1 {
+                return;
+            }
+            for node in lost_nodes {
                 let node_id = node.id;
                 let join = Command::JoinNode(JoinNode {
                     join_token: JoinToken(0),
@@ -142,7 +149,7 @@ impl Run {
                     predecessor_id: None,
                     observed_version: map.version,
                 });
-                if !self.monitor.has_lost_disk(node_id) || apply_command(&map, &join).is_ok() {
+                if apply_command(&map, &join).is_ok() {
                     continue;
                 }
                 let removal = host.run_request(|node| async move {
