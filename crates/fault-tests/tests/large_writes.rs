@@ -106,7 +106,7 @@ fn write_that_makes_progress_for_a_long_time_is_acknowledged() {
         let cluster = start_cluster(&simulation, 3).await;
         let hosts = cluster.list_hosts();
         let deletion = WriteRequest::Change {
-            selector: PointSelector::Ids((0..3 * POINT_COUNT).map(PointId::Integer).collect()),
+            selector: PointSelector::Ids((0..2_000).map(PointId::Integer).collect()),
             change: PointChange::Delete,
         };
         let delay_steps = async {
