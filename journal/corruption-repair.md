@@ -47,6 +47,10 @@ sector beside two intact replicas needed an operator. These rules for a default 
 | **The current map, and a report from each counted replica (chosen)** | A corrupt, dead or unconfirmed replica does not count. The read of the map proves the metadata quorum. |
 | Wait for that evidence without a timeout | The node answers heartbeats meanwhile, so no other node would take its replicas. It exits after 30 s. |
 
+The independent check found a circular wait in the chosen rule. After a power loss on all nodes, the intact replicas
+waited for the corrupt node's report, and it waited for them. A peer that waits only for this node now counts. If all
+other metadata voters are such peers, the newest of their maps replaces the current one, and the join checks again.
+
 By reading, three nodes with disks more than half full could never finish: the files in `outdated/`
 waited for the rebuild, which waited for their space. They are now deleted in that case, provided that each affected
 shard has an operational majority. The first version looked only for a placement problem, and missed a rebuild that the

@@ -1,13 +1,16 @@
 //! Decides whether a node whose WAL is corrupt gives up its id and is rebuilt. See
 //! `journal/corruption-repair.md`.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use liveshard_model::{Error, Result};
+use liveshard_model::{Error, NodeId, Result};
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, ShardMap};
 
-use crate::{Membership, lost_nodes::is_removal_committed, reports::collect_reports};
+use crate::{
+    Membership, forgotten_voters::AwaitedPeer, lost_nodes::is_removal_committed,
+    reports::collect_reports,
+};
 
 /// A waiting node answers heartbeats, which defers the rebuild of its replicas on other nodes.
 const EVIDENCE_BACKOFF: Backoff = Backoff::for_background().with_timeout(Duration::from_secs(30));
@@ -42,6 +45,13 @@ impl Membership {
     async fn check_rejoin(&self, is_forced: bool) -> Result<(), Objection> {
         // This node runs no replica, so a read also proves that the metadata group does not need it.
         let is_map_current = self.refresh_map_from_voters().await;
+        // A rebooted peer that waits only for this node would otherwise wait forever.
+        let mut peer_waits = self.fetch_awaited_peers().await;
+        peer_waits.retain(|_, peers| {
+            peers
+                .iter()
+                .all(|peer| *peer == AwaitedPeer::Member(self.node_id))
+        });
         let map = self.load_map();
         if let Some(subject) = self.find_only_copy(&map) {
             return Err(Objection {
@@ -57,7 +67,7 @@ impl Membership {
             return Ok(());
         } else if is_removal_committed(&map, self.node_id) {
             ("This peer has been removed from its cluster".into(), false)
-        } else if !is_map_current {
+        } else if !is_map_current && !self.is_blocking_metadata(&map, &peer_waits) {
             let reason = "The metadata group has no quorum without this peer";
             (reason.into(), true)
         } else if let Some(shard) = map.find_dependent_shard(self.node_id, |_, _| true) {
@@ -65,7 +75,11 @@ impl Membership {
         } else {
             let node_ids = map.nodes.keys().copied().collect();
             let reports = collect_reports(&self.transport, node_ids).await;
-            let is_intact = |node_id, key| reports.is_reported_operational(node_id, key);
+            let is_intact = |node_id, key| {
+                reports.is_reported_operational(node_id, key)
+                    || (peer_waits.get(&node_id))
+                        .is_some_and(|peers| !is_map_current || !peers.is_empty())
+            };
             let Some(shard) = map.find_dependent_shard(self.node_id, is_intact) else {
                 return Ok(());
             };
@@ -80,6 +94,28 @@ impl Membership {
             ),
             is_temporary,
         })
+    }
+
+    /// Whether the other metadata voters are a majority, wait only for this node, and have no newer
+    /// version than `map`.
+    fn is_blocking_metadata(
+        &self,
+        map: &ShardMap,
+        peer_waits: &BTreeMap<NodeId, Vec<AwaitedPeer>>,
+    ) -> bool {
+        let voters = &map.metadata_group.voters;
+        let other_ids = Vec::from_iter(
+            voters
+                .iter()
+                .map(|voter| voter.node_id)
+                .filter(|&id| id != self.node_id),
+        );
+        2 * other_ids.len() > voters.len()
+            && other_ids.iter().all(|id| {
+                peer_waits.contains_key(id)
+                    && self.transport.get_peer_status(*id).gauges.map_version <= map.version
+            })
+            && other_ids.iter().any(|id| !peer_waits[id].is_empty())
     }
 
     fn find_only_copy(&self, map: &ShardMap) -> Option<String> {

@@ -10,7 +10,7 @@ use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::{Cluster, forgotten_voters::AwaitedPeer, lost_nodes::is_removal_committed};
+use crate::{Cluster, Membership, forgotten_voters::AwaitedPeer, lost_nodes::is_removal_committed};
 
 /// Exceeds the timeout of the probes that the handler may send.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -22,6 +22,21 @@ impl Rpc for FetchAwaitedPeers {
     const NAME: &'static str = "cluster.fetch_awaited_peers";
     const CLASS: TrafficClass = TrafficClass::Replication;
     type Response = Vec<AwaitedPeer>;
+}
+
+impl Membership {
+    /// Needs no metadata quorum. Omits the nodes that do not answer, such as those of release 0.1.0
+    /// and those that have not opened their WAL.
+    pub(crate) async fn fetch_awaited_peers(&self) -> BTreeMap<NodeId, Vec<AwaitedPeer>> {
+        let map = self.load_map();
+        let calls = (map.nodes.keys().copied())
+            .filter(|&node_id| self.is_reachable(node_id))
+            .map(|node_id| async move {
+                let call = self.transport.call(node_id, &FetchAwaitedPeers);
+                Some((node_id, timeout(FETCH_TIMEOUT, call).await.ok()?.ok()?))
+            });
+        join_all(calls).await.into_iter().flatten().collect()
+    }
 }
 
 impl Cluster {
@@ -40,17 +55,10 @@ impl Cluster {
         peers.into_iter().sorted().dedup().collect()
     }
 
-    /// Needs no metadata quorum. Omits the nodes that do not answer, such as those of release 0.1.0.
     pub(super) async fn collect_disk_waits(&self) -> Vec<DiskWait> {
-        let (map, transport) = (self.load_map(), &self.membership.transport);
-        let calls = (map.nodes.keys().copied())
-            .filter(|&node_id| self.is_node_reachable(node_id))
-            .map(|node_id| async move {
-                let call = transport.call(node_id, &FetchAwaitedPeers);
-                Some((node_id, timeout(FETCH_TIMEOUT, call).await.ok()?.ok()?))
-            });
+        let map = self.load_map();
         let mut waiting_ids = BTreeMap::<_, Vec<_>>::new();
-        for (node_id, peers) in join_all(calls).await.into_iter().flatten() {
+        for (node_id, peers) in self.membership.fetch_awaited_peers().await {
             for peer in peers {
                 waiting_ids.entry(peer).or_default().push(node_id);
             }
@@ -98,7 +106,8 @@ impl Cluster {
     /// Never proposes a removal after which a group would still have no majority.
     fn choose_remedy(&self, map: &ShardMap, node_id: NodeId) -> (String, Option<Remedy>) {
         if self.is_node_reachable(node_id) {
-            let advice = "is up. The wait ends when it has opened its replicas";
+            let advice = "is up. The wait ends when it has opened its replicas. If its log reports a \
+                          corrupt WAL instead, stop it and run `liveshard status` again";
             return (format!("Peer {node_id} {advice}"), None);
         }
         if is_removal_committed(map, node_id) {

@@ -1,6 +1,6 @@
 //! Cluster-wide operations and the overview, planned from the observations of the answering node.
 
-mod disk_waits;
+pub(crate) mod disk_waits;
 mod overview;
 mod plans;
 

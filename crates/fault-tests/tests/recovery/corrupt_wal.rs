@@ -179,3 +179,25 @@ fn checkpoints_replace_entries_that_are_damaged_before_the_replicas_open() {
         assert_eq!(host.get_node_id(), node_id);
     });
 }
+
+#[test]
+fn node_rejoins_if_the_intact_replicas_wait_only_for_it() {
+    for host_count in [3, 5, 7] {
+        run_seeds(async |simulation| {
+            let (cluster, workload, hosts) = start_cluster(&simulation, host_count, 3).await;
+            for host in cluster.list_hosts() {
+                host.machine.cut_power();
+            }
+            corrupt_wal(&hosts[0]);
+            for host in cluster.list_hosts() {
+                if host.index != hosts[1].index {
+                    host.restart_process();
+                }
+            }
+            assert_start_is_refused(&hosts[0], "If other peers are down").await;
+            hosts[..2].iter().for_each(Host::restart_process);
+            wait_until(RECOVERY_TIMEOUT, || hosts[0].is_ready()).await;
+            workload.finish_and_check().await;
+        });
+    }
+}
