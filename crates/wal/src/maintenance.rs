@@ -160,6 +160,7 @@ impl Maintenance {
                 (file, Some(file_number) <= state.damaged_file_number)
             };
             let has_reader = Arc::strong_count(&file.bulk_handle) > 1;
+            let length = file.length;
             drop(file);
             if has_reader || may_be_damaged {
                 self.shared
@@ -167,10 +168,24 @@ impl Maintenance {
                     .get_reclaimer()
                     .enqueue_removal(free_path);
             } else {
+                let result = self.truncate_oversized_file(&free_path, length).await;
                 self.add_free_file(free_path);
+                result?;
             }
         }
         Ok(())
+    }
+
+    /// Commits extend the active file while no spare exists, and reuse would keep that `length`.
+    async fn truncate_oversized_file(&self, free_path: &Path, length: u64) -> io::Result<()> {
+        let (runtime, options) = (&self.shared.runtime, &self.shared.options);
+        let max_length = (options.max_file_bytes.max(options.min_file_bytes))
+            .next_multiple_of(BLOCK_BYTES as u64);
+        if length <= 2 * max_length {
+            return Ok(());
+        }
+        let file = open_direct_file(runtime, free_path, OpenMode::Write, BULK_PRIORITY).await?;
+        file.set_len(max_length).await
     }
 
     fn add_free_file(&mut self, path: PathBuf) {

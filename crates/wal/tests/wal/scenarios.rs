@@ -231,6 +231,26 @@ fn commits_do_not_wait_for_file_preparation() {
 }
 
 #[test]
+fn file_that_grew_without_a_spare_is_truncated_at_its_release() {
+    run_scenario(async |node, wal| {
+        let failpoint = node.get_failpoints().hold_failpoint("wal.prepare_file");
+        commit_entries(&wal, 1..=200).await;
+        // The active file, the spare file and two released files remain.
+        let max_bytes = 4 * crate::OPTIONS.max_file_bytes;
+        assert!(node.get_disk().get_used_bytes() > max_bytes);
+        drop(failpoint);
+        sleep(TIMEOUT).await;
+        commit_entries(&wal, 201..=201).await;
+        wal.purge_prefix(GROUP, 200);
+        sleep(TIMEOUT).await;
+        assert!(node.get_disk().get_used_bytes() <= max_bytes);
+        // These entries reuse the truncated file.
+        commit_entries(&wal, 202..=300).await;
+        assert_eq!(count_entries_after_power_loss(&node).await, 100);
+    });
+}
+
+#[test]
 fn stalled_disk_causes_backpressure() {
     run_scenario(async |node, wal| {
         node.get_disk().hold_all_operations();
