@@ -127,6 +127,36 @@ fn full_disks_accept_a_batch_of_deletions_and_then_a_raised_limit() {
     });
 }
 
+/// The disk has the same free space at the start and at the end of the checkpoint.
+#[test]
+fn disk_that_is_full_only_during_a_checkpoint_becomes_writable() {
+    // Only the upsert leaves a posting file to defer.
+    for is_upsert in [false, true] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, 1).await;
+            let (workload, host) = (load_collection(&cluster, 1).await, cluster.get_host(0));
+            workload.load_static_points(3000).await;
+            sleep(Duration::from_secs(30)).await;
+            let failpoints = host.machine.get_failpoints();
+            let manifest_write = failpoints.hold_failpoint("storage.manifest");
+            let retry = failpoints.hold_failpoint("storage.retry");
+            let write = match is_upsert {
+                true => Write::Upsert(workload.allocate_write_id()),
+                false => Write::Delete,
+            };
+            (workload.write_keys(&host, &[FIRST_STATIC_KEY], write).await).unwrap();
+            manifest_write.wait_for_hits(1).await;
+            fill_disk(&host);
+            drop(manifest_write);
+            retry.wait_for_hits(1).await;
+            host.machine.get_disk().set_capacity(None);
+            drop(retry);
+            sleep(Duration::from_secs(10)).await;
+            upsert_batch(&workload, &host, FIRST_KEY).await.unwrap();
+        });
+    }
+}
+
 /// Without a free inode or directory block, creations and renames fail although bytes are free.
 #[test]
 fn lack_of_space_for_metadata_stops_no_node() {

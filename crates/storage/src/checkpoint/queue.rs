@@ -1,11 +1,11 @@
 //! Tracks what the next checkpoint must save, and when it is due.
 
-use std::{collections::BTreeSet, mem, sync::Arc};
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use liveshard_model::{ClusterVersion, JsonPath, SpaceLevel};
 use roaring::RoaringBitmap;
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{Checkpoint, SpaceClaim, StorageContext, View, records::LayoutSnapshot, state::State};
 
@@ -13,6 +13,8 @@ use crate::{Checkpoint, SpaceClaim, StorageContext, View, records::LayoutSnapsho
 const MAX_INTERVAL_COUNT: u64 = 4;
 /// An idle replica is checkpointed after this many times `StorageOptions::idle_delay`.
 const IDLE_DELAY_FACTOR: u32 = 10;
+const MIN_INDEX_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_INDEX_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Default)]
 pub(crate) struct RowChanges {
@@ -22,6 +24,23 @@ pub(crate) struct RowChanges {
     pub vector_rows: RoaringBitmap,
     /// Fields whose index was built, which makes all their earlier files obsolete.
     pub built_fields: BTreeSet<JsonPath>,
+}
+
+impl RowChanges {
+    fn has_index_changes(&self) -> bool {
+        !self.vector_rows.is_empty() || !self.built_fields.is_empty()
+    }
+}
+
+/// Exists while the last checkpoint lacks indexes that did not fit on the disk.
+struct IndexDeferral {
+    /// The free disk space in which they did not fit.
+    free_bytes: u64,
+    /// The end of the first of the consecutive checkpoints that deferred indexes.
+    start_time: Instant,
+    retry_time: Instant,
+    /// Keeps new points from taking the space of the indexes.
+    _space_claim: SpaceClaim,
 }
 
 pub(crate) struct CheckpointRequest {
@@ -66,10 +85,7 @@ pub(crate) struct CheckpointQueue {
     /// The request that has not started yet. A later one supersedes it.
     pub request: Option<CheckpointRequest>,
     pub is_running: bool,
-    /// If the last checkpoint deferred its indexes, the free disk space in which they did not fit.
-    pub insufficient_free_bytes: Option<u64>,
-    /// Keeps new points from taking the space of those indexes.
-    pub space_claim: Option<SpaceClaim>,
+    index_deferral: Option<IndexDeferral>,
     pub is_interval_reached: bool,
     unsaved_bytes: u64,
     /// Up to a quarter below the configured interval, so that replicas take turns.
@@ -87,8 +103,7 @@ impl CheckpointQueue {
             v1_fields: BTreeSet::new(),
             request: None,
             is_running: false,
-            insufficient_free_bytes: None,
-            space_claim: None,
+            index_deferral: None,
             unsaved_bytes: 0,
             is_interval_reached: false,
             interval_bytes: interval_bytes
@@ -111,9 +126,16 @@ impl CheckpointQueue {
     /// Whether only indexes differ from the last checkpoint, so that the store can save them
     /// under that checkpoint's log index.
     pub fn has_only_index_changes(&self) -> bool {
-        let has_changes =
-            !self.changes.vector_rows.is_empty() || !self.changes.built_fields.is_empty();
-        has_changes && !self.has_new_writes && self.is_idle()
+        self.changes.has_index_changes() && !self.has_new_writes && self.is_idle()
+    }
+
+    /// A failed attempt can fill the disk briefly, so deferred indexes wait for 1/8 more space. Above
+    /// the reserve they are also retried after a delay, because the shortage may have been transient.
+    pub fn may_save_indexes(&self, free_bytes: u64, reserve_bytes: u64) -> bool {
+        self.index_deferral.as_ref().is_none_or(|deferral| {
+            free_bytes.saturating_sub(deferral.free_bytes) > deferral.free_bytes / 8
+                || free_bytes > reserve_bytes && Instant::now() >= deferral.retry_time
+        })
     }
 
     /// Makes a checkpoint due if it would free files. Returns whether one is due or in progress.
@@ -138,6 +160,28 @@ impl State {
                     && self.context.get_space_level() >= SpaceLevel::Low
                 || (queue.has_new_writes || queue.has_obsolete_files)
                     && self.last_write_time.elapsed() >= idle_delay)
+    }
+
+    /// Leaves `deferred_changes`, which did not fit in `free_bytes`, to the next checkpoint. If they
+    /// are empty, ends the deferral.
+    pub fn update_index_deferral(&mut self, deferred_changes: RowChanges, free_bytes: u64) {
+        let (queue, now) = (&mut self.checkpoints, Instant::now());
+        let start_time =
+            (queue.index_deferral.as_ref()).map_or(now, |deferral| deferral.start_time);
+        let retry_delay = (now - start_time).clamp(MIN_INDEX_RETRY_DELAY, MAX_INDEX_RETRY_DELAY);
+        queue.index_deferral = deferred_changes.has_index_changes().then(|| IndexDeferral {
+            free_bytes,
+            start_time,
+            retry_time: now + retry_delay,
+            _space_claim: self.context.claim_space(),
+        });
+        // A pending request is the next checkpoint, and has already taken its changes.
+        let changes = match &mut queue.request {
+            Some(pending) => &mut pending.changes,
+            None => &mut queue.changes,
+        };
+        changes.vector_rows |= deferred_changes.vector_rows;
+        changes.built_fields.extend(deferred_changes.built_fields);
     }
 
     fn writes_v1_files(&self) -> bool {

@@ -21,15 +21,15 @@ use crate::{
 /// Saves the pending request, or else the indexes that were built since the last checkpoint.
 pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
     let previous = replica.checkpoint.load_full();
-    let measure_free_bytes = || async {
+    let measure_space = || async {
         let space = replica.get_runtime().get_disk().get_space().await;
-        space.map_or(0, |space| space.free_bytes)
+        space.map_or((0, 0), |space| {
+            (space.free_bytes, compute_reserve_bytes(space.total_bytes))
+        })
     };
-    let mut free_bytes = measure_free_bytes().await;
+    let (mut free_bytes, reserve_bytes) = measure_space().await;
     let request = replica.submit_update(move |state| {
-        // Each failed attempt fills the disk briefly, so deferred indexes wait for 1/8 more space.
-        let may_fit = (state.checkpoints.insufficient_free_bytes)
-            .is_none_or(|bytes| free_bytes.saturating_sub(bytes) > bytes / 8);
+        let may_fit = (state.checkpoints).may_save_indexes(free_bytes, reserve_bytes);
         if may_fit && state.checkpoints.has_only_index_changes() {
             let manifest = &previous.manifest;
             drop(state.request_checkpoint(manifest.log_index, manifest.replication_state.clone()));
@@ -78,7 +78,7 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
     };
     if deferred_changes.is_some() {
         // Concurrent writes may have taken the space only briefly.
-        free_bytes = free_bytes.min(measure_free_bytes().await);
+        free_bytes = free_bytes.min(measure_space().await.0);
     }
     replica.checkpoint.store(checkpoint.clone());
     let has_garbage = checkpoint
@@ -88,20 +88,7 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
         .any(|file| file.is_collectible(true));
     replica
         .submit_update(move |state| {
-            state.checkpoints.insufficient_free_bytes =
-                deferred_changes.is_some().then_some(free_bytes);
-            state.checkpoints.space_claim = deferred_changes
-                .is_some()
-                .then(|| state.context.claim_space());
-            if let Some(deferred) = deferred_changes {
-                // A pending request is the next checkpoint, and has already taken its changes.
-                let changes = match &mut state.checkpoints.request {
-                    Some(pending) => &mut pending.changes,
-                    None => &mut state.checkpoints.changes,
-                };
-                changes.vector_rows |= deferred.vector_rows;
-                changes.built_fields.extend(deferred.built_fields);
-            }
+            state.update_index_deferral(deferred_changes.unwrap_or_default(), free_bytes);
             state.checkpoints.is_running = false;
             state.checkpoints.has_collectible_rows = has_garbage;
         })
