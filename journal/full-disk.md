@@ -71,8 +71,32 @@ The limit is forgotten once an allocation beyond it succeeds. A process starts w
 reserve file before its first write. Because the limit is unknown until it is reached, the first error is like another program
 taking all free space.
 
-## Limit
+## A node that stayed at `Low`
+
+`deleting_points_makes_full_disks_writable` failed on 5 of the seeds 0 to 520, none with a quota. On 269 and 480, the only node
+refused writes forever. There were two causes, and seed 269 still failed with only the first fix.
+
+- **The space claim of deferred indexes did not end.** They were retried only after free space had grown by 1/8, and the claim
+  refused the writes that would have started another checkpoint. Seed 269 had 153 KB free, a reserve of 131 KB and 15 KB to write.
+  A forced schedule showed the general case: one `ENOSPC` at the manifest left a node at `Low` with 1 TB free. Now an empty
+  deferral claims nothing, and above the reserve indexes are also retried after a delay that doubles from 1 s to 60 s. Another
+  threshold on free space was rejected, because any measurement can miss a transient shortage. The cost is that a field index that
+  does not fit fills the disk briefly once a minute.
+- **WAL files never shrank.** Commits extend the active file while no spare exists, and reuse kept that length. Three files held
+  209 KB of the 1 MiB disk, with a `max_file_bytes` of 16 KiB. A released file above twice that limit is now truncated. Deleting it
+  was rejected, because a nearly full disk cannot create its replacement.
+
+## Limits
 
 `deleting_points_makes_full_disks_writable` passed 59 of the seeds 0 to 59. In the other, a follower below
 a quarter of the reserve refused a checkpoint larger than its files, and stayed behind. Such a replica
 needs an operator.
+
+On the other three of those five seeds, writes resumed, but one replica of three did not start again. **This is not fixed.** The
+seeds pass now only because the schedule changed. `Staging::check_free_space` leaves no room for the writes that follow the files:
+
+- Seed 404: the files fit beside the old ones, but the next write gets `ENOSPC`. The staged files are discarded and copied again,
+  forever, because only a running replica falls back to deleting its old files.
+- Seed 445: the old files are deleted, but the WAL keeps 397 KB. The checkpoint leaves 1.3 KB free, so WAL commits are suspended,
+  and only a commit can release the log.
+- Seed 479 has the same symptom, and was not analyzed.
