@@ -81,7 +81,8 @@ refused writes forever. There were two causes, and seed 269 still failed with on
   A forced schedule showed the general case: one `ENOSPC` at the manifest left a node at `Low` with 1 TB free. Now an empty
   deferral claims nothing, and above the reserve indexes are also retried after a delay that doubles from 1 s to 60 s. Another
   threshold on free space was rejected, because any measurement can miss a transient shortage. The cost is that a field index that
-  does not fit fills the disk briefly once a minute.
+  does not fit fills the disk briefly once a minute. The retry also requests a checkpoint after new writes, because continuing
+  deletions prevent the idle one.
 - **WAL files never shrank.** Commits extend the active file while no spare exists, and reuse kept that length. Three files held
   209 KB of the 1 MiB disk, with a `max_file_bytes` of 16 KiB. A released file above twice that limit is now truncated. Deleting it
   was rejected, because a nearly full disk cannot create its replacement.

@@ -129,6 +129,11 @@ impl CheckpointQueue {
         self.changes.has_index_changes() && !self.has_new_writes && self.is_idle()
     }
 
+    /// Whether deferred indexes can be saved only under a new log index.
+    pub fn has_writes_after_deferral(&self) -> bool {
+        self.index_deferral.is_some() && self.has_new_writes && self.is_idle()
+    }
+
     /// A failed attempt can fill the disk briefly, so deferred indexes wait for 1/8 more space. Above
     /// the reserve they are also retried after a delay, because the shortage may have been transient.
     pub fn may_save_indexes(&self, free_bytes: u64, reserve_bytes: u64) -> bool {

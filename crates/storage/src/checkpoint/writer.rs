@@ -34,6 +34,8 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
             let manifest = &previous.manifest;
             drop(state.request_checkpoint(manifest.log_index, manifest.replication_state.clone()));
         }
+        state.checkpoints.is_interval_reached |=
+            may_fit && state.checkpoints.has_writes_after_deferral();
         state.checkpoints.is_running = state.checkpoints.request.is_some();
         state.checkpoints.request.take()
     });

@@ -47,6 +47,7 @@ impl Job {
                 .any(|log| !log.sealed_buffers.is_empty()),
             Self::Checkpoint => {
                 state.checkpoints.request.is_some()
+                    || state.checkpoints.has_writes_after_deferral()
                     || state.checkpoints.has_only_index_changes() && !state.view.is_indexing()
             }
             Self::Compaction => state.is_compaction_due,
