@@ -101,21 +101,20 @@ fn payload_for_too_many_listed_points_is_refused_before_it_is_proposed() {
 }
 
 #[test]
-fn write_that_makes_progress_for_a_long_time_is_acknowledged() {
+fn leader_that_makes_progress_on_a_long_write_acknowledges_it() {
     run_simulation(1, async |simulation| {
         let cluster = start_cluster(&simulation, 3).await;
-        let hosts = cluster.list_hosts();
+        let leader = &cluster.list_first_shard_hosts(NAME)[0];
         let deletion = WriteRequest::Change {
             selector: PointSelector::Ids((0..2_000).map(PointId::Integer).collect()),
             change: PointChange::Delete,
         };
         let delay_steps = async {
             loop {
-                let _failpoints = Vec::from_iter(hosts.iter().map(|host| {
-                    host.machine
-                        .get_failpoints()
-                        .hold_failpoint("storage.apply_step")
-                }));
+                let _failpoint = leader
+                    .machine
+                    .get_failpoints()
+                    .hold_failpoint("storage.apply_step");
                 sleep(Duration::from_millis(500)).await;
             }
         };
@@ -123,7 +122,7 @@ fn write_that_makes_progress_for_a_long_time_is_acknowledged() {
         tokio::select! {
             biased;
             () = delay_steps => {}
-            result = write_points(&hosts[0], deletion) => assert!(result.is_ok(), "{result:?}"),
+            result = write_points(leader, deletion) => assert!(result.is_ok(), "{result:?}"),
         }
         assert!(start_time.elapsed() > Duration::from_secs(20));
     });
