@@ -151,11 +151,7 @@ fn disk_that_is_full_only_during_a_checkpoint_becomes_writable() {
             retry.wait_for_hits(1).await;
             host.machine.get_disk().set_capacity(None);
             drop(retry);
-            // The deletions prevent an idle checkpoint.
-            for key in STATIC_KEYS.take(10) {
-                (workload.write_keys(&host, &[key], Write::Delete).await).unwrap();
-                sleep(Duration::from_millis(500)).await;
-            }
+            sleep(Duration::from_secs(10)).await;
             upsert_batch(&workload, &host, FIRST_KEY).await.unwrap();
         });
     }

@@ -434,3 +434,26 @@ fn checkpoint_defers_the_indexes_that_do_not_fit() {
         });
     }
 }
+
+#[test]
+fn deferred_indexes_make_a_checkpoint_due_while_deletions_continue() {
+    run_simulation(12, async |simulation| {
+        let mut replica = TestReplica::create(simulation.add_node("a")).await;
+        let upsert = Workload::new(12).generate_upsert(0..100, Some(0));
+        replica.apply_write(upsert).await;
+        let manifest_write = (replica.node.get_failpoints()).hold_failpoint("storage.manifest");
+        let retries = replica.node.get_failpoints().count_hits("storage.retry");
+        let (checkpoint, disk) = (replica.start_checkpoint(), replica.node.get_disk());
+        manifest_write.wait_for_hits(1).await;
+        disk.set_capacity(Some(disk.get_used_bytes()));
+        drop(manifest_write);
+        retries.wait_for_hits(1).await;
+        disk.set_capacity(None);
+        checkpoint.await;
+        for id in 0..3 {
+            replica.apply_write(create_deletion([30 * id])).await;
+            sleep(Duration::from_millis(500)).await;
+        }
+        assert!(replica.store.is_checkpoint_due());
+    });
+}
