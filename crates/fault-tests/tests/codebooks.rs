@@ -90,6 +90,7 @@ fn a_change_of_scale_in_either_direction_causes_one_training() {
 
 /// The new vectors are as near to their centroids as the old ones, but half of them differ from
 /// their center in only two coordinates. The Euclidean order of the codes is wrong for those.
+/// Searches correct for that, so a failpoint supplies the missed neighbors.
 #[test]
 fn a_fall_of_recall_without_drift_is_reported_and_causes_a_training() {
     run_simulation(1, async |simulation| {
@@ -109,9 +110,8 @@ fn a_fall_of_recall_without_drift_is_reported_and_causes_a_training() {
         assert_estimates(&cluster, 0.95..=1.0).await;
 
         let holds = Vec::from_iter(cluster.list_hosts().iter().map(|host| {
-            host.machine
-                .get_failpoints()
-                .hold_failpoint("node.publish_codebook")
+            ["node.publish_codebook", "node.miss_neighbors"]
+                .map(|name| host.machine.get_failpoints().hold_failpoint(name))
         }));
         replace_vectors(&cluster, delay, |id| {
             let mut vector = create_vector(id, 0.1 * (id % 2) as f32);
