@@ -207,3 +207,57 @@ repeated and refused writes were applied, and none of 2,030 that were sent once.
 refused writes was applied, and three runs of the corrected scenario passed.
 
 F13's source with a capacity of 1 byte is tested again, beside the one with 1,024.
+
+## Fourth check: release 0.2.0
+
+A non-author checked debug builds from 588d1e8 on, and repeated the check on cfaa496. Each of 40 scenarios ran 3 to 7
+loopback processes in a private network namespace, on an overloaded machine. Routing rules cut links. Deleting a node's
+boot record imitated a reboot, so no unsynced write was dropped. The scripts are not in the repository.
+
+Nineteen REST clients sent each request once, to all nodes. Every write had a unique version. A read had to return a write
+that was neither refused nor superseded before the read began. Planted client defects, skipped writes and stale reads,
+made the check fail.
+
+On cfaa496, 242 faults and 71 moves met 252,431 requests: 73,354 acknowledged writes, 2,047 refused ones, 1,369 with an
+unknown outcome, and 6,226,835 observations of keys. **No history had a violation.**
+
+| Promise | Scenarios | Result on cfaa496 |
+| --- | --- | --- |
+| G1, G2, G9; 503; conditional upserts; aliases; indexes agree with payloads | All | Held |
+| G8 for old, empty and corrupt disks; refused removals; a replica that cannot open | 13 scripted, 7 random | Held |
+| A reboot beside a dead node serves within 5 s; otherwise `status` names the command | 5 | At most 3.4 s |
+| An empty founder rejoins, or reports the conflict | 3 | Held |
+| One failed link | 2 | None of 8,578 requests failed from 5 s after the cut |
+| G7, and `/readyz` on a minority | 1 | All 97 writes got 503 |
+| G4 to G6 with rebuilds beside throttled moves | 1 | Updates took at most 0.81 s |
+| A rollout that trusts only `/readyz` | 2 | None of 8,372 requests failed |
+| Large and filtered writes under kills; atomicity per shard | 2 | Held |
+| Upgrade from 0.1.0 and downgrade, with 4,615 REST and 1,224 gRPC queries, all index types, training, moves, snapshots and 9 backups | 2 | None of 69,195 load requests failed; finding 18 |
+| Mixed releases under kills and empty disks | 1 | Held |
+| Pages and ties; SIGHUP; `timeout` | 1 | Pages held; see below for `timeout` |
+| G3, power loss, full and hung disks, DNS, S3, TLS, memory limits, recall, `migrate` | None | Only the authors' tests |
+
+One scenario failed: `timeout=1` took 3.3 s, against the script's bound of 3 s. Its timer included the client's generation
+of 5,000 queries. With the same bound and the timer started at the send, one further run took 1.0 s.
+
+The first runs also reproduced four known faults whose fixes had not landed: writes lost after a failed forced removal, the
+wait after a reboot, the exit on a corrupt WAL, and the failed link. These were new:
+
+16. **A forced removal that got 503 was applied 17 s later**, to a node that had returned with the only current copy.
+    Since 88ab782 the response is 504, and only a voter whose disk may be old completes the removal.
+17. **A node with a corrupt WAL and its rebooted peers waited for each other.** While the node kept restarting, `status`
+    said that the wait would end by itself. The checker fixed this in dfa78f6, so that fix has had no independent review.
+18. **While releases are mixed, a datetime range can follow the new rules on some shards only.** It counted 312 points
+    with the suffix `UTC`, and 0.1.0 alone counts none. `value-rules.md` has the cause. No replicas diverged, and the
+    upgrade ends it. It is not fixed; the script counts these results instead of failing, and saw 6 on cfaa496.
+
+| Change to a test of 0.1.0 | Assessment |
+| --- | --- |
+| 622f620 replaced the cutover model | Stricter for safety, but with smaller bounds. 2e01dc4 restored them; a move among three voters with all candidates is in an ignored test. G5 is now sampled, not exhausted. The random schedules detect the removal of each of the three rules that the model no longer removes. |
+| Two tests of a failed link disable relays | The same fault, but no longer the default configuration. 27785ab runs both. |
+| 38b7c85: the simulated operator removes a node whose join is refused | **Weaker.** 3d37c91 limits it to the waits that the new rules require. Those cases needed no operator in 0.1.0, but could lose writes. |
+| The transfer limit omits suspended transfers | As strict: another test shows that they copy nothing. |
+| The latency check applies from a node's first readiness | As strict: it still covers isolated nodes. |
+| The test of a decreased process id assumes a current disk | As strict: it would otherwise miss its fault. |
+| Older formats are accepted; a selection includes ties; `status` exits with 3; a corrupt WAL needs no flag | Intended changes, with exact assertions. |
+| The failover time includes a write; new faults, reads and quotas in the random and full-disk tests | Stricter. |
