@@ -142,3 +142,10 @@ rejoining node.
 A sweep of 20,000 seeds then found two waits without an end. A metadata replica ignored the removal of a voter that had
 reported the longest log and then lost its disk. And a voter whose old disk predated its replica reported nothing without
 a metadata quorum. A metadata replica is now deleted only after the cached map has retired it, so a missing log is empty.
+
+## A join that only the cached map refuses
+
+In 3 of 20,000 seeds (597, 4059 and 19807), one disk was lost and all nodes lost power. The voters' cached maps
+refused the successor's join, although the committed map accepted it, so they waited for an operator. A waiting voter now
+judges the join by its checkpoint and its unapplied log. Relying on every join instead would bring back the loss
+after a refused one.

@@ -251,7 +251,10 @@ impl Cluster {
             .is_none()
         {
             let is_map_current = self.membership.has_read_current_map.load(Ordering::SeqCst);
-            let (map, command) = (self.load_map(), Command::JoinNode(request.join.clone()));
+            let (map, command) = (
+                self.predict_map().await,
+                Command::JoinNode(request.join.clone()),
+            );
             let replaced_ids = match apply_command(&map, &command) {
                 Ok(_) => map.list_predecessors(&request.join)?,
                 // The node repeats a refused join, which must not fill the metadata log.

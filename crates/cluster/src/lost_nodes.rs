@@ -4,7 +4,7 @@
 //! replicas also rely on the request. A replica that has continued during a forced removal commits
 //! that removal itself.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use liveshard_model::{Error, MapVersion, NodeId, Result};
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Cluster;
+use crate::{Cluster, metadata::Checkpoint};
 
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a metadata replica may rely on one announcement.
@@ -135,6 +135,27 @@ impl Cluster {
                 sleep(ANNOUNCEMENT_LIFETIME).await;
             }
         }
+    }
+
+    /// Returns the map that a join will probably meet. After a power loss, the cached map can lack
+    /// commands that the log of a waiting metadata replica has.
+    pub(crate) async fn predict_map(&self) -> Arc<ShardMap> {
+        let map = self.load_map();
+        if self.needs_removal_evidence()
+            && let Ok(Some(checkpoint)) = Checkpoint::read_file(&self.membership.runtime).await
+            && let Some(group) = (self.client.replication).find_group(checkpoint.replica.replica_id)
+        {
+            let mut logged_map = checkpoint.map;
+            for command in group.read_unapplied_commands().await {
+                if let Ok(command) = postcard::from_bytes(&command)
+                    && let Ok(next_map) = apply_command(&logged_map, &command)
+                {
+                    logged_map = Arc::new(next_map);
+                }
+            }
+            return std::cmp::max_by_key(logged_map, map, |map| map.version);
+        }
+        map
     }
 
     /// Whether the metadata replica waits for a voter, and its disk may be old.

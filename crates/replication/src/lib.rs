@@ -23,6 +23,7 @@ mod retention;
 mod stamps;
 mod state_machine;
 mod status;
+mod unapplied_commands;
 
 pub use checkpoint::InitialState;
 pub use context::ReplicationOptions;
