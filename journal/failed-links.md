@@ -28,6 +28,9 @@ A firewall may refuse new connections and keep established ones. Heartbeats then
 cannot open, so any failed connection attempt makes the route suspect. A probe on the control executor separates that
 from a handshake that timed out on a busy executor.
 
+Random seed 5363 showed that a successful direct probe kept a node on a relay that could not open connections. The node
+now returns to the direct link. A failed attempt counts only against the route it used, or the relay resets its own route.
+
 Each route change closes the connections, like a reset. The direct link is therefore used again only after 3 probes,
 one second apart, and the number doubles, up to 300, whenever the link fails again within 10 minutes.
 

@@ -115,7 +115,15 @@ impl Peer {
         self.state.lock().is_route_suspect
     }
 
-    pub(crate) fn suspect_route(&self) {
+    /// Suspects the current route only if the failed attempt used it. `relay_id` is `None` for an
+    /// attempt on the direct link.
+    pub(crate) fn report_connection_failure(&self, relay_id: Option<NodeId>) {
+        if self.get_status().relay_id == relay_id {
+            self.suspect_route();
+        }
+    }
+
+    fn suspect_route(&self) {
         self.state.lock().is_route_suspect = true;
         self.route_suspected.notify_one();
     }
@@ -178,7 +186,8 @@ impl Peer {
             shared.get_identity().node_id,
             shared.get_peer_identity(self.node_id),
         );
-        let relay = state.status.relay_id.and_then(|id| shared.get_peer(id));
+        let relay_id = state.status.relay_id;
+        let relay = relay_id.and_then(|id| shared.get_peer(id));
         let run_connection = {
             let (peer, shared, connection, address) = (
                 self.clone(),
@@ -197,7 +206,8 @@ impl Peer {
                     };
                     let result = open_connection(&shared, &address, hello).await;
                     // A firewall may refuse new connections while the heartbeats continue.
-                    let (socket, version) = result.inspect_err(|_| peer.suspect_route())?;
+                    let (socket, version) =
+                        result.inspect_err(|_| peer.report_connection_failure(relay_id))?;
                     peer.state.lock().status.protocol_version = Some(version);
                     connection
                         .drive_socket(socket, writer, &shared.handlers)

@@ -45,7 +45,7 @@ pub(crate) async fn start_forwarding(
     let address = peer.state.lock().address.clone();
     let (callee, _) = open_connection(shared, &address, Hello::Member { from, to, class })
         .await
-        .inspect_err(|_| peer.suspect_route())?;
+        .inspect_err(|_| peer.report_connection_failure(None))?;
     write_handshake(shared, &mut caller, &HelloReply::Ok(())).await?;
     let forward = async move {
         let result = copy_streams(caller, callee, class).await;

@@ -62,7 +62,11 @@ async fn repair_route(transport: &Transport, peer: &Peer) {
         if shared.runtime.get_cluster_version() >= ClusterVersion::V2 {
             // A busy executor can also make a connection attempt time out.
             if !peer.get_status().is_down && probe_direct_link(shared, peer).await {
-                return peer.clear_route_suspicion();
+                return match peer.get_status().relay_id {
+                    // The probe has verified the direct link, not the route through the relay.
+                    Some(_) => peer.set_relay(None),
+                    None => peer.clear_route_suspicion(),
+                };
             }
             if let Some(relay_id) = find_relay(transport, peer.node_id).await {
                 peer.reconnect_requested.notify_one();

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use liveshard_model::{ClusterId, ClusterVersion, NodeId};
 use liveshard_simulator::{SimulatedNode, Simulation, run_simulation, wait_until};
-use liveshard_transport::{PeerStatus, Transport};
+use liveshard_transport::{PeerStatus, Rpc, RpcError, TrafficClass, Transport};
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 const NODE_COUNT: u64 = 4;
@@ -25,21 +26,25 @@ async fn start_transport(node: &SimulatedNode, node_id: u64) -> Transport {
     transport
 }
 
+async fn start_nodes(simulation: &Simulation) -> (Vec<SimulatedNode>, Vec<Transport>) {
+    let nodes =
+        Vec::from_iter((1..=NODE_COUNT).map(|id| simulation.add_node(&format!("node{id}"))));
+    let mut transports = Vec::new();
+    for (node, node_id) in nodes.iter().zip(1..) {
+        transports.push(start_transport(node, node_id).await);
+    }
+    sleep(Duration::from_millis(
+        simulation.generate_in_range(300..400),
+    ))
+    .await;
+    (nodes, transports)
+}
+
 /// `test` receives the nodes, and a function that returns the first one's status of the second.
 fn run_with_nodes(test: impl AsyncFn(&Simulation, &[SimulatedNode], &dyn Fn() -> PeerStatus)) {
     for seed in 0..10 {
         run_simulation(seed, async |simulation| {
-            let nodes = Vec::from_iter(
-                (1..=NODE_COUNT).map(|id| simulation.add_node(&format!("node{id}"))),
-            );
-            let mut transports = Vec::new();
-            for (node, node_id) in nodes.iter().zip(1..) {
-                transports.push(start_transport(node, node_id).await);
-            }
-            sleep(Duration::from_millis(
-                simulation.generate_in_range(300..400),
-            ))
-            .await;
+            let (nodes, transports) = start_nodes(&simulation).await;
             test(&simulation, &nodes, &|| {
                 transports[0].get_peer_status(NodeId(2))
             })
@@ -128,4 +133,33 @@ fn slow_lookup_finds_a_peer_at_its_new_address() {
         let _transport = start_transport(&new_node, 2).await;
         wait_until(5 * ONE_SECOND, || get_status().is_reachable).await;
     });
+}
+
+#[derive(Serialize, Deserialize)]
+struct UnhandledQuery;
+
+impl Rpc for UnhandledQuery {
+    const NAME: &'static str = "test.unhandled_query";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = ();
+}
+
+#[test]
+fn relay_that_cannot_open_connections_is_replaced_by_the_recovered_direct_link() {
+    for seed in 0..10 {
+        run_simulation(seed, async |simulation| {
+            let (nodes, transports) = start_nodes(&simulation).await;
+            let (network, caller) = (simulation.get_network(), &transports[0]);
+            network.block_link(&nodes[0], &nodes[1]);
+            sleep(ONE_SECOND).await;
+            let relay_id = caller.get_peer_status(NodeId(2)).relay_id.unwrap();
+            network.heal_partitions();
+            network.set_link_refusing(&nodes[relay_id.0 as usize - 1], &nodes[1], true);
+            for expected_error in [RpcError::Disconnected, RpcError::NoHandler] {
+                let result = caller.call(NodeId(2), &UnhandledQuery).await;
+                assert_eq!(result, Err(expected_error));
+                sleep(ONE_SECOND / 10).await;
+            }
+        });
+    }
 }
