@@ -152,8 +152,20 @@ def check_reboot(cluster: SecureCluster) -> None:
 def check_rack_replacement(cluster: SecureCluster) -> None:
     cluster.add_nodes("d")
     cluster.page.run_command("liveshard replace-rack c d")
+    replaced_process = cluster.processes[2]
     cluster.page.run_command("liveshard replace-rack c d --remove")
+    assert replaced_process.wait(TIMEOUT_SECONDS) == 3
     assert sorted(node["rack"] for node in cluster.fetch_nodes()) == ["a", "b", "d"]
+
+
+def check_forced_removal(cluster: SecureCluster) -> None:
+    cluster.add_nodes("e")
+    [peer_id] = [node["peer_id"] for node in cluster.fetch_nodes() if node["rack"] == "e"]
+    cluster.stop_node(cluster.find_node_index(peer_id))
+    wait_until(lambda: not all(node["is_reachable"] for node in cluster.fetch_nodes()))
+    cluster.page.replacements["remove 4"] = f"remove {peer_id}"
+    cluster.page.run_command("liveshard remove 4 --force")
+    wait_until(lambda: all(node["peer_id"] != peer_id for node in cluster.fetch_nodes()))
 
 
 def check_backup_commands(page: ManualPage, http: httpx.Client) -> None:
@@ -182,6 +194,7 @@ def test_operations(cluster: SecureCluster) -> None:
     check_reboot(cluster)
     check_rack_replacement(cluster)
     check_backup_commands(page, http)
+    check_forced_removal(cluster)
     page.assert_all_commands_ran()
 
 
