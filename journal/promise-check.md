@@ -261,3 +261,6 @@ wait after a reboot, the exit on a corrupt WAL, and the failed link. These were 
 | The test of a decreased process id assumes a current disk | As strict: it would otherwise miss its fault. |
 | Older formats are accepted; a selection includes ties; `status` exits with 3; a corrupt WAL needs no flag | Intended changes, with exact assertions. |
 | The failover time includes a write; new faults, reads and quotas in the random and full-disk tests | Stricter. |
+
+The check was repeated on `b587321`, after the last fixes. All 40 scenarios passed, with 272 faults, 219,414 requests
+and 63,335 acknowledged writes. Six results again had the corrected datetime rules while releases were mixed.
