@@ -56,3 +56,16 @@ The first version of `SearchScope` relaxed the convergence test by up to 4. A ne
 - Computing estimates inside the kernel. The separate pass is 10% of the index time.
 - Entries padded to a cache line at 384 dimensions, which would halve the misses of filtered scans.
 - Fewer wakeups. The kernel takes about 20% of a search, mostly to wake threads for peer messages.
+
+## The cost of the fixes of release 0.2.0
+
+Filtered searches per CPU-second, in three alternating runs on a machine with no other work:
+
+| Nodes, shards, points | 0.1.0 | With stable pages, error bounds and request scopes |
+| --- | --- | --- |
+| 4, 8, 100,000 | 802 to 945 | 660 to 721 |
+| 6, 64, 300,000 | 609, 429, 672 | 547, 399, 606 |
+
+In the second row, the host took CPU time from all but the last pair and the first run of 0.1.0. In the first
+layout, `1636d1d` already gave 725 to 798. It has the separate search per shard group of `stable-pages.md`, which is
+therefore the suspect; no run isolated it.
