@@ -54,9 +54,13 @@ impl Identity {
         self.write_with_version(runtime, version).await
     }
 
+    /// Never lowers the version, because the command for a higher one may still commit.
     pub async fn raise_file_version(runtime: &Runtime, version: ClusterVersion) -> io::Result<()> {
-        let identity = Self::read_file(runtime).await?;
-        let identity = identity.ok_or(io::ErrorKind::NotFound)?;
+        let content = runtime.get_disk().read_file(Path::new(PATH)).await?;
+        let (file_version, identity) = FORMAT.decode_by_version(&content, |version, body| {
+            Ok((ClusterVersion(version), postcard::from_bytes::<Self>(body)?))
+        })?;
+        let version = version.max(file_version);
         identity.write_with_version(runtime, version).await
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use liveshard_model::ClusterVersion;
-use liveshard_shard_map::Command;
+use liveshard_shard_map::{Command, ShardMap};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -34,32 +34,18 @@ impl Rpc for ProposeVersion {
 
 /// Runs on the metadata leader, and never returns.
 pub(crate) async fn drive_upgrade(voter: &Voter) {
-    let Membership {
-        store, transport, ..
-    } = &*voter.membership;
-    let version = ClusterVersion::LATEST;
+    let store = &voter.membership.store;
     let mut maps = store.subscribe_received_map();
     loop {
         sleep(CHECK_INTERVAL).await;
-        let map = wait_for_map(&mut maps, |map| map.cluster_version < version).await;
-        let mut is_accepted = (map.nodes.keys()).all(|&node_id| {
-            let status = transport.get_peer_status(node_id);
-            status.is_reachable && status.protocol_version == Some(version)
-        });
-        // No node loses its ability to downgrade unless all of them accept.
-        for is_binding in [false, true] {
-            let request = ProposeVersion {
-                version,
-                is_binding,
-            };
-            let calls = (map.nodes.keys())
-                .map(|&node_id| timeout(REQUEST_TIMEOUT, transport.call(node_id, &request)));
-            is_accepted = is_accepted
-                && (join_all(calls).await.iter()).all(|response| *response == Ok(Ok(true)));
-        }
+        let is_outdated = |map: &ShardMap| map.cluster_version < ClusterVersion::LATEST;
+        let map = wait_for_map(&mut maps, is_outdated).await;
+        let Some(version) = voter.membership.bind_highest_version(&map).await else {
+            continue;
+        };
         // A node that has joined meanwhile may be unable to decode even a rejected command.
         let last_node_id = map.get_last_node_id();
-        if is_accepted && store.load_received_map().get_last_node_id() == last_node_id {
+        if store.load_received_map().get_last_node_id() == last_node_id {
             let command = Command::RaiseClusterVersion {
                 version,
                 last_node_id,
@@ -70,6 +56,40 @@ pub(crate) async fn drive_upgrade(voter: &Voter) {
 }
 
 impl Membership {
+    /// Returns the highest version above that of `map` that every member accepts, once all of them
+    /// have made it binding.
+    async fn bind_highest_version(&self, map: &ShardMap) -> Option<ClusterVersion> {
+        let versions = (map.cluster_version.0 + 1..=ClusterVersion::LATEST.0).map(ClusterVersion);
+        for version in versions.rev() {
+            // No node loses its ability to downgrade unless all of them accept.
+            if self.propose_version(map, version, false).await {
+                let is_bound = self.propose_version(map, version, true).await;
+                return is_bound.then_some(version);
+            }
+        }
+        None
+    }
+
+    /// Returns whether every member accepts `version`.
+    async fn propose_version(
+        &self,
+        map: &ShardMap,
+        version: ClusterVersion,
+        is_binding: bool,
+    ) -> bool {
+        let is_supported = map.nodes.keys().all(|&node_id| {
+            let status = self.transport.get_peer_status(node_id);
+            status.is_reachable && status.protocol_version >= Some(version)
+        });
+        let request = ProposeVersion {
+            version,
+            is_binding,
+        };
+        let calls = (map.nodes.keys())
+            .map(|&node_id| timeout(REQUEST_TIMEOUT, self.transport.call(node_id, &request)));
+        is_supported && (join_all(calls).await.iter()).all(|response| *response == Ok(Ok(true)))
+    }
+
     /// Answers `ProposeVersion` until `exit` resolves. No write of the identity file is then in
     /// progress, so the caller may replace that file. Call it once.
     pub(crate) async fn accept_versions_until<T>(&self, exit: impl Future<Output = T>) -> T {

@@ -14,8 +14,10 @@ impl ClusterVersion {
     pub const V1: Self = Self(1);
     /// Release 0.2.0.
     pub const V2: Self = Self(2);
+    /// Release 0.3.0.
+    pub const V3: Self = Self(3);
     /// The highest version that this release supports. New clusters start with it.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
 }
 
 impl Default for ClusterVersion {

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | 1 | `cluster_id`, `version`, base fields |
 //! | 2 | `cluster_id`, `VERSION_MARKER`, `cluster_version`, `version`, base fields, `additions` |
+//! | 3 | Those of version 2, `additions_v3` |
 
 use std::fmt;
 
@@ -17,7 +18,7 @@ use crate::ShardMap;
 
 /// No map has this version, so it distinguishes the later forms from that of cluster version 1.
 const VERSION_MARKER: MapVersion = MapVersion(0);
-const MAX_ELEMENT_COUNT: usize = 6;
+const MAX_ELEMENT_COUNT: usize = 7;
 
 #[derive(Serialize)]
 struct BorrowedBaseFields<'a>(#[serde(with = "ShardMap")] &'a ShardMap);
@@ -31,15 +32,18 @@ impl Serialize for ShardMap {
         if self.cluster_version == ClusterVersion::V1 {
             return (self.cluster_id, self.version, base_fields).serialize(serializer);
         }
-        (
+        let version_2_fields = (
             self.cluster_id,
             VERSION_MARKER,
             self.cluster_version,
             self.version,
             base_fields,
             &self.additions,
-        )
-            .serialize(serializer)
+        );
+        if self.cluster_version == ClusterVersion::V2 {
+            return version_2_fields.serialize(serializer);
+        }
+        (version_2_fields, &self.additions_v3).serialize(serializer)
     }
 }
 
@@ -73,6 +77,9 @@ impl<'de> Visitor<'de> for MapVisitor {
         let BaseFields(mut map) = read_element(&mut elements)?;
         if cluster_version >= ClusterVersion::V2 {
             map.additions = read_element(&mut elements)?;
+        }
+        if cluster_version >= ClusterVersion::V3 {
+            map.additions_v3 = read_element(&mut elements)?;
         }
         Ok(ShardMap {
             cluster_id,

@@ -51,6 +51,8 @@ pub struct ShardMap {
     pub(crate) last_ids: LastIds,
     #[serde(skip)]
     pub additions: MapAdditions,
+    #[serde(skip)]
+    pub additions_v3: MapAdditionsV3,
 }
 
 /// The fields of cluster version 2. They have their default values in a map of version 1.
@@ -62,6 +64,10 @@ pub struct MapAdditions {
     pub(crate) requeued_transfers: OrdMap<ShardKey, RequeuedTransfer>,
     pub(crate) fence_records: OrdMap<NodeId, Arc<FenceRecord>>,
 }
+
+/// The fields of cluster version 3. They have their default values in a map of a lower version.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MapAdditionsV3 {}
 
 /// The highest allocated id of each kind. Ids start at 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -101,6 +107,7 @@ impl ShardMap {
             throttle_bytes_per_second: None,
             last_ids: LastIds::default(),
             additions: MapAdditions::default(),
+            additions_v3: MapAdditionsV3::default(),
         };
         let node_id = map.insert_node(join_token, location);
         map.metadata_group.voters = vec![map.allocate_replica(node_id)];

@@ -43,14 +43,14 @@ fn caller_is_accepted_only_with_a_common_version() {
             let reply = postcard::from_bytes::<Result<(), String>>(&frame[2..]).unwrap();
             ([frame[0], frame[1]], reply)
         };
-        for (min_version, max_version) in [(1, 1), (0, 1), (1, 2), (2, 3)] {
-            assert_eq!(send_hello(min_version, max_version).await, ([1, 2], Ok(())));
+        for (min_version, max_version) in [(1, 1), (0, 1), (1, 2), (2, 3), (3, 4)] {
+            assert_eq!(send_hello(min_version, max_version).await, ([1, 3], Ok(())));
         }
         callee_runtime.raise_cluster_version(ClusterVersion::V2);
-        assert_eq!(send_hello(1, 2).await, ([2, 2], Ok(())));
-        for (min_version, max_version) in [(0, 0), (1, 1), (3, 4)] {
+        assert_eq!(send_hello(1, 2).await, ([2, 3], Ok(())));
+        for (min_version, max_version) in [(0, 0), (1, 1), (4, 5)] {
             let reason = send_hello(min_version, max_version).await.1.unwrap_err();
-            let expected_text = format!("2..=2 and the other side {min_version}..={max_version}");
+            let expected_text = format!("2..=3 and the other side {min_version}..={max_version}");
             assert!(reason.contains(&expected_text), "{reason}");
         }
     });
@@ -65,12 +65,12 @@ fn caller_names_the_versions_of_a_newer_callee() {
         let mut listener = runtime.get_network().listen("b:1").await.unwrap();
         let send_reply = async {
             let mut connection = listener.accept().await.unwrap();
-            exchange_frames(&mut connection, [3, 4, ACCEPTING_REPLY]).await;
+            exchange_frames(&mut connection, [4, 5, ACCEPTING_REPLY]).await;
             connection
         };
         let (result, _connection) = tokio::join!(caller.call_address("b:1", &Ping), send_reply);
         assert!(
-            matches!(&result, Err(RpcError::Protocol(reason)) if reason.contains("1..=2 and the other side 3..=4")),
+            matches!(&result, Err(RpcError::Protocol(reason)) if reason.contains("1..=3 and the other side 4..=5")),
             "{result:?}"
         );
     });

@@ -48,3 +48,24 @@ fn version_rises_only_after_every_member_has_accepted_it() {
         assert_eq!(read_versions(&harness).await, [(2, 2); 5]);
     });
 }
+
+#[test]
+fn each_earlier_version_rises_to_the_latest() {
+    for initial_version in [ClusterVersion::V1, ClusterVersion::V2] {
+        run_simulation(1, async |simulation| {
+            let mut harness = Harness::new(&simulation, 3);
+            harness.hosts[0].options.max_cluster_version = initial_version;
+            harness.restart_all().await;
+            sleep(TIMEOUT).await;
+            let version = initial_version.0;
+            assert_eq!(read_versions(&harness).await, [(version, version); 3]);
+
+            harness.hosts[0].options.max_cluster_version = ClusterVersion::LATEST;
+            harness.hosts[0].restart_process();
+            sleep(TIMEOUT).await;
+            harness.restart_all().await;
+            let version = ClusterVersion::LATEST.0;
+            assert_eq!(read_versions(&harness).await, [(version, version); 3]);
+        });
+    }
+}

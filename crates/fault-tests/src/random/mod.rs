@@ -81,6 +81,7 @@ impl Scenario {
         Self {
             host_count,
             initial_cluster_version: match seed % 8 {
+                3 => ClusterVersion::V2,
                 7 => ClusterVersion::V1,
                 _ => ClusterVersion::LATEST,
             },

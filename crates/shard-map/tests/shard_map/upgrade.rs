@@ -24,7 +24,7 @@ fn map_of_each_cluster_version_decodes_inside_another_value() {
     let old_map = fixture.map.clone();
     fixture.run_command(create_upgrade(&old_map));
     assert_eq!(fixture.map.cluster_version, ClusterVersion::V2);
-    let value = (old_map, fixture.map, 7u8);
+    let value = (old_map, fixture.map, Fixture::new(3, 3).map, 7u8);
     let content = postcard::to_stdvec(&value).unwrap();
     assert_eq!(postcard::from_bytes(&content), Ok(value));
 }
