@@ -4,14 +4,9 @@ use futures::future::join_all;
 use liveshard_model::{
     AliasOperation, Error, FieldSchema, JsonPath, MapVersion, Result, UpdateCollection,
 };
-use liveshard_replica::ShardCommand;
 use liveshard_shard_map::Command;
 
-use crate::{
-    context::Context,
-    target::{Target, TargetError},
-    write::propose_to_shard,
-};
+use crate::{context::Context, map_fences::fence_collection};
 
 pub(crate) async fn update_collection(
     context: &Context,
@@ -40,10 +35,6 @@ pub(crate) async fn set_payload_index(
     if let Some(schema) = &schema {
         collection.config.validate_payload_index(&key, schema)?;
     }
-    let get_text_params =
-        |schema: Option<&FieldSchema>| schema.and_then(FieldSchema::get_text_params);
-    let changes_results = get_text_params(schema.as_ref())
-        != get_text_params(collection.config.payload_schema.get(&key));
     let version = context
         .cluster
         .submit_command(Command::SetPayloadIndex {
@@ -52,16 +43,14 @@ pub(crate) async fn set_payload_index(
             schema,
         })
         .await?;
-    // Coordinators copy the tokenizer into filters, so none may keep using an older map.
-    if changes_results {
-        let fence = fence_collection(context, Target::from_collection(collection), version).await;
-        fence.map_err(|error| {
-            Error::UnknownOutcome(format!(
-                "The index changed, but some peers may not use it yet. {error}"
-            ))
-        })?;
+    // Coordinators copy the schema into requests, so none may keep using an older map. A request
+    // that changes nothing fences too, because it may be the retry of one that could not.
+    match fence_collection(context, collection, version).await.first() {
+        None => Ok(()),
+        Some((_, error)) => Err(Error::UnknownOutcome(format!(
+            "The index changed, but some peers may not use it yet, so repeat the request. {error}"
+        ))),
     }
-    Ok(())
 }
 
 pub(crate) async fn delete_collection(context: &Context, name: &str, force: bool) -> Result<bool> {
@@ -143,17 +132,11 @@ async fn rebind_names(
             .flat_map(|rebind| &rebind.collection_ids);
         collection_ids
             .filter_map(|id| map.collections.get(id))
-            .map(|collection| {
-                fence_collection(
-                    context,
-                    Target::from_collection(collection.clone()),
-                    rebind_version,
-                )
-            })
+            .map(|collection| fence_collection(context, collection.clone(), rebind_version))
             .collect()
     };
-    let result = match join_all(fences).await.into_iter().find_map(Result::err) {
-        Some(error) if !force => Err(Error::Unavailable(format!(
+    let result = match join_all(fences).await.concat().first() {
+        Some((_, error)) if !force => Err(Error::Unavailable(format!(
             "No name was changed, because a shard could not record the change. Add `force=true` to change it regardless. {error}"
         ))),
         _ => {
@@ -171,22 +154,4 @@ async fn rebind_names(
             .await;
     }
     result.map(drop)
-}
-
-/// Makes every shard reject the requests of coordinators whose map is older than `version`.
-async fn fence_collection(context: &Context, target: Target, version: MapVersion) -> Result<()> {
-    let command = ShardCommand::RaiseMinimumMapVersion(version);
-    let proposals = target
-        .collection
-        .shards
-        .iter()
-        .map(|shard| propose_to_shard(context, &target, shard.key.shard_id, command.clone()));
-    join_all(proposals)
-        .await
-        .into_iter()
-        .try_for_each(|result| match result {
-            // `StaleMap` means here that the collection has been deleted.
-            Ok(_) | Err(TargetError::StaleMap { .. }) => Ok(()),
-            Err(TargetError::Failed(error)) => Err(error),
-        })
 }

@@ -6,6 +6,7 @@ mod catalog;
 mod codebook;
 mod context;
 mod disk_watchdog;
+mod map_fences;
 mod node;
 mod operator;
 mod read;

@@ -19,7 +19,7 @@ use crate::{
     codebook,
     context::Context,
     disk_watchdog::DiskWatchdog,
-    operator, read, snapshot,
+    map_fences, operator, read, snapshot,
     space_monitor::SpaceMonitor,
     status,
     transfer_pacing::{ReadLatencies, pace_transfers},
@@ -144,6 +144,8 @@ pub(crate) async fn start_components(
         .spawn_task(space_monitor.monitor_space(context.clone(), wal))
         .detach();
     snapshot::start_tasks(&context);
+    let fencing = map_fences::complete_fences(context.clone());
+    context.runtime.spawn_task(fencing).detach();
     let settings = operator::apply_settings(context.clone(), options.max_transfer_rate);
     context.runtime.spawn_task(settings).detach();
     let pacing = pace_transfers(context.clone());

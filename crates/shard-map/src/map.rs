@@ -67,7 +67,10 @@ pub struct MapAdditions {
 
 /// The fields of cluster version 3. They have their default values in a map of a lower version.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct MapAdditionsV3 {}
+pub struct MapAdditionsV3 {
+    /// See `ShardMap::get_minimum_map_version`.
+    pub(crate) minimum_map_versions: OrdMap<CollectionId, MapVersion>,
+}
 
 /// The highest allocated id of each kind. Ids start at 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -127,6 +130,13 @@ impl ShardMap {
         !self.pending_rebinds.is_empty()
             && (self.pending_rebinds.values())
                 .any(|rebind| rebind.collection_ids.contains(&collection_id))
+    }
+
+    /// The shards of `collection_id` must refuse older maps, which have a former payload schema or
+    /// alias of it. Changes from before cluster version 3 are not recorded.
+    pub fn get_minimum_map_version(&self, collection_id: CollectionId) -> MapVersion {
+        let versions = &self.additions_v3.minimum_map_versions;
+        versions.get(&collection_id).copied().unwrap_or_default()
     }
 
     pub fn list_aliases(&self) -> Vec<Alias> {

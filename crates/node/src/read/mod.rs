@@ -23,7 +23,7 @@ pub(crate) use delegation::{DelegatePermits, SearchLoad};
 pub(crate) use fan_out::{read_all_shards, read_shards};
 pub(crate) use groups::query_groups;
 pub(crate) use operations::{CollectStatistics, FindIds, FindVersions, ReadOperation};
-pub(crate) use queries::query_points;
+pub(crate) use queries::{query_points, release_memory_above};
 pub(crate) use remote_part::{RemoteParts, register_operation};
 pub(crate) use requests::{count_facets, count_points, retrieve_points, scroll_points};
 pub(crate) use router::ReadRouter;

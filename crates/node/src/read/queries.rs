@@ -83,7 +83,7 @@ pub(super) async fn resolve_inputs(
 }
 
 /// Ends a step whose intermediate results have been dropped.
-pub(super) fn release_memory_above(byte_count: usize) {
+pub(crate) fn release_memory_above(byte_count: usize) {
     release_memory(get_reserved_bytes().saturating_sub(byte_count));
 }
 

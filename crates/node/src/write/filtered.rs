@@ -51,6 +51,12 @@ impl FilteredWrite {
         }
     }
 
+    /// Continues `previous`, whose filter was bound to another schema. Its matches are tested again.
+    pub fn copy_progress(&mut self, previous: &Self) {
+        self.start = previous.start;
+        self.matches = previous.matches.iter().map(|&(id, _)| (id, None)).collect();
+    }
+
     pub async fn change_matches(&mut self, writer: &ShardWriter<'_>) -> TargetResult<()> {
         let max_point_count = MAX_BATCH_VALUE_BYTES / self.request.change.get_value_bytes().max(1);
         let (mut point_count, mut min_latency) = (INITIAL_BATCH_POINT_COUNT, Duration::MAX);

@@ -6,10 +6,10 @@ use std::{
 };
 
 use liveshard_model::{
-    Error, Filter, Point, PointChange, PointId, PointSelector, Projection, Result, ShardId,
-    WriteRequest, limits,
+    Error, Filter, PayloadSchema, Point, PointChange, PointId, PointSelector, Projection, Result,
+    ShardId, WriteRequest, limits,
 };
-use liveshard_runtime::request_scope::reserve_memory;
+use liveshard_runtime::request_scope::{get_reserved_bytes, reserve_memory};
 use liveshard_storage::{PointWrite, ShardWrite};
 use serde::Serialize;
 
@@ -17,7 +17,7 @@ use super::filtered::{FilteredChange, FilteredWrite};
 use crate::{
     codebook::encode_points,
     context::Context,
-    read::retrieve_points,
+    read::{release_memory_above, retrieve_points},
     target::{Target, TargetResult},
 };
 
@@ -38,6 +38,8 @@ pub(super) struct PendingWork {
     /// The steps that each shard has not applied yet, in order.
     pub steps: BTreeMap<ShardId, VecDeque<Step>>,
     pub concurrent_shard_count: usize,
+    /// The payload schema that the request's filters are bound to, if it has any.
+    bound_schema: Option<PayloadSchema>,
 }
 
 /// Whether `work` is a single log entry.
@@ -49,8 +51,51 @@ pub(super) fn is_atomic(work: &PendingWork) -> bool {
 pub(super) async fn plan_write(
     context: &Context,
     target: &Target,
-    mut request: WriteRequest,
+    request: &WriteRequest,
 ) -> TargetResult<PendingWork> {
+    let (work, required_ids) = plan_steps(context, target, request.clone()).await?;
+    // One entry rejects an unknown id atomically; several must agree before any applies.
+    if !required_ids.is_empty() && !is_atomic(&work) {
+        require_points(context, target, &required_ids).await?;
+    }
+    Ok(work)
+}
+
+/// Prepares the remaining `work` of `request` for a newer map of the same collection.
+pub(super) async fn update_plan(
+    context: &Context,
+    target: &Target,
+    request: &WriteRequest,
+    work: &mut PendingWork,
+) -> Result<()> {
+    let schema = &target.collection.config.payload_schema;
+    if (work.bound_schema.as_ref()).is_none_or(|bound_schema| bound_schema == schema) {
+        return Ok(());
+    }
+    // The division into steps does not depend on the schema.
+    let initial_bytes = get_reserved_bytes();
+    let (mut new_work, _) = plan_steps(context, target, request.clone()).await?;
+    new_work.steps.retain(|shard_id, new_steps| {
+        let Some(steps) = work.steps.get(shard_id) else {
+            return false;
+        };
+        new_steps.drain(..new_steps.len() - steps.len());
+        if let (Step::Filtered(new_write), Step::Filtered(write)) = (&mut new_steps[0], &steps[0]) {
+            new_write.copy_progress(write);
+        }
+        true
+    });
+    *work = new_work;
+    release_memory_above(initial_bytes);
+    Ok(())
+}
+
+/// Also returns the result of `list_required_ids`.
+async fn plan_steps(
+    context: &Context,
+    target: &Target,
+    mut request: WriteRequest,
+) -> Result<(PendingWork, Vec<PointId>)> {
     target
         .collection
         .config
@@ -66,6 +111,8 @@ pub(super) async fn plan_write(
         work: PendingWork {
             steps: BTreeMap::new(),
             concurrent_shard_count: MAX_CONCURRENT_SHARDS,
+            bound_schema: (operations.iter().any(has_filter))
+                .then(|| target.collection.config.payload_schema.clone()),
         },
         copied_payload_bytes: BTreeMap::new(),
     };
@@ -73,11 +120,17 @@ pub(super) async fn plan_write(
         planner.add_operation(operation).await?;
         tokio::task::coop::consume_budget().await;
     }
-    // One entry rejects an unknown id atomically; several must agree before any applies.
-    if !required_ids.is_empty() && !is_atomic(&planner.work) {
-        require_points(context, target, &required_ids).await?;
+    Ok((planner.work, required_ids))
+}
+
+fn has_filter(operation: &WriteRequest) -> bool {
+    match operation {
+        WriteRequest::Upsert(_) => false,
+        WriteRequest::ConditionalUpsert { condition, .. } => condition.update_filter.is_some(),
+        WriteRequest::UpdateVectors { filter, .. } => filter.is_some(),
+        WriteRequest::Change { selector, .. } => matches!(selector, PointSelector::Filter(_)),
+        WriteRequest::Batch(operations) => operations.iter().any(has_filter),
     }
-    Ok(planner.work)
 }
 
 struct Planner<'a> {

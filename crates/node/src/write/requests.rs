@@ -6,16 +6,18 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use liveshard_model::{ClusterVersion, Error, PointId, Result, ShardId, WriteRequest};
+use liveshard_model::{ClusterVersion, Error, MapVersion, PointId, Result, ShardId, WriteRequest};
 use liveshard_replica::ShardCommand;
+use liveshard_runtime::request_scope::get_reserved_bytes;
 use liveshard_storage::ShardWrite;
 
 use super::{
-    planning::{PendingWork, Step, is_atomic, plan_write},
+    planning::{PendingWork, Step, is_atomic, plan_write, update_plan},
     propose_to_shard,
 };
 use crate::{
     context::Context,
+    read::release_memory_above,
     target::{Target, TargetError, TargetResult},
 };
 
@@ -27,50 +29,49 @@ pub(crate) async fn write_points(
 ) -> Result<u64> {
     context.cluster.require_node_majority().await?;
     let mut target = context.resolve_target(name).await?;
-    let mut pending_work = None;
     // 0 until a part of the request has been applied.
     let max_index = AtomicU64::new(0);
-    loop {
-        let attempt = async {
-            let work = match &mut pending_work {
-                Some(work) => work,
-                None => pending_work.insert(plan_write(context, &target, request.clone()).await?),
-            };
-            execute_work(context, &target, work, &max_index).await
-        };
-        let error = match attempt.await {
-            Ok(()) => return Ok(max_index.load(Relaxed)),
+    let initial_bytes = get_reserved_bytes();
+    // A request of which no shard has applied a part starts again in each newer map.
+    let (mut work, mut minimum_version) = loop {
+        let error = match plan_write(context, &target, &request).await {
+            Ok(mut work) => match execute_work(context, &target, &mut work, &max_index).await? {
+                None => return Ok(max_index.load(Relaxed)),
+                Some(version) if max_index.load(Relaxed) > 0 => break (work, version),
+                Some(minimum_version) => TargetError::StaleMap { minimum_version },
+            },
             Err(error) => error,
         };
-        // If the name is still bound to the same collection, only the refused parts are repeated.
-        let is_partly_applied = max_index.load(Relaxed) > 0;
-        let next_target = match error {
-            TargetError::StaleMap { .. } if is_partly_applied => {
-                let next_target = context.refresh_target(name, &target, error).await;
-                next_target.map_err(mark_as_partial)?
-            }
-            error => context.refresh_target(name, &target, error).await?,
-        };
+        release_memory_above(initial_bytes);
+        target = context.refresh_target(name, &target, error).await?;
+    };
+    // From here on only the refused parts are repeated, because the others would apply twice.
+    loop {
+        let error = TargetError::StaleMap { minimum_version };
+        let next_target = context.refresh_target(name, &target, error).await;
+        let next_target = next_target.map_err(mark_as_partial)?;
         if next_target.collection.id != target.collection.id {
-            if is_partly_applied {
-                // A repetition would apply those parts twice, and could overwrite later writes.
-                return Err(mark_as_partial(Error::Unavailable(format!(
-                    "`{name}` was bound to another collection during the write"
-                ))));
-            }
-            pending_work = None;
+            return Err(mark_as_partial(Error::Unavailable(format!(
+                "`{name}` was bound to another collection during the write"
+            ))));
         }
         target = next_target;
+        (update_plan(context, &target, &request, &mut work).await).map_err(mark_as_partial)?;
+        match execute_work(context, &target, &mut work, &max_index).await? {
+            None => return Ok(max_index.load(Relaxed)),
+            Some(version) => minimum_version = version,
+        }
     }
 }
 
 /// Waits for every shard, and leaves in `pending_work` what a shard refused for a stale map.
+/// Returns the map version that this remainder needs, or `None` if the write is complete.
 async fn execute_work(
     context: &Context,
     target: &Target,
     pending_work: &mut PendingWork,
     max_index: &AtomicU64,
-) -> TargetResult<()> {
+) -> Result<Option<MapVersion>> {
     let is_atomic = is_atomic(pending_work) && max_index.load(Relaxed) == 0;
     let mut outcomes = stream::iter(std::mem::take(&mut pending_work.steps))
         .map(|(shard_id, mut work)| async move {
@@ -94,11 +95,10 @@ async fn execute_work(
             Err(TargetError::Failed(error)) => first_error = first_error.or(Some(error)),
         }
     }
-    match (first_error, stale_version) {
-        (Some(error), _) if is_atomic => Err(error.into()),
-        (Some(error), _) => Err(mark_as_partial(error).into()),
-        (None, Some(minimum_version)) => Err(TargetError::StaleMap { minimum_version }),
-        (None, None) => Ok(()),
+    match first_error {
+        Some(error) if is_atomic => Err(error),
+        Some(error) => Err(mark_as_partial(error)),
+        None => Ok(stale_version),
     }
 }
 

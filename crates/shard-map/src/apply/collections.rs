@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use liveshard_model::{
-    CollectionConfig, CollectionId, ContentHash, Error, NodeId, Payload, Result, ShardId, ShardKey,
-    UpdateCollection, VectorName,
+    ClusterVersion, CollectionConfig, CollectionId, ContentHash, Error, FieldSchema, JsonPath,
+    MapVersion, NodeId, Payload, Result, ShardId, ShardKey, UpdateCollection, VectorName,
 };
 use serde_json::Value;
 
+use super::edit_collection;
 use crate::{
     CodebookInfo, Collection, MAX_REPLICATION_FACTOR, MAX_SHARD_COUNT, Shard, ShardMap,
     map::allocate_id,
@@ -114,6 +115,27 @@ pub fn update_collection(collection: &mut Collection, update: &UpdateCollection)
     json_patch::merge(&mut tuning, &Value::Object(update.tuning_patch.to_object()));
     config.tuning = Payload::from_object(tuning.as_object().expect("the patch is an object"));
     check_config(config)
+}
+
+pub fn set_payload_index(
+    map: &mut ShardMap,
+    collection_id: CollectionId,
+    key: &JsonPath,
+    schema: Option<&FieldSchema>,
+) -> Result<()> {
+    let payload_schema = &mut edit_collection(map, collection_id)?.config.payload_schema;
+    match schema {
+        Some(schema) => payload_schema.insert(key.clone(), schema.clone()),
+        None => payload_schema.remove(key),
+    };
+    raise_minimum_map_version(map, collection_id, map.version);
+    Ok(())
+}
+
+pub fn raise_minimum_map_version(map: &mut ShardMap, id: CollectionId, version: MapVersion) {
+    if map.cluster_version >= ClusterVersion::V3 && map.get_minimum_map_version(id) < version {
+        map.additions_v3.minimum_map_versions.insert(id, version);
+    }
 }
 
 pub fn set_codebook(

@@ -72,14 +72,7 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
             collection_id,
             key,
             schema,
-        } => {
-            let payload_schema = &mut edit_collection(map, *collection_id)?.config.payload_schema;
-            match schema {
-                Some(schema) => payload_schema.insert(key.clone(), schema.clone()),
-                None => payload_schema.remove(key),
-            };
-            Ok(())
-        }
+        } => collections::set_payload_index(map, *collection_id, key, schema.as_ref()),
         Command::SetCodebook {
             collection_id,
             vector_name,

@@ -4,7 +4,7 @@ use imbl::OrdMap;
 use itertools::Itertools;
 use liveshard_model::{AliasOperation, CollectionId, Error, MapVersion, Result};
 
-use super::{remove_entries, snapshots::abort_restores};
+use super::{collections::raise_minimum_map_version, remove_entries, snapshots::abort_restores};
 use crate::{Rebind, ShardMap};
 
 const MAX_PENDING_REBIND_COUNT: usize = 1024;
@@ -57,6 +57,7 @@ pub fn delete_collection(
     end_rebind(map, Some(rebind_version), &[collection_id])?;
     map.collections.remove(&collection_id);
     map.collection_names.remove(&name);
+    map.additions_v3.minimum_map_versions.remove(&collection_id);
     remove_entries(&mut map.aliases, |id| *id == collection_id);
     remove_entries(&mut map.queued_transfers, |request| {
         request.shard_key.collection_id == collection_id
@@ -78,6 +79,9 @@ pub fn update_aliases(
         .map(|name| map.aliases[name])
         .collect_vec();
     end_rebind(map, rebind_version, &unbound_ids)?;
+    for id in unbound_ids {
+        raise_minimum_map_version(map, id, rebind_version.unwrap_or_default());
+    }
     map.aliases = compute_aliases(map, operations)?;
     Ok(())
 }

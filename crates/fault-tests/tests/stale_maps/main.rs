@@ -1,0 +1,3 @@
+//! Changes of indexes and names, beside coordinators that have not received them.
+
+mod index_changes;

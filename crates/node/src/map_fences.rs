@@ -1,0 +1,68 @@
+//! Makes shards refuse the requests of coordinators whose map is older than a change (G2).
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use liveshard_model::{Error, MapVersion, ShardKey};
+use liveshard_replica::ShardCommand;
+use liveshard_runtime::Task;
+use liveshard_shard_map::Collection;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    context::Context,
+    target::{Target, TargetError},
+    write::propose_to_shard,
+};
+
+/// Leaves time to commit a rebind, which the controller aborts after 30 s.
+const FENCE_TIMEOUT: Duration = Duration::from_secs(20);
+const SCAN_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Raises the minimum map version of every shard to `version`. Returns the shards that have not
+/// confirmed it.
+pub(crate) async fn fence_collection(
+    context: &Context,
+    collection: Arc<Collection>,
+    version: MapVersion,
+) -> Vec<(ShardKey, Error)> {
+    let target = &Target::from_collection(collection);
+    let proposals = target.collection.shards.iter().map(|shard| async move {
+        let (shard_id, command) = (shard.key.shard_id, ShardCommand::RaiseMinimumMapVersion(version));
+        let proposal = propose_to_shard(context, target, shard_id, command);
+        let error = match timeout(FENCE_TIMEOUT, proposal).await {
+            // `StaleMap` means here that the collection has been deleted.
+            Ok(Ok(_) | Err(TargetError::StaleMap { .. })) => return None,
+            Ok(Err(TargetError::Failed(error))) => error,
+            Err(_) => Error::Unavailable(format!(
+                "Shard {shard_id} of collection `{}` did not commit an entry within {FENCE_TIMEOUT:?}",
+                target.collection.name
+            )),
+        };
+        Some((shard.key, error))
+    });
+    join_all(proposals).await.into_iter().flatten().collect()
+}
+
+/// Proposes the fences that the shards led by this node lack, because their coordinator crashed or
+/// the shard had no quorum.
+pub(crate) async fn complete_fences(context: Arc<Context>) {
+    let mut proposals = BTreeMap::<ShardKey, Task<()>>::new();
+    loop {
+        sleep(SCAN_INTERVAL).await;
+        proposals.retain(|_, task| !task.is_finished());
+        let map = context.cluster.load_map();
+        for (&key, replica) in context.reconciler.load_table().iter() {
+            let version = map.get_minimum_map_version(key.collection_id);
+            if replica.get_minimum_map_version() < version
+                && !proposals.contains_key(&key)
+                && replica.get_group().get_status().is_leader
+            {
+                let group = replica.get_group().clone();
+                let command = ShardCommand::RaiseMinimumMapVersion(version).to_bytes();
+                let proposal = async move { drop(group.propose_command(None, command).await) };
+                proposals.insert(key, context.runtime.spawn_task(proposal));
+            }
+        }
+    }
+}
