@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use liveshard_model::{
-    CollectionId, Error, NodeId, PayloadSchema, ReplicaId, RestoreId, Result, ShardId, SnapshotId,
-    SnapshotInfo, SnapshotScope, VectorName,
+    CollectionConfig, CollectionId, Error, NodeId, PayloadSchema, ReplicaId, RestoreId, Result,
+    ShardId, SnapshotId, SnapshotInfo, SnapshotScope, VectorName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -106,6 +106,14 @@ pub enum SnapshotCommand {
     AbortRestore {
         id: RestoreId,
         error: Error,
+    },
+    /// `Command::CreateCollection` and `BeginRestore` in one version, so that no write can come
+    /// between them. Requires cluster version 3.
+    BeginRestoreIntoNewCollection {
+        name: String,
+        config: CollectionConfig,
+        placement: Vec<Vec<NodeId>>,
+        contents: SnapshotContents,
     },
 }
 

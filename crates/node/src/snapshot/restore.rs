@@ -4,21 +4,26 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_backup::{ArchiveReader, SnapshotIndex};
 use liveshard_model::{
-    CollectionId, Error, NodeId, RestoreId, RestoreInput, RestoreOptions, Result, ShardId,
-    ShardKey, SnapshotScope, validate_name,
+    ClusterVersion, CollectionId, Error, MapVersion, NodeId, RestoreId, RestoreInput,
+    RestoreOptions, Result, ShardId, ShardKey, SnapshotScope, validate_name,
 };
-use liveshard_shard_map::{Command, SnapshotCommand};
+use liveshard_shard_map::{Command, SnapshotCommand, SnapshotContents};
 
 use super::{
     catalog::resolve_scope,
     lease::SnapshotLease,
     location::{ResolvedInput, resolve_input},
+    restore_driver::wait_for_seals,
     restore_progress::wait_for_restore,
     seeding::seed_local_replica,
     upload::distribute_archive,
     validation::validate_upload,
 };
-use crate::{context::Context, status::read_statistics};
+use crate::{
+    context::Context,
+    read::{CollectStatistics, read_shards},
+    target::Target,
+};
 
 enum Destination {
     /// The command is submitted only after the input has proved valid.
@@ -68,24 +73,23 @@ pub(super) async fn restore_snapshot(
     }
 
     context.runtime.pass_failpoint("restore.begin").await;
-    let collection_id = match destination {
+    let (collection_id, id) = match destination {
         Destination::LiveShard(shard_key) => {
             seed_local_replica(context, shard_key, contents, lease, options.is_asynchronous)
                 .await?;
             return Ok(None);
         }
-        Destination::UnwrittenCollection(collection_id) => collection_id,
-        Destination::NewCollection(command) => create_collection(&context, *command).await?,
+        Destination::UnwrittenCollection(collection_id) => {
+            begin_restore(&context, collection_id, scope.shard_id, contents).await?
+        }
+        Destination::NewCollection(command) => {
+            begin_restore_into_new_collection(&context, *command, contents).await?
+        }
     };
-    let command = SnapshotCommand::BeginRestore {
-        collection_id,
-        shard_id: scope.shard_id,
-        contents,
-    };
-    let id = context.cluster.submit_command(command.into()).await?;
     drop(lease);
-    if !options.is_asynchronous {
-        wait_for_restore(&context, id, collection_id).await?;
+    match options.is_asynchronous {
+        true => wait_for_seals(&context, id).await?,
+        false => wait_for_restore(&context, id, collection_id).await?,
     }
     Ok(Some(id))
 }
@@ -147,11 +151,13 @@ async fn plan_destination(
             [(shard_id, vec![context.cluster.get_node_id()])].into(),
         ));
     }
-    // The seals decide. This check refuses early, and spares the empty shards of a live collection.
-    if scope.shard_id.is_none()
-        && read_statistics(context, &collection)
-            .await
-            .is_ok_and(|statistics| statistics.point_count > 0)
+    // The seals decide. This check spares a live target, whose writes fail until they have.
+    let (target, operation) = (
+        Target::from_collection(collection.clone()),
+        CollectStatistics(Vec::new()),
+    );
+    if (read_shards(context, &target, &shard_ids, operation).await)
+        .is_ok_and(|outputs| outputs.iter().any(|statistics| statistics.point_count > 0))
     {
         return Err(Error::from_written_target(scope));
     }
@@ -183,8 +189,55 @@ fn select_holders(context: &Context, placement: Placement) -> BTreeMap<ShardId, 
     holders.collect()
 }
 
-async fn create_collection(context: &Context, command: Command) -> Result<CollectionId> {
-    let version = context.cluster.submit_command(command).await?;
+async fn begin_restore(
+    context: &Context,
+    collection_id: CollectionId,
+    shard_id: Option<ShardId>,
+    contents: SnapshotContents,
+) -> Result<(CollectionId, RestoreId)> {
+    let command = SnapshotCommand::BeginRestore {
+        collection_id,
+        shard_id,
+        contents,
+    };
+    let id = context.cluster.submit_command(command.into()).await?;
+    Ok((collection_id, id))
+}
+
+async fn begin_restore_into_new_collection(
+    context: &Context,
+    creation: Command,
+    contents: SnapshotContents,
+) -> Result<(CollectionId, RestoreId)> {
+    match creation {
+        Command::CreateCollection {
+            name,
+            config,
+            placement,
+        } if context.runtime.get_cluster_version() >= ClusterVersion::V3 => {
+            let command = SnapshotCommand::BeginRestoreIntoNewCollection {
+                name,
+                config,
+                placement,
+                contents,
+            };
+            let id = context.cluster.submit_command(command.into()).await?;
+            Ok((find_created_collection(context, id)?, id))
+        }
+        creation => {
+            let version = context.cluster.submit_command(creation).await?;
+            begin_restore(
+                context,
+                find_created_collection(context, version)?,
+                None,
+                contents,
+            )
+            .await
+        }
+    }
+}
+
+fn find_created_collection(context: &Context, version: MapVersion) -> Result<CollectionId> {
     let map = context.cluster.load_map();
     let collection =
         (map.collections.values()).find(|collection| collection.created_version == version);

@@ -11,9 +11,11 @@ use liveshard_backup::SnapshotIndex;
 use liveshard_model::{Error, RestoreId, Result};
 use liveshard_replica::ShardCommand;
 use liveshard_shard_map::{Replica, Restore, SnapshotCommand};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
-use super::restore_progress::{POLL_INTERVAL, SILENCE_TIMEOUT, collect_report, is_silent};
+use super::restore_progress::{
+    POLL_INTERVAL, SILENCE_TIMEOUT, collect_report, is_silent, wait_for_decision,
+};
 use crate::{
     context::Context,
     target::{Target, TargetError, TargetResult},
@@ -22,6 +24,8 @@ use crate::{
 
 /// A restore is aborted once the majority of a shard has been silent for this long.
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long an asynchronous request waits for its seals.
+const SEAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The caller cancels the task once the map has decided `restore`.
 pub(super) async fn drive_restore(context: Arc<Context>, restore: Arc<Restore>) {
@@ -79,17 +83,9 @@ impl Driver<'_> {
                 "The majority of a shard's peers has been removed, or unreachable for {MAJORITY_TIMEOUT:?}"
             )));
         }
+        self.is_sealed = self.is_sealed || try_seal_shards(context, restore).await?;
         if !self.is_sealed {
-            match propose_to_old_groups(context, restore, ShardCommand::Seal(restore.id)).await {
-                Ok(()) => self.is_sealed = true,
-                Err(TargetError::Failed(Error::AlreadyExists(_))) => {
-                    return Err(Error::from_written_target(&restore.scope));
-                }
-                Err(error) => {
-                    tracing::debug!(restore_id = %restore.id, %error, "cannot seal a shard");
-                    return Ok(None);
-                }
-            }
+            return Ok(None);
         }
         let replicas: Vec<_> = restore.iter_replicas().collect();
         let report = collect_report(context, restore.collection_id, &replicas).await;
@@ -125,6 +121,59 @@ impl Driver<'_> {
             codebooks,
         }))
     }
+}
+
+/// Returns false if a shard is unavailable, and an error if one has been written.
+async fn try_seal_shards(context: &Context, restore: &Restore) -> Result<bool> {
+    // The first command makes all coordinators see the restore, and so refuse writes themselves.
+    for command in [
+        ShardCommand::RaiseMinimumMapVersion(restore.id),
+        ShardCommand::Seal(restore.id),
+    ] {
+        match propose_to_old_groups(context, restore, command).await {
+            Ok(()) => {}
+            Err(TargetError::Failed(Error::AlreadyExists(_))) => {
+                return Err(Error::from_written_target(&restore.scope));
+            }
+            Err(error) => {
+                tracing::debug!(restore_id = %restore.id, %error, "cannot seal a shard");
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
+}
+
+/// Returns once every write to the target of restore `id` fails, or the restore is complete.
+/// Aborts the restore if its shards cannot be sealed.
+pub(super) async fn wait_for_seals(context: &Context, id: RestoreId) -> Result<()> {
+    let deadline = Instant::now() + SEAL_TIMEOUT;
+    let find_restore = || context.cluster.load_map().restores.get(&id).cloned();
+    while let Some(restore) = find_restore() {
+        let error = match timeout_at(deadline, try_seal_shards(context, &restore)).await {
+            Ok(Ok(true)) => return Ok(()),
+            Ok(Ok(false)) if Instant::now() < deadline => {
+                sleep(POLL_INTERVAL).await;
+                continue;
+            }
+            Ok(Err(error)) => error,
+            Ok(Ok(false)) | Err(_) => Error::Unavailable(format!(
+                "A shard of {} had no quorum for {SEAL_TIMEOUT:?}. Start its peers, and repeat the restore",
+                restore.scope
+            )),
+        };
+        let command = SnapshotCommand::AbortRestore { id, error };
+        match context.cluster.submit_command(command.into()).await {
+            // `NotFound` means that the driver has decided first.
+            Ok(_) | Err(Error::NotFound(_)) => break,
+            Err(error) => {
+                return Err(Error::UnknownOutcome(format!(
+                    "Restore {id} has not sealed its shards, and may still be running. {error}"
+                )));
+            }
+        }
+    }
+    wait_for_decision(context, id).await.map(drop)
 }
 
 async fn propose_to_old_groups(

@@ -7,7 +7,8 @@ use std::{
 };
 
 use liveshard_model::{
-    CollectionId, Error, NodeId, ReplicaId, RestoreId, RestoreInfo, Result, TransferProgress,
+    CollectionId, Error, NodeId, ReplicaId, RestoreId, RestoreInfo, Result, SnapshotScope,
+    TransferProgress,
 };
 use liveshard_shard_map::Replica;
 use liveshard_transport::{Rpc, TrafficClass};
@@ -81,12 +82,8 @@ pub(super) fn is_silent(
         || !status.is_healthy() && status.get_downtime().unwrap_or(start_time.elapsed()) >= duration
 }
 
-/// Waits for the outcome of the restore, and then until all its live replicas serve.
-pub(super) async fn wait_for_restore(
-    context: &Context,
-    id: RestoreId,
-    collection_id: CollectionId,
-) -> Result<()> {
+/// Waits until the map has completed or aborted the restore. Returns the scope that it restored.
+pub(super) async fn wait_for_decision(context: &Context, id: RestoreId) -> Result<SnapshotScope> {
     let cluster = &context.cluster;
     let finished = cluster
         .wait_for_map(|map| !map.restores.contains_key(&id))
@@ -97,7 +94,16 @@ pub(super) async fn wait_for_restore(
     let finished = finished.ok_or_else(|| {
         Error::UnknownOutcome(format!("The outcome of restore {id} is no longer recorded"))
     })?;
-    finished.outcome?;
+    finished.outcome.map(|()| finished.scope)
+}
+
+/// Waits for the outcome of the restore, and then until all its live replicas serve.
+pub(super) async fn wait_for_restore(
+    context: &Context,
+    id: RestoreId,
+    collection_id: CollectionId,
+) -> Result<()> {
+    let (cluster, scope) = (&context.cluster, wait_for_decision(context, id).await?);
     let start_time = Instant::now();
     while start_time.elapsed() < STARTUP_TIMEOUT {
         let mut replicas = Vec::<Replica>::new();
@@ -108,8 +114,7 @@ pub(super) async fn wait_for_restore(
             .iter()
             .flat_map(|collection| &collection.shards)
         {
-            if finished
-                .scope
+            if scope
                 .shard_id
                 .is_none_or(|shard_id| shard_id == shard.key.shard_id)
             {

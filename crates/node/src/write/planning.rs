@@ -10,6 +10,7 @@ use liveshard_model::{
     ShardId, WriteRequest, limits,
 };
 use liveshard_runtime::request_scope::{get_reserved_bytes, reserve_memory};
+use liveshard_shard_map::ShardMap;
 use liveshard_storage::{PointWrite, ShardWrite};
 use serde::Serialize;
 
@@ -54,6 +55,7 @@ pub(super) async fn plan_write(
     request: &WriteRequest,
 ) -> TargetResult<PendingWork> {
     let (work, required_ids) = plan_steps(context, target, request.clone()).await?;
+    check_restores(context, target, &work).await?;
     // One entry rejects an unknown id atomically; several must agree before any applies.
     if !required_ids.is_empty() && !is_atomic(&work) {
         require_points(context, target, &required_ids).await?;
@@ -68,6 +70,7 @@ pub(super) async fn update_plan(
     request: &WriteRequest,
     work: &mut PendingWork,
 ) -> Result<()> {
+    check_restores(context, target, work).await?;
     let schema = &target.collection.config.payload_schema;
     if (work.bound_schema.as_ref()).is_none_or(|bound_schema| bound_schema == schema) {
         return Ok(());
@@ -87,6 +90,28 @@ pub(super) async fn update_plan(
     });
     *work = new_work;
     release_memory_above(initial_bytes);
+    Ok(())
+}
+
+/// Fails if a shard of `work` is being restored. Its seal refuses only log entries, and a write that
+/// finds no point in the empty shard proposes none. The shard refuses a map that lacks the restore.
+async fn check_restores(context: &Context, target: &Target, work: &PendingWork) -> Result<()> {
+    let find_restore_id = |map: &ShardMap| {
+        let restore = map.restores.values().find(|restore| {
+            restore.collection_id == target.collection.id
+                && (restore.replicas.keys()).any(|shard_id| work.steps.contains_key(shard_id))
+        });
+        restore.map(|restore| restore.id)
+    };
+    // The local map may show a restore whose end has been reported to the client.
+    if find_restore_id(&context.cluster.load_map()).is_some()
+        && let Some(id) = find_restore_id(&*context.cluster.read_linearizable_map().await?)
+    {
+        return Err(Error::Unavailable(format!(
+            "Collection `{}` refuses the write while it is being restored. Retry after the end of restore {id}",
+            target.collection.name
+        )));
+    }
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use liveshard_model::{
     CollectionId, Error, RestoreId, Result, ShardId, ShardKey, SnapshotId, SnapshotScope,
 };
 
-use super::{edit_collection, edit_shard, remove_entries};
+use super::{collections::create_collection, edit_collection, edit_shard, remove_entries};
 use crate::{
     FileLocation, FinishedRestore, Restore, ShardMap, Snapshot, SnapshotCommand, SnapshotContents,
 };
@@ -54,6 +54,15 @@ pub fn apply_snapshot_command(map: &mut ShardMap, command: &SnapshotCommand) -> 
             contents,
         } => {
             begin_restore(map, collection_id, shard_id, contents)?;
+        }
+        SnapshotCommand::BeginRestoreIntoNewCollection {
+            name,
+            config,
+            placement,
+            contents,
+        } => {
+            create_collection(map, &name, &config, &placement)?;
+            begin_restore(map, map.collection_names[&name], None, contents)?;
         }
         SnapshotCommand::CompleteRestore {
             id,

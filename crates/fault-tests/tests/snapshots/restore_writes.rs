@@ -1,0 +1,88 @@
+//! Writes to the target of a running restore.
+
+use std::time::Duration;
+
+use liveshard_fault_tests::{Host, Workload};
+use liveshard_model::*;
+use liveshard_simulator::run_simulation;
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+/// None of these writes finds a point in an empty collection.
+fn list_writes() -> Vec<WriteRequest> {
+    let selectors = [
+        PointSelector::Filter(Filter::default()),
+        PointSelector::Ids((0..16).map(PointId::Integer).collect()),
+    ];
+    let update = PointChange::UpdatePayload(PayloadUpdate::Replace(Payload::default()));
+    let create_writes = |selector: PointSelector| {
+        [PointChange::Delete, update.clone()].map(|change| WriteRequest::Change {
+            selector: selector.clone(),
+            change,
+        })
+    };
+    selectors.into_iter().flat_map(create_writes).collect()
+}
+
+async fn assert_writes_are_refused(host: &Host) {
+    let writes = (list_writes().into_iter())
+        .map(|request| host.run_request(async |node| node.write_points(TARGET, request).await));
+    for result in futures::future::join_all(writes).await {
+        assert!(
+            matches!(&result, Err(Error::Unavailable(text)) if text.contains("being restored")),
+            "{result:?}"
+        );
+    }
+}
+
+#[test]
+fn write_that_matches_nothing_fails_during_a_restore() {
+    run_simulation(1, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 50).await;
+        let host = fixture.cluster.get_host(1);
+        let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+        let failpoints = fixture.hold_failpoints("restore.decide");
+        begin_restore(&host, snapshot.to_location()).await;
+        wait_for_hit(&failpoints).await;
+        assert_writes_are_refused(&host).await;
+    });
+}
+
+#[test]
+fn stale_coordinator_cannot_write_after_a_restore_is_acknowledged() {
+    run_simulation(2, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 50).await;
+        // Host 0 also drives the restore, which it cannot do while its map is held.
+        let [stale_host, host] = [0, 1].map(|index| fixture.cluster.get_host(index));
+        let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+        Workload::create_collection(&fixture.cluster, TARGET, SHARD_COUNT, 3).await;
+        let decisions = fixture.hold_failpoints("restore.decide");
+        let failpoint = (stale_host.machine.get_failpoints()).hold_failpoint("cluster.publish_map");
+        let send_requests = async {
+            begin_restore(&host, snapshot.to_location()).await;
+            assert_writes_are_refused(&stale_host).await;
+        };
+        let release_map = async move {
+            sleep(Duration::from_secs(2)).await;
+            drop(failpoint);
+        };
+        tokio::join!(send_requests, release_map);
+        drop(decisions);
+        fixture.cluster.wait_for_convergence().await;
+        fixture
+            .check_target(&fixture.read_points(SOURCE).await)
+            .await;
+    });
+}
+
+#[test]
+fn collection_that_a_restore_creates_is_never_writable_before_it() {
+    run_simulation(3, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 50).await;
+        let host = fixture.cluster.get_host(1);
+        let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+        let id = begin_restore(&host, snapshot.to_location()).await;
+        assert_eq!(fixture.cluster.get_collection(TARGET).created_version, id);
+    });
+}
