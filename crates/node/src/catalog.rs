@@ -1,10 +1,12 @@
 //! Changes of collections and aliases.
 
+use std::sync::Arc;
+
 use futures::future::join_all;
 use liveshard_model::{
     AliasOperation, Error, FieldSchema, JsonPath, MapVersion, Result, UpdateCollection,
 };
-use liveshard_shard_map::Command;
+use liveshard_shard_map::{Collection, Command};
 
 use crate::{context::Context, map_fences::fence_collection};
 
@@ -35,6 +37,16 @@ pub(crate) async fn set_payload_index(
     if let Some(schema) = &schema {
         collection.config.validate_payload_index(&key, schema)?;
     }
+    commit_payload_index(context, collection, key, schema).await
+}
+
+/// Returns once no new request can use the previous payload schema.
+pub(crate) async fn commit_payload_index(
+    context: &Context,
+    collection: Arc<Collection>,
+    key: JsonPath,
+    schema: Option<FieldSchema>,
+) -> Result<()> {
     let version = context
         .cluster
         .submit_command(Command::SetPayloadIndex {

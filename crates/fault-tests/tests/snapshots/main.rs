@@ -3,6 +3,7 @@
 mod backups;
 mod fixture;
 mod invalid_content;
+mod restore_indexes;
 mod restore_writes;
 mod restores;
 mod seeding;

@@ -8,6 +8,7 @@ mod location;
 mod maintenance;
 mod restore;
 mod restore_driver;
+mod restore_indexes;
 mod restore_progress;
 mod seeding;
 mod service;

@@ -4,22 +4,24 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_backup::{ArchiveReader, SnapshotIndex};
 use liveshard_model::{
-    ClusterVersion, CollectionId, Error, MapVersion, NodeId, RestoreId, RestoreInput,
-    RestoreOptions, Result, ShardId, ShardKey, SnapshotScope, validate_name,
+    ClusterVersion, CollectionId, Error, MapVersion, NodeId, PayloadSchema, RestoreId,
+    RestoreInput, RestoreOptions, Result, ShardId, ShardKey, SnapshotScope, validate_name,
 };
-use liveshard_shard_map::{Command, SnapshotCommand, SnapshotContents};
+use liveshard_shard_map::{Collection, Command, SnapshotCommand, SnapshotContents};
 
 use super::{
     catalog::resolve_scope,
     lease::SnapshotLease,
     location::{ResolvedInput, resolve_input},
     restore_driver::wait_for_seals,
+    restore_indexes::list_missing_indexes,
     restore_progress::wait_for_restore,
     seeding::seed_local_replica,
     upload::distribute_archive,
     validation::validate_upload,
 };
 use crate::{
+    catalog::commit_payload_index,
     context::Context,
     read::{CollectStatistics, read_shards},
     target::Target,
@@ -28,7 +30,10 @@ use crate::{
 enum Destination {
     /// The command is submitted only after the input has proved valid.
     NewCollection(Box<Command>),
-    UnwrittenCollection(CollectionId),
+    UnwrittenCollection {
+        collection: Arc<Collection>,
+        missing_indexes: PayloadSchema,
+    },
     LiveShard(ShardKey),
 }
 
@@ -79,8 +84,18 @@ pub(super) async fn restore_snapshot(
                 .await?;
             return Ok(None);
         }
-        Destination::UnwrittenCollection(collection_id) => {
-            begin_restore(&context, collection_id, scope.shard_id, contents).await?
+        Destination::UnwrittenCollection {
+            collection,
+            missing_indexes,
+        } => {
+            // `CompleteRestore` fences only the groups that it replaces.
+            for (key, schema) in missing_indexes
+                .into_iter()
+                .filter(|_| scope.shard_id.is_some())
+            {
+                commit_payload_index(&context, collection.clone(), key, Some(schema)).await?;
+            }
+            begin_restore(&context, collection.id, scope.shard_id, contents).await?
         }
         Destination::NewCollection(command) => {
             begin_restore_into_new_collection(&context, *command, contents).await?
@@ -138,8 +153,10 @@ async fn plan_destination(
             actual.shard_count, actual.vectors, expected.shard_count, expected.vectors
         )));
     }
+    let is_own_snapshot =
+        (index.cluster_id, index.collection_id) == (map.cluster_id, collection.id);
     if let Some(shard_id) = scope.shard_id
-        && (index.cluster_id, index.collection_id) == (map.cluster_id, collection.id)
+        && is_own_snapshot
         && !options.requires_snapshot_contents
     {
         let shard_key = ShardKey {
@@ -161,11 +178,19 @@ async fn plan_destination(
     {
         return Err(Error::from_written_target(scope));
     }
+    // The collection's own index changes since the snapshot remain in effect.
+    let missing_indexes = match is_own_snapshot {
+        true => PayloadSchema::new(),
+        false => list_missing_indexes(context, scope, &collection, &actual.payload_schema).await?,
+    };
     let placement = shard_ids
         .into_iter()
         .map(|id| (id, collection.shards[id.0 as usize].list_node_ids()));
     Ok((
-        Destination::UnwrittenCollection(collection.id),
+        Destination::UnwrittenCollection {
+            collection: collection.clone(),
+            missing_indexes,
+        },
         placement.collect(),
     ))
 }

@@ -110,7 +110,7 @@ impl Driver<'_> {
         for codebook in codebooks.values_mut() {
             codebook.source_node_id = source.node_id;
         }
-        // The other shards of a live collection keep their payload indexes.
+        // The request of a shard restore has already added its payload indexes.
         let payload_schema = match restore.scope.shard_id {
             Some(_) => Default::default(),
             None => config.payload_schema,

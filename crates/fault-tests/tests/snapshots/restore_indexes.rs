@@ -1,0 +1,73 @@
+//! The payload indexes of a restore's target.
+
+use liveshard_fault_tests::{Host, Workload};
+use liveshard_model::*;
+use liveshard_simulator::{Simulation, run_simulation};
+
+use crate::fixture::*;
+
+async fn set_index(host: &Host, name: &'static str, field_type: FieldType) {
+    let (key, tuning) = ("tenant".parse().unwrap(), Payload::default());
+    let schema = Some(FieldSchema { field_type, tuning });
+    host.run_request(async move |node| node.set_payload_index(name, key, schema).await)
+        .await
+        .unwrap();
+}
+
+/// Creates an empty `TARGET`, and a snapshot with a uuid index.
+async fn create_indexed_snapshot(simulation: &Simulation) -> (Fixture, Host, Snapshot) {
+    let fixture = Fixture::start(simulation, 3, 20).await;
+    let host = fixture.cluster.get_host(1);
+    set_index(&host, SOURCE, FieldType::Uuid).await;
+    Workload::create_collection(&fixture.cluster, TARGET, SHARD_COUNT, 3).await;
+    let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+    (fixture, host, snapshot)
+}
+
+async fn restore_shards(host: &Host, snapshot: &Snapshot, shard_id: Option<u32>) -> Result<()> {
+    let (scope, options) = (create_scope(TARGET, shard_id), RestoreOptions::default());
+    (restore_scope(host, scope, snapshot.to_location(), options).await).map(drop)
+}
+
+#[test]
+fn shard_restores_add_the_indexes_of_their_snapshot() {
+    run_simulation(1, async |simulation| {
+        let (fixture, host, snapshot) = create_indexed_snapshot(&simulation).await;
+        for shard_id in 0..SHARD_COUNT {
+            restore_shards(&host, &snapshot, Some(shard_id))
+                .await
+                .unwrap();
+            let [source, target] =
+                [SOURCE, TARGET].map(|name| fixture.cluster.get_collection(name));
+            assert_eq!(target.config.payload_schema, source.config.payload_schema);
+        }
+    });
+}
+
+#[test]
+fn restore_refuses_a_target_with_a_conflicting_index() {
+    run_simulation(2, async |simulation| {
+        let (_fixture, host, snapshot) = create_indexed_snapshot(&simulation).await;
+        set_index(&host, TARGET, FieldType::Keyword).await;
+        for shard_id in [None, Some(0)] {
+            let result = restore_shards(&host, &snapshot, shard_id).await;
+            assert_invalid_input(result, "payload index of `tenant`");
+        }
+        set_index(&host, TARGET, FieldType::Uuid).await;
+        restore_shards(&host, &snapshot, None).await.unwrap();
+    });
+}
+
+#[test]
+fn shard_restore_does_not_change_the_matches_of_other_shards() {
+    run_simulation(3, async |simulation| {
+        let (fixture, host, snapshot) = create_indexed_snapshot(&simulation).await;
+        let target = fixture.cluster.get_collection(TARGET);
+        let key = (0..).find(|&key| target.route_point(PointId::Integer(key)).key.shard_id.0 == 1);
+        upsert_points(&host, TARGET, key).await.unwrap();
+        let result = restore_shards(&host, &snapshot, Some(0)).await;
+        assert_invalid_input(result, "payload index of `tenant`");
+        set_index(&host, TARGET, FieldType::Uuid).await;
+        restore_shards(&host, &snapshot, Some(0)).await.unwrap();
+    });
+}
