@@ -120,6 +120,11 @@ impl Cluster {
         self.wait_for_map(|map| map.version >= version).await
     }
 
+    /// Waits without a deadline until the disk has every map version that has been received.
+    pub async fn wait_until_map_is_cached(&self) {
+        self.membership.store.wait_until_cached().await;
+    }
+
     /// Returns a published map that includes every change committed before this call. Concurrent
     /// calls share one request. Fails with `Error::Unavailable` without a metadata quorum.
     pub async fn read_linearizable_map(&self) -> Result<Arc<ShardMap>> {

@@ -2,13 +2,10 @@
 
 use std::sync::Arc;
 
-use futures::future::join_all;
-use liveshard_model::{
-    AliasOperation, Error, FieldSchema, JsonPath, MapVersion, Result, UpdateCollection,
-};
+use liveshard_model::{AliasOperation, Error, FieldSchema, JsonPath, Result, UpdateCollection};
 use liveshard_shard_map::{Collection, Command};
 
-use crate::{context::Context, map_fences::fence_collection};
+use crate::{context::Context, map_fences::fence_collection, rebind::rebind_names};
 
 pub(crate) async fn update_collection(
     context: &Context,
@@ -121,49 +118,4 @@ pub(crate) async fn update_aliases(
         create_command(Some(version))
     })
     .await
-}
-
-/// Commits a command that unbinds `names`, after every shard of their collections has agreed to
-/// reject older maps. With `force`, a shard without a quorum is skipped.
-async fn rebind_names(
-    context: &Context,
-    names: Vec<String>,
-    force: bool,
-    create_command: impl FnOnce(MapVersion) -> Command,
-) -> Result<()> {
-    let rebind_version = context
-        .cluster
-        .submit_command(Command::BeginRebind { names })
-        .await?;
-    let fences: Vec<_> = {
-        let map = context.cluster.load_map();
-        let collection_ids = map
-            .pending_rebinds
-            .get(&rebind_version)
-            .into_iter()
-            .flat_map(|rebind| &rebind.collection_ids);
-        collection_ids
-            .filter_map(|id| map.collections.get(id))
-            .map(|collection| fence_collection(context, collection.clone(), rebind_version))
-            .collect()
-    };
-    let result = match join_all(fences).await.concat().first() {
-        Some((_, error)) if !force => Err(Error::Unavailable(format!(
-            "No name was changed, because a shard could not record the change. Add `force=true` to change it regardless. {error}"
-        ))),
-        _ => {
-            context
-                .cluster
-                .submit_command(create_command(rebind_version))
-                .await
-        }
-    };
-    if result.is_err() {
-        // If this fails too, the controller aborts the rebind later.
-        let _ = context
-            .cluster
-            .submit_command(Command::AbortRebind { rebind_version })
-            .await;
-    }
-    result.map(drop)
 }

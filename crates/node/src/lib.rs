@@ -11,6 +11,7 @@ mod node;
 mod operator;
 mod read;
 mod readiness;
+mod rebind;
 mod retry;
 mod service;
 mod snapshot;

@@ -19,7 +19,7 @@ use crate::{
     codebook,
     context::Context,
     disk_watchdog::DiskWatchdog,
-    map_fences, operator, read, snapshot,
+    map_fences, operator, read, rebind, snapshot,
     space_monitor::SpaceMonitor,
     status,
     transfer_pacing::{ReadLatencies, pace_transfers},
@@ -137,6 +137,7 @@ pub(crate) async fn start_components(
     });
     read::register_handlers(&context);
     write::register_handlers(&context);
+    context.register_handler(rebind::confirm_stored_map);
     status::register_handlers(&context);
     codebook::start_tasks(&context);
     context

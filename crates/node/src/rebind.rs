@@ -1,0 +1,128 @@
+//! Unbinds names only after no coordinator can use their former binding (G2).
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, Result};
+use liveshard_shard_map::{Command, Shard, ShardMap};
+use liveshard_transport::{Rpc, TrafficClass};
+use serde::{Deserialize, Serialize};
+
+use crate::{context::Context, map_fences::fence_collection, status::collect_reports};
+
+/// Returns the node's id once it cannot use an older map, even after a restart. Since cluster
+/// version 3.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ConfirmStoredMap(MapVersion);
+
+impl Rpc for ConfirmStoredMap {
+    const NAME: &'static str = "node.confirm_stored_map";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = NodeId;
+}
+
+pub(crate) async fn confirm_stored_map(context: Arc<Context>, request: ConfirmStoredMap) -> NodeId {
+    context.cluster.wait_for_version(request.0).await;
+    context.cluster.wait_until_map_is_cached().await;
+    context.cluster.get_node_id()
+}
+
+/// Commits a command that unbinds `names`, after `fence_rebind` has succeeded.
+pub(crate) async fn rebind_names(
+    context: &Context,
+    names: Vec<String>,
+    force: bool,
+    create_command: impl FnOnce(MapVersion) -> Command,
+) -> Result<()> {
+    let cluster = &context.cluster;
+    let rebind_version = cluster
+        .submit_command(Command::BeginRebind { names })
+        .await?;
+    let result = match fence_rebind(context, rebind_version, force).await {
+        Ok(()) => cluster.submit_command(create_command(rebind_version)).await,
+        Err(error) => Err(error),
+    };
+    if result.is_err() {
+        // If this fails too, the controller aborts the rebind later.
+        let _ = cluster
+            .submit_command(Command::AbortRebind { rebind_version })
+            .await;
+    }
+    result.map(drop)
+}
+
+/// Makes every shard of the rebind refuse maps older than `version`. A shard that does not respond
+/// may have a quorum beyond a partition, so `force` skips it only if that quorum's nodes have been
+/// removed, or if no node has an older map.
+async fn fence_rebind(context: &Context, version: MapVersion, force: bool) -> Result<()> {
+    let fences: Vec<_> = {
+        let map = context.cluster.load_map();
+        (map.pending_rebinds.get(&version).into_iter())
+            .flat_map(|rebind| &rebind.collection_ids)
+            .filter_map(|id| map.collections.get(id))
+            .map(|collection| fence_collection(context, collection.clone(), version))
+            .collect()
+    };
+    let failures = join_all(fences).await.concat();
+    let map = context.cluster.load_map();
+    let Some((_, error)) = failures.iter().find(|(key, _)| {
+        !force || (map.get_shard(*key)).is_some_and(|shard| may_have_quorum(&map, shard))
+    }) else {
+        return Ok(());
+    };
+    let remedy = if !force {
+        "Retry once it has a quorum, or add `force=true` if it is lost".into()
+    } else if map.cluster_version < ClusterVersion::V3 {
+        "It may still serve the old name. Repair its failed peers, or stop them and run \
+         `liveshard remove ID --force`"
+            .into()
+    } else {
+        let node_ids = list_unconfirmed_nodes(context, &map, version).await;
+        if node_ids.is_empty() {
+            return Ok(());
+        }
+        format!(
+            "Peers {node_ids:?} have not stored it either, and may still serve the old name. Repair \
+             them, or stop them and run `liveshard remove ID --force`"
+        )
+    };
+    Err(Error::Unavailable(format!(
+        "No name was changed, because a shard could not record the change. {remedy}. {error}"
+    )))
+}
+
+/// Whether the nodes that have not been removed are a majority of the shard's replicas, now or
+/// after its running transfer.
+fn may_have_quorum(map: &ShardMap, shard: &Shard) -> bool {
+    let mut next_replicas = shard.replicas.clone();
+    if let Some(transfer) = shard
+        .transfer
+        .as_ref()
+        .filter(|transfer| transfer.is_running())
+    {
+        next_replicas.retain(|&replica| Some(replica) != transfer.removed);
+        next_replicas.extend(transfer.added);
+    }
+    [&shard.replicas, &next_replicas]
+        .into_iter()
+        .any(|replicas| {
+            let remaining_replicas = replicas
+                .iter()
+                .filter(|replica| !map.is_node_removed(replica.node_id));
+            2 * remaining_replicas.count() > replicas.len()
+        })
+}
+
+/// Returns the ids of the members of `map` that may use an older map than `version`.
+async fn list_unconfirmed_nodes(
+    context: &Context,
+    map: &ShardMap,
+    version: MapVersion,
+) -> Vec<u64> {
+    let node_ids = map.nodes.keys().copied().collect();
+    let confirmed_ids = collect_reports(context, node_ids, ConfirmStoredMap(version)).await;
+    (map.nodes.keys())
+        .filter(|id| !confirmed_ids.contains(id))
+        .map(|id| id.0)
+        .collect()
+}
