@@ -52,6 +52,7 @@ TEXTS = [
     *("", " ", "1", "true", "r", "re", "red", "Red", "red shoe", "Shoe, red!", "red-shoe"),
     *("red red shoe", "a red old shoe", "red, a shoe", "shoelaces", "shoelace_2", "été", "ÉTÉ"),
     *("İstanbul", "ΟΔΟΣ", "Straße", "红色 鞋", "red\tshoe\n", "👟 red"),
+    *("re sh", "red sh", "reddish shoe", "shoelace red", "shoelaces redo"),
 ]
 DATES = ["2024-03-01", "2024-3-1", " 2024-03-01", "+12024-03-01", "1969-12-31", "2024-02-30"]
 SEPARATORS = ["T", "T", " ", " ", "t", "  ", "\t", "", "_"]

@@ -134,7 +134,10 @@ impl Predicate {
 pub enum TextMode {
     AllTokens,
     AnyToken,
-    /// One string has all tokens, consecutively and in order.
+    /// `Phrase` in cluster versions 1 and 2: under a prefix tokenizer, every token may be a prefix.
+    PhraseV1,
+    /// One string has all tokens, consecutively and in order. Under a prefix tokenizer, the last
+    /// one may be a prefix of its word.
     Phrase,
 }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, mem};
 
 use crate::{
     ClusterVersion, Condition, ExactNumber, FieldSchema, FieldType, Filter, JsonPath, MatchValue,
-    PathStep, PayloadSchema, Predicate, extend_nested_prefix,
+    PathStep, PayloadSchema, Predicate, TextMode, extend_nested_prefix,
 };
 
 impl FieldType {
@@ -59,7 +59,10 @@ impl Predicate {
             )
         };
         *self = match self {
-            Self::MatchText { params, .. } => {
+            Self::MatchText { params, mode, .. } => {
+                if *mode == TextMode::Phrase && cluster_version < ClusterVersion::V3 {
+                    *mode = TextMode::PhraseV1;
+                }
                 *params = schema.and_then(FieldSchema::get_text_params);
                 return;
             }

@@ -257,7 +257,12 @@ fn matches_text<'a>(
         }
         params.visit_document_tokens(string, |token| found_tokens.extend(tokens.get(token)));
         found_tokens.len() >= mode.count_required_tokens(tokens.len())
-            && (mode != TextMode::Phrase || params.contains_phrase(string, query))
+            && match mode {
+                TextMode::AllTokens | TextMode::AnyToken => true,
+                TextMode::PhraseV1 | TextMode::Phrase => {
+                    params.contains_phrase(string, query, mode)
+                }
+            }
     })
 }
 
@@ -265,7 +270,7 @@ impl TextMode {
     /// The number of a query's distinct tokens that a matching field has at least.
     pub fn count_required_tokens(self, query_token_count: usize) -> usize {
         match self {
-            Self::AllTokens | Self::Phrase => query_token_count.max(1),
+            Self::AllTokens | Self::PhraseV1 | Self::Phrase => query_token_count.max(1),
             Self::AnyToken => 1,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::{borrow::Cow, collections::BTreeSet};
 
-use crate::{TextParams, Tokenizer};
+use crate::{TextMode, TextParams, Tokenizer};
 
 /// Bounds the prefixes of one word, whose total size is quadratic in the length of the longest.
 const MAX_PREFIX_LENGTH: usize = 255;
@@ -25,17 +25,24 @@ impl TextParams {
     }
 
     /// Whether consecutive words of `document` have the tokens of `phrase`.
-    pub(crate) fn contains_phrase(&self, document: &str, phrase: &str) -> bool {
+    pub(crate) fn contains_phrase(&self, document: &str, phrase: &str, mode: TextMode) -> bool {
         let expected_tokens = self.list_longest_tokens(phrase);
-        let is_match = |(token, expected): (&String, &String)| match self.tokenizer {
-            Tokenizer::Prefix => token.starts_with(expected),
-            Tokenizer::Word | Tokenizer::Whitespace => token == expected,
+        let is_match = |(index, token): (usize, &String)| {
+            let accepts_prefix = self.tokenizer == Tokenizer::Prefix
+                && (index + 1 == expected_tokens.len() || mode == TextMode::PhraseV1);
+            (token.strip_prefix(&expected_tokens[index]))
+                .is_some_and(|suffix| accepts_prefix || suffix.is_empty())
         };
         !expected_tokens.is_empty()
             && self
                 .list_longest_tokens(document)
                 .windows(expected_tokens.len())
-                .any(|tokens| tokens.iter().zip(&expected_tokens).all(is_match))
+                .any(|tokens| tokens.iter().enumerate().all(is_match))
+    }
+
+    /// Whether `TextMode::PhraseV1` matches more strings for `phrase` than `TextMode::Phrase`.
+    pub(crate) fn is_phrase_ambiguous(&self, phrase: &str) -> bool {
+        self.tokenizer == Tokenizer::Prefix && self.list_longest_tokens(phrase).len() > 1
     }
 
     fn list_longest_tokens(&self, text: &str) -> Vec<String> {

@@ -134,7 +134,7 @@ impl CollectionConfig {
                 match selector {
                     PointSelector::Ids(ids) => validate_write_size(ids.len())?,
                     PointSelector::Filter(filter) => {
-                        self.prepare_filter(filter, cluster_version)?
+                        self.prepare_write_filter(filter, cluster_version)?
                     }
                 }
                 match change {
@@ -218,7 +218,7 @@ impl CollectionConfig {
             validate_payload(&point.payload, limits::PAYLOAD_BYTE_COUNT)?;
         }
         filter.map_or(Ok(()), |filter| {
-            self.prepare_filter(filter, cluster_version)
+            self.prepare_write_filter(filter, cluster_version)
         })
     }
 

@@ -113,7 +113,7 @@ pub(crate) fn compile_predicate(
             let min_count = mode.count_required_tokens(tokens.len());
             let has_tokens = Expression::require_count(min_count, operands.collect());
             return match mode {
-                TextMode::Phrase => has_tokens.into_precondition(),
+                TextMode::PhraseV1 | TextMode::Phrase => has_tokens.into_precondition(),
                 TextMode::AllTokens | TextMode::AnyToken => has_tokens,
             };
         }
