@@ -12,7 +12,8 @@ had sealed the shards, and a new collection was writable between its creation an
 **Fix.** A coordinator refuses a write with 503, before any read or entry, if the map has a restore of one of its shards.
 The restore raises the shards' minimum map version before it seals them, so no coordinator can overlook it. A request
 with `wait=false` does both before it returns. From cluster version 3, one command creates the collection and begins
-the restore.
+the restore. A first version awaited the seals in that case too, and failed `restore_completes_after_power_loss_at_each_step`,
+where the empty replicas cannot open. The wait is needless there, because no map has the collection without the restore.
 
 The report suggested that replicas refuse the search for matches. That would not cover the 404 or replicas of an
 earlier release, and a refusal by several shards is reported as 504.
@@ -20,5 +21,5 @@ earlier release, and a refusal by several shards is reported as 504.
 **Tests.** `crates/fault-tests/tests/snapshots/restore_writes.rs`. All three failed before the fix.
 
 **Cost.** One more log entry per shard, and a metadata read for each refused write. A request with `wait=false` waits for
-the shards' leaders, and fails after 60 s without one. A mistaken restore into a written target that has no points refuses
+an existing target's leaders, and fails after 60 s without one. A mistaken restore into a written target that has no points refuses
 writes until it is aborted. A coordinator that still runs an earlier release keeps the bug.

@@ -149,6 +149,12 @@ async fn try_seal_shards(context: &Context, restore: &Restore) -> Result<bool> {
 pub(super) async fn wait_for_seals(context: &Context, id: RestoreId) -> Result<()> {
     let deadline = Instant::now() + SEAL_TIMEOUT;
     let find_restore = || context.cluster.load_map().restores.get(&id).cloned();
+    // Every map that has such a collection also has the restore, so coordinators refuse all writes.
+    if (context.cluster.load_map().collections.values())
+        .any(|collection| collection.created_version == id)
+    {
+        return Ok(());
+    }
     while let Some(restore) = find_restore() {
         let error = match timeout_at(deadline, try_seal_shards(context, &restore)).await {
             Ok(Ok(true)) => return Ok(()),
