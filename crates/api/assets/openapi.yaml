@@ -361,6 +361,15 @@ components:
         pinned_peer_ids: { type: array, items: { type: integer } }
         size_bytes: { type: integer }
         waiting_copy_count: { type: integer }
+        impaired_replicas:
+          type: array
+          items:
+            type: object
+            required: [peer_id, condition]
+            properties:
+              peer_id: { type: integer }
+              condition:
+                enum: [low_space, catching_up, disk_full, corrupt, unreported, recovering, unreachable]
     PlannedTransfer:
       type: object
       required: [collection_name, shard_id, removed_peer_id, added_peer_id, cause, total_bytes]

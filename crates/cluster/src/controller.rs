@@ -14,6 +14,7 @@ use crate::{Membership, map_store::wait_for_map, metadata::Voter, reports::colle
 
 const PLAN_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+const STARTING_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 /// After this node regains the majority, the other peers get this long to reconnect before their
 /// downtime counts, because the outage may have been its own.
 const RECONNECT_GRACE_PERIOD: Duration = Duration::from_millis(1500);
@@ -30,16 +31,31 @@ pub(crate) async fn run_controller(voter: &Voter) {
     }
     let collect_all_reports = || {
         let node_ids = membership.load_map().nodes.keys().copied().collect();
-        collect_reports(&membership.transport, node_ids)
+        collect_reports(membership, node_ids)
     };
     let reports = Mutex::new(collect_all_reports().await);
     let refresh_reports = async {
         loop {
-            sleep(REPORT_INTERVAL).await;
+            let _ = timeout(
+                REPORT_INTERVAL,
+                follow_starting_replicas(membership, &reports),
+            )
+            .await;
             *reports.lock() = collect_all_reports().await;
         }
     };
     tokio::join!(refresh_reports, execute_plans(voter, &reports));
+}
+
+/// Refreshes the reports of the nodes on which a replica is starting, because drops wait for it.
+async fn follow_starting_replicas(membership: &Membership, reports: &Mutex<Observations>) {
+    loop {
+        sleep(STARTING_REPORT_INTERVAL).await;
+        let mut node_ids = reports.lock().list_starting_nodes(&membership.load_map());
+        node_ids.retain(|&node_id| membership.is_healthy(node_id));
+        let update = collect_reports(membership, node_ids).await;
+        (reports.lock().replica_conditions).extend(update.replica_conditions);
+    }
 }
 
 async fn execute_plans(voter: &Voter, reports: &Mutex<Observations>) {

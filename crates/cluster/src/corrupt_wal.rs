@@ -74,7 +74,7 @@ impl Membership {
             (format!("Without this peer, {shard} has no majority"), false)
         } else {
             let node_ids = map.nodes.keys().copied().collect();
-            let reports = collect_reports(&self.transport, node_ids).await;
+            let reports = collect_reports(self, node_ids).await;
             let is_intact = |node_id, key| {
                 reports.is_reported_operational(node_id, key)
                     || (peer_waits.get(&node_id))

@@ -42,7 +42,7 @@ impl Cluster {
             }
             _ => Vec::new(),
         };
-        let reports = collect_reports(&self.membership.transport, reporting_ids).await;
+        let reports = collect_reports(&self.membership, reporting_ids).await;
         let command = self.run_planner(&map, reports, |planner| {
             planner.plan_operation(shard_key, operation)
         })?;

@@ -1,37 +1,87 @@
 //! Reports of free disk space and replicas, for the admission of transfers and for shard health.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::future::join_all;
-use liveshard_model::{NodeId, ShardKey, compute_reserve_bytes};
+use futures::{FutureExt, future::join_all};
+use liveshard_model::{ClusterVersion, NodeId, ReplicaCondition, ShardKey, compute_reserve_bytes};
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::Observations;
-use liveshard_transport::{Rpc, TrafficClass, Transport};
+use liveshard_transport::{Rpc, RpcError, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+use crate::Membership;
 
-#[derive(Serialize, Deserialize)]
-struct FetchReport;
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ReplicaReport {
     pub size_bytes: u64,
-    /// Whether the replica can vote and accept entries.
-    pub is_operational: bool,
+    pub condition: ReplicaCondition,
+}
+
+/// The report of cluster versions 1 and 2, in which a corrupt or full replica is not operational.
+#[derive(Serialize, Deserialize)]
+struct ReplicaReportV1 {
+    size_bytes: u64,
+    is_operational: bool,
+}
+
+impl From<ReplicaReport> for ReplicaReportV1 {
+    fn from(report: ReplicaReport) -> Self {
+        Self {
+            size_bytes: report.size_bytes,
+            // No replica catches up while its group has no leader, but it can vote.
+            is_operational: report.condition <= ReplicaCondition::CatchingUp,
+        }
+    }
+}
+
+impl From<ReplicaReportV1> for ReplicaReport {
+    fn from(report: ReplicaReportV1) -> Self {
+        Self {
+            size_bytes: report.size_bytes,
+            condition: match report.is_operational {
+                true => ReplicaCondition::Healthy,
+                false => ReplicaCondition::Recovering,
+            },
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
-struct NodeReport {
+struct NodeReport<R> {
     free_byte_count: u64,
-    replicas: BTreeMap<ShardKey, ReplicaReport>,
+    replicas: BTreeMap<ShardKey, R>,
 }
+
+impl<R> NodeReport<R> {
+    fn convert_replicas<T: From<R>>(self) -> NodeReport<T> {
+        let replicas = (self.replicas.into_iter()).map(|(key, report)| (key, report.into()));
+        NodeReport {
+            free_byte_count: self.free_byte_count,
+            replicas: replicas.collect(),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct FetchReport;
 
 impl Rpc for FetchReport {
     const NAME: &'static str = "cluster.fetch_report";
     const CLASS: TrafficClass = TrafficClass::Replication;
-    type Response = NodeReport;
+    type Response = NodeReport<ReplicaReportV1>;
+}
+
+/// Requires cluster version 3.
+#[derive(Serialize, Deserialize)]
+struct FetchReportV3;
+
+impl Rpc for FetchReportV3 {
+    const NAME: &'static str = "cluster.fetch_report_v3";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+    type Response = NodeReport<ReplicaReport>;
 }
 
 pub(crate) fn register_handler(
@@ -40,7 +90,7 @@ pub(crate) fn register_handler(
     describe_replicas: impl Fn() -> BTreeMap<ShardKey, ReplicaReport> + Send + Sync + 'static,
 ) {
     let disk = runtime.get_disk().clone();
-    transport.register_handler(move |_, FetchReport| {
+    let create_report = Arc::new(move || {
         let (disk, replicas) = (disk.clone(), describe_replicas());
         async move {
             NodeReport {
@@ -53,28 +103,51 @@ pub(crate) fn register_handler(
             }
         }
     });
+    let create_report_v3 = create_report.clone();
+    transport.register_handler(move |_, FetchReportV3| create_report_v3());
+    transport
+        .register_handler(move |_, FetchReport| create_report().map(NodeReport::convert_replicas));
+}
+
+async fn fetch_report(
+    membership: &Membership,
+    node_id: NodeId,
+) -> Result<NodeReport<ReplicaReport>, RpcError> {
+    let transport = &membership.transport;
+    if membership.runtime.get_cluster_version() >= ClusterVersion::V3 {
+        return transport.call(node_id, &FetchReportV3).await;
+    }
+    Ok(transport
+        .call(node_id, &FetchReport)
+        .await?
+        .convert_replicas())
 }
 
 /// Returns observations that hold the disk usage of those `node_ids` that answer in time. The size
-/// of a shard is that of its largest replica. No replica on a hung disk is operational.
-pub(crate) async fn collect_reports(transport: &Transport, node_ids: Vec<NodeId>) -> Observations {
-    let (hung_ids, node_ids): (Vec<_>, Vec<_>) = (node_ids.into_iter())
-        .partition(|&id| transport.get_peer_status(id).gauges.disk_stall.is_hung());
-    let calls = (node_ids.iter())
-        .map(|&node_id| timeout(REPORT_TIMEOUT, transport.call(node_id, &FetchReport)));
-    let responses = join_all(calls).await;
+/// of a shard is that of its largest replica. The replicas of a node that does not answer, or whose
+/// disk hangs, are `ReplicaCondition::Unreported`.
+pub(crate) async fn collect_reports(
+    membership: &Membership,
+    node_ids: Vec<NodeId>,
+) -> Observations {
+    let calls = node_ids.iter().map(|&node_id| async move {
+        let status = membership.transport.get_peer_status(node_id);
+        if status.gauges.disk_stall.is_hung() {
+            return None;
+        }
+        let response = timeout(REPORT_TIMEOUT, fetch_report(membership, node_id)).await;
+        response.ok()?.ok()
+    });
+    let reports = join_all(calls).await;
     let mut observations = Observations::default();
-    for node_id in hung_ids {
-        observations.operational_shards.entry(node_id).or_default();
-    }
-    for (node_id, response) in node_ids.into_iter().zip(responses) {
-        let Ok(Ok(report)) = response else { continue };
+    for (node_id, report) in node_ids.into_iter().zip(reports) {
+        let conditions = observations.replica_conditions.entry(node_id).or_default();
+        let Some(report) = report else { continue };
         observations
             .free_byte_counts
             .insert(node_id, report.free_byte_count);
-        let operational_shards = observations.operational_shards.entry(node_id).or_default();
         for (shard_key, replica) in report.replicas {
-            operational_shards.extend(replica.is_operational.then_some(shard_key));
+            conditions.insert(shard_key, replica.condition);
             let largest = observations.shard_byte_counts.entry(shard_key).or_default();
             *largest = replica.size_bytes.max(*largest);
         }

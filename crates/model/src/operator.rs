@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, num::NonZeroU64};
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterVersion, MapVersion, NodeId, Result, ShardId, TransferId};
+use crate::{ClusterVersion, MapVersion, NodeId, ReplicaCondition, Result, ShardId, TransferId};
 
 #[async_trait]
 pub trait OperatorService {
@@ -154,6 +154,15 @@ pub struct ShardOverview {
     pub size_bytes: u64,
     /// The copies that the controller has yet to start, apart from queued transfers.
     pub waiting_copy_count: usize,
+    /// The replicas whose condition is not `ReplicaCondition::Healthy`.
+    #[serde(default)]
+    pub impaired_replicas: Vec<ImpairedReplica>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ImpairedReplica {
+    pub peer_id: NodeId,
+    pub condition: ReplicaCondition,
 }
 
 /// In ascending order of severity.
@@ -161,9 +170,9 @@ pub struct ShardOverview {
 #[serde(rename_all = "snake_case")]
 pub enum ShardHealth {
     Healthy,
-    /// Fewer replicas are reachable and operational than the shard should have.
+    /// Fewer replicas are `ReplicaCondition::Healthy` than the shard should have.
     Degraded,
-    /// No majority of the replicas is reachable and operational.
+    /// No majority of the replicas satisfies `ReplicaCondition::is_operational`.
     Unavailable,
 }
 

@@ -1,9 +1,9 @@
 //! Decides whether a node reports itself as ready. See `journal/readiness.md`.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use liveshard_cluster::ConflictEffect;
-use liveshard_model::{ShardHealth, ShardKey};
+use liveshard_model::{ShardHealth, ShardKey, SpaceLevel};
 use liveshard_shard_map::Planner;
 use tokio::time::{Instant, sleep};
 
@@ -35,8 +35,8 @@ pub(crate) fn check_serving(context: &Context) -> Result<(), Reason> {
     }
 }
 
-/// Returns once a rolling restart may stop the next node: each local replica has caught up, or
-/// belongs to a group that is unavailable although this node has done its part.
+/// Returns once a rolling restart may stop the next node: each local replica has caught up, is on
+/// a full disk, or belongs to a group that is unavailable although this node has done its part.
 pub(crate) async fn wait_until_started(context: &Context, report_reason: impl Fn(Reason)) {
     let warmup_deadline = Instant::now() + WARMUP_TIMEOUT;
     let mut outage = OutageDetector::default();
@@ -110,8 +110,10 @@ async fn check_replicas(context: &Context, outage: &mut OutageDetector) -> Resul
     if lagging_keys.is_empty() {
         return Ok(());
     }
+    // The leaders send no upsert to a full disk, so its replicas cannot catch up.
+    let is_disk_full = !is_recovering && context.storage.get_space_level() == SpaceLevel::Exhausted;
     let is_outage = move |planner: Planner| {
-        are_shards_unavailable(planner, &lagging_keys)
+        (is_disk_full || are_shards_unavailable(planner, &lagging_keys))
             && (!is_recovering || (has_serving_replica && is_every_node_impaired(planner)))
     };
     match outage.has_lasted(context, is_outage).await {
@@ -130,16 +132,13 @@ fn are_shards_unavailable(planner: Planner, shard_keys: &[ShardKey]) -> bool {
 
 /// Whether each reachable node has a replica that cannot vote, so that none might be ready.
 fn is_every_node_impaired(planner: Planner) -> bool {
-    let is_impaired = |(&node_id, operational_keys): (_, &BTreeSet<ShardKey>)| {
+    let observations = planner.observations;
+    observations.replica_conditions.keys().all(|&node_id| {
         (planner.map.iter_shards()).any(|shard| {
-            shard.find_replica(node_id).is_some() && !operational_keys.contains(&shard.key)
+            shard.find_replica(node_id).is_some()
+                && !observations.is_reported_operational(node_id, shard.key)
         })
-    };
-    planner
-        .observations
-        .operational_shards
-        .iter()
-        .all(is_impaired)
+    })
 }
 
 #[derive(Default)]

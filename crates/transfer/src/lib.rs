@@ -8,6 +8,7 @@
 
 mod chunk_source;
 mod codebooks;
+mod conditions;
 mod context;
 mod cutover;
 mod garbage;

@@ -8,7 +8,7 @@ use std::{
 
 use arc_swap::{ArcSwap, Guard};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use liveshard_cluster::{Cluster, ReplicaReport};
+use liveshard_cluster::Cluster;
 use liveshard_model::{
     ContentHash, NodeId, RecoveryOutcome, ReplicaId, Result, ShardKey, TransferId, TransferProgress,
 };
@@ -25,6 +25,7 @@ use crate::{
     SnapshotSources,
     chunk_source::ChunkSource,
     codebooks::{copy_codebook, delete_unused_codebooks},
+    conditions::describe_replicas,
     context::Context,
     garbage::{Supervision, collect_garbage},
     peer::{PeerSource, fetch_codebook_descriptor, start_server},
@@ -69,20 +70,7 @@ impl Reconciler {
         start_server(&context);
         shard_recovery::register_handler(&context);
         let reporter = context.clone();
-        context.cluster.set_report_source(move || {
-            let table = reporter.table.load();
-            let reports = table.iter().map(|(key, replica)| {
-                let status = replica.get_group().get_status();
-                let report = ReplicaReport {
-                    size_bytes: replica.get_store().estimate_size_bytes(),
-                    is_operational: !status.is_stopped
-                        && !status.is_recovering
-                        && status.required_checkpoint_index.is_none(),
-                };
-                (*key, report)
-            });
-            reports.collect()
-        });
+        (context.cluster).set_report_source(move || describe_replicas(&reporter));
         runtime
             .spawn_task(reconcile_replicas(context.clone()))
             .detach();

@@ -6,7 +6,7 @@ mod plans;
 
 use std::sync::Arc;
 
-use liveshard_model::{ClusterOperation, ClusterOverview, Result, TransferPlan};
+use liveshard_model::{ClusterOperation, ClusterOverview, NodeId, Result, ShardKey, TransferPlan};
 use liveshard_runtime::Pool;
 use liveshard_shard_map::{Planner, ShardMap};
 
@@ -44,10 +44,37 @@ impl Cluster {
         map: Arc<ShardMap>,
         plan: impl FnOnce(Planner) -> T + Send + 'static,
     ) -> T {
+        let node_ids = map.nodes.keys().copied().collect();
+        self.plan_with_reports(map, node_ids, plan).await
+    }
+
+    /// Applies `Planner::check_working_majority` to the transfer of a shard, with fresh reports.
+    pub async fn confirm_replica_drop(&self, shard_key: ShardKey) -> Result<()> {
+        let map = self.load_map();
+        let shard = map.require_shard(shard_key)?.clone();
+        let request = (shard.transfer.as_ref()).map(|transfer| transfer.to_request());
+        let Some(request) = request.filter(|request| request.added_node_id.is_none()) else {
+            return Ok(());
+        };
+        let mut node_ids = shard.list_node_ids();
+        node_ids.retain(|&id| Some(id) != request.removed_node_id);
+        self.plan_with_reports(map, node_ids, move |planner| {
+            planner.check_working_majority(&shard, &request)
+        })
+        .await
+    }
+
+    async fn plan_with_reports<T: Send + 'static>(
+        &self,
+        map: Arc<ShardMap>,
+        mut reporting_ids: Vec<NodeId>,
+        plan: impl FnOnce(Planner) -> T + Send + 'static,
+    ) -> T {
         let membership = &self.membership;
-        let (reachable_ids, unreachable_ids): (Vec<_>, Vec<_>) =
-            (map.nodes.keys().copied()).partition(|&id| membership.is_healthy(id));
-        let mut observations = collect_reports(&membership.transport, reachable_ids).await;
+        let unreachable_ids =
+            Vec::from_iter((map.nodes.keys().copied()).filter(|&id| !membership.is_healthy(id)));
+        reporting_ids.retain(|id| !unreachable_ids.contains(id));
+        let mut observations = collect_reports(membership, reporting_ids).await;
         for node_id in unreachable_ids {
             let status = membership.transport.get_peer_status(node_id);
             let downtime = status.get_downtime().unwrap_or_default();

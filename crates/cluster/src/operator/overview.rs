@@ -1,8 +1,8 @@
 //! Describes the nodes, shards and transfers of a map for operators.
 
 use liveshard_model::{
-    ClusterOverview, DiskWait, NodeId, NodeOverview, PlacementProblem, PlannedTransfer, ShardKey,
-    ShardOverview, TransferOverview,
+    ClusterOverview, DiskWait, ImpairedReplica, NodeId, NodeOverview, PlacementProblem,
+    PlannedTransfer, ReplicaCondition, ShardKey, ShardOverview, TransferOverview,
 };
 use liveshard_shard_map::{NodeState, Planner, Shard, TransferCause, TransferRequest};
 use liveshard_transport::Transport;
@@ -28,6 +28,7 @@ pub(super) fn build_overview(
             } else {
                 planner.count_required_copies(shard)
             },
+            impaired_replicas: list_impaired_replicas(planner, shard),
         });
         placement_problems.extend(problem);
     }
@@ -43,6 +44,16 @@ pub(super) fn build_overview(
         cluster_conflicts: Vec::new(),
         disk_waits,
     }
+}
+
+fn list_impaired_replicas(planner: Planner, shard: &Shard) -> Vec<ImpairedReplica> {
+    (shard.replicas.iter())
+        .map(|replica| ImpairedReplica {
+            peer_id: replica.node_id,
+            condition: planner.get_replica_condition(replica.node_id, shard.key),
+        })
+        .filter(|replica| replica.condition != ReplicaCondition::Healthy)
+        .collect()
 }
 
 fn describe_nodes(planner: Planner, transport: &Transport) -> Vec<NodeOverview> {

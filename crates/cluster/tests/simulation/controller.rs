@@ -111,7 +111,7 @@ fn a_move_is_admitted_by_the_reported_disk_space() {
         let shard_key = shard.key;
         let report = liveshard_cluster::ReplicaReport {
             size_bytes: 1_000_000_000,
-            is_operational: true,
+            condition: ReplicaCondition::Healthy,
         };
         for host in &harness.hosts {
             host.get_cluster()

@@ -19,7 +19,7 @@ use super::*;
 const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Returns once all points are in files.
-async fn start_cluster(
+pub async fn start_cluster(
     simulation: &Simulation,
     replication_factor: u32,
     scrub_interval: Duration,
@@ -50,7 +50,7 @@ fn has_magic(host: &Host, path: &Path, magic: &[u8]) -> bool {
     content.windows(magic.len()).any(|window| window == magic)
 }
 
-fn corrupt_files_with_magic(host: &Host, magic: &[u8]) {
+pub fn corrupt_files_with_magic(host: &Host, magic: &[u8]) {
     let mut paths = host.machine.get_disk().list_files("replicas");
     paths.retain(|path| has_magic(host, path, magic));
     assert!(!paths.is_empty());
@@ -59,7 +59,7 @@ fn corrupt_files_with_magic(host: &Host, magic: &[u8]) {
     }
 }
 
-async fn get_shard_health(host: &Host) -> ShardHealth {
+pub async fn get_shard_health(host: &Host) -> ShardHealth {
     let overview = host.run_request(|node| async move { node.get_overview().await });
     overview.await.unwrap().shards[0].health
 }

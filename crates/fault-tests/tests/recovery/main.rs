@@ -12,6 +12,7 @@ mod majority_loss;
 mod old_disk;
 mod operations;
 mod readiness;
+mod replica_health;
 
 use std::ops::Range;
 

@@ -1,11 +1,16 @@
 //! The text forms of the overview and of transfer plans.
 
-use std::{collections::BTreeMap, fmt, num::NonZeroU64, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    num::NonZeroU64,
+    time::Duration,
+};
 
 use itertools::Itertools;
 use liveshard_model::{
     ClusterOverview, ClusterVersion, DiskWait, MapVersion, NodeId, NodeOverview, PlacementProblem,
-    PlannedTransfer, ShardHealth, TransferOverview, TransferPlan,
+    PlannedTransfer, ReplicaCondition, ShardHealth, ShardOverview, TransferOverview, TransferPlan,
 };
 use serde::Serialize;
 
@@ -28,6 +33,8 @@ pub struct ClusterStatus {
     shard_count: usize,
     degraded_shard_count: usize,
     unavailable_shard_count: usize,
+    /// The reachable peers that have a replica in each condition other than `Healthy`.
+    impaired_peer_ids: BTreeMap<ReplicaCondition, BTreeSet<NodeId>>,
     transfer_count: usize,
     throttle_bytes_per_second: Option<NonZeroU64>,
     placement_problems: Vec<PlacementProblem>,
@@ -57,6 +64,11 @@ impl ClusterStatus {
             .filter(|&(_, version)| Some(version) < max_version)
             .map(|(peer_id, _)| peer_id)
             .collect();
+        let mut impaired_peer_ids = BTreeMap::<_, BTreeSet<_>>::new();
+        for replica in (overview.shards.iter()).flat_map(|shard| &shard.impaired_replicas) {
+            (impaired_peer_ids.entry(replica.condition).or_default()).insert(replica.peer_id);
+        }
+        impaired_peer_ids.remove(&ReplicaCondition::Unreachable);
         Self {
             health: healths.clone().fold(metadata_health, Ord::max),
             cluster_version: overview.cluster_version,
@@ -74,6 +86,7 @@ impl ClusterStatus {
             shard_count: overview.shards.len(),
             degraded_shard_count: count_shards(ShardHealth::Degraded),
             unavailable_shard_count: count_shards(ShardHealth::Unavailable),
+            impaired_peer_ids,
             transfer_count: overview.transfers.len(),
             throttle_bytes_per_second: overview.throttle_bytes_per_second,
             placement_problems: overview.placement_problems,
@@ -121,6 +134,10 @@ impl fmt::Display for ClusterStatus {
         if !self.hung_disk_peer_ids.is_empty() {
             let peer_ids = self.hung_disk_peer_ids.iter().join(", ");
             write!(formatter, "\nHung disks: peers {peer_ids}")?;
+        }
+        for (condition, peer_ids) in &self.impaired_peer_ids {
+            let (name, peer_ids) = (condition.get_name(), peer_ids.iter().join(", "));
+            write!(formatter, "\nReplicas:   {name} on peers {peer_ids}")?;
         }
         for conflict in &self.cluster_conflicts {
             write!(formatter, "\nConflict:   {}", escape_text(conflict))?;
@@ -227,11 +244,17 @@ pub fn format_shards(overview: &ClusterOverview) -> String {
         .iter()
         .map(|node| (node.peer_id, node))
         .collect();
-    let format_replica = |peer_id: &NodeId| match nodes.get(peer_id) {
-        Some(node) if node.is_disk_hung => format!("{peer_id} ({}, disk hung)", node.rack),
-        Some(node) if node.is_reachable => format!("{peer_id} ({})", node.rack),
-        Some(node) => format!("{peer_id} ({}, unreachable)", node.rack),
-        None => format!("{peer_id} (removed)"),
+    let format_replica = |shard: &ShardOverview, peer_id: NodeId| {
+        let Some(node) = nodes.get(&peer_id) else {
+            return format!("{peer_id} (removed)");
+        };
+        let state = match (shard.impaired_replicas.iter()).find(|other| other.peer_id == peer_id) {
+            _ if node.is_disk_hung => "disk hung",
+            _ if !node.is_reachable => "unreachable",
+            Some(replica) => replica.condition.get_name(),
+            None => return format!("{peer_id} ({})", node.rack),
+        };
+        format!("{peer_id} ({}, {state})", node.rack)
     };
     let rows = overview.shards.iter().map(|shard| {
         [
@@ -239,7 +262,9 @@ pub fn format_shards(overview: &ClusterOverview) -> String {
             shard.shard_id.to_string(),
             format!("{:?}", shard.health),
             format_bytes(shard.size_bytes),
-            shard.peer_ids.iter().map(format_replica).join(", "),
+            (shard.peer_ids.iter())
+                .map(|&id| format_replica(shard, id))
+                .join(", "),
             shard.pinned_peer_ids.iter().join(", "),
         ]
     });

@@ -2,7 +2,7 @@
 //! the controller does not.
 
 use itertools::Itertools;
-use liveshard_model::{Result, ShardHealth};
+use liveshard_model::{ReplicaCondition, Result};
 
 use super::scheduler::plan_starts;
 use crate::{
@@ -46,6 +46,12 @@ impl Planner<'_> {
                 if transfer.is_running() {
                     requests.push(transfer.to_request());
                     if let Some(added) = transfer.added
+                        && let Some(conditions) =
+                            observations.replica_conditions.get_mut(&added.node_id)
+                    {
+                        conditions.insert(transfer.shard_key, ReplicaCondition::Healthy);
+                    }
+                    if let Some(added) = transfer.added
                         && let Some(free) = observations.free_byte_counts.get_mut(&added.node_id)
                     {
                         *free =
@@ -70,22 +76,6 @@ impl Planner<'_> {
             for command in &commands {
                 map = apply_command(&map, command)?;
             }
-        }
-    }
-
-    pub fn get_shard_health(&self, shard: &Shard) -> ShardHealth {
-        let node_ids = shard.list_node_ids();
-        let is_operational = |node_id| {
-            let shard_keys = self.observations.operational_shards.get(&node_id);
-            self.is_reachable(node_id) && shard_keys.is_none_or(|keys| keys.contains(&shard.key))
-        };
-        let live_count = node_ids.iter().filter(|&&id| is_operational(id)).count();
-        if 2 * live_count <= node_ids.len() {
-            ShardHealth::Unavailable
-        } else if live_count < self.get_expected_replica_count(shard) {
-            ShardHealth::Degraded
-        } else {
-            ShardHealth::Healthy
         }
     }
 

@@ -5,15 +5,13 @@ mod balance;
 mod collections;
 mod forecast;
 mod members;
+mod replica_health;
 mod scheduler;
 mod transfers;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
-use liveshard_model::{NodeId, ShardKey};
+use liveshard_model::{NodeId, ReplicaCondition, ShardKey};
 
 pub use self::forecast::Forecast;
 use crate::{Command, NodeState, Shard, ShardMap};
@@ -43,20 +41,13 @@ pub struct Observations {
     /// A node that is absent here has not reported, and is assumed to have space.
     pub free_byte_counts: BTreeMap<NodeId, u64>,
     pub shard_byte_counts: BTreeMap<ShardKey, u64>,
-    /// The shards whose replica on a node can vote and accept entries. A node that is absent here has
-    /// not reported, and all its replicas are assumed to.
-    pub operational_shards: BTreeMap<NodeId, BTreeSet<ShardKey>>,
+    /// The replicas that each node has reported. A node that is absent here was not asked, and its
+    /// replicas are assumed to be healthy. One that did not answer has an empty entry.
+    pub replica_conditions: BTreeMap<NodeId, BTreeMap<ShardKey, ReplicaCondition>>,
     /// The shards and target nodes that are in retry backoff, with their consecutive failures.
     pub backoff_failure_counts: BTreeMap<(ShardKey, NodeId), u32>,
     /// The time since a node last joined, or since the controller started if that is shorter.
     pub time_since_last_join: Duration,
-}
-
-impl Observations {
-    /// False for a node that has not reported.
-    pub fn is_reported_operational(&self, node_id: NodeId, shard_key: ShardKey) -> bool {
-        (self.operational_shards.get(&node_id)).is_some_and(|keys| keys.contains(&shard_key))
-    }
 }
 
 #[derive(Clone, Copy)]

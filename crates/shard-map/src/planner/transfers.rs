@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use liveshard_model::{ClusterVersion, Error, NodeId, Result, ShardKey, ShardOperation};
+use liveshard_model::{
+    ClusterVersion, Error, NodeId, ReplicaCondition, Result, ShardKey, ShardOperation,
+};
 
 use super::has_majority;
 use crate::{
@@ -88,7 +90,16 @@ impl Planner<'_> {
         match request.added_node_id {
             Some(node_id) if self.is_lost(node_id) => Err(create_unreachable_error(node_id)),
             Some(node_id) => self.check_disk_space(request.shard_key, node_id, 0),
-            None => Ok(()),
+            // The other conditions also occur briefly, in a report that precedes a replica's start.
+            None => {
+                let shard = self.map.require_shard(request.shard_key)?;
+                self.check_remaining_majority(shard, request, |condition| {
+                    !matches!(
+                        condition,
+                        ReplicaCondition::DiskFull | ReplicaCondition::Corrupt
+                    )
+                })
+            }
         }
     }
 
@@ -169,8 +180,7 @@ impl Planner<'_> {
             && self.requires_replacement(shard)
             && self.has_live_majority(&shard.list_node_ids())
             && transfer.added.is_some_and(|added| {
-                let shard_keys = self.observations.operational_shards.get(&added.node_id);
-                shard_keys.is_none_or(|keys| !keys.contains(&shard.key))
+                !(self.observations).is_reported_operational(added.node_id, shard.key)
             })
     }
 
@@ -180,12 +190,14 @@ impl Planner<'_> {
         }
         let node_ids = list_new_node_ids(shard, request);
         let is_live = |node_id| !self.is_unreachable_for(node_id, JOINT_QUORUM_TIMEOUT);
-        (!has_majority(&node_ids, is_live)).then(|| {
-            format!(
+        if !has_majority(&node_ids, is_live) {
+            return Some(format!(
                 "The new replica set on peers [{}] has no live majority",
                 node_ids.iter().join(", ")
-            )
-        })
+            ));
+        }
+        let error = self.check_working_majority(shard, request).err()?;
+        self.has_live_majority(&node_ids).then(|| error.to_string())
     }
 }
 

@@ -11,7 +11,7 @@ pub fn create_move(from_node_id: u64, to_node_id: u64) -> ShardOperation {
     }
 }
 
-fn create_drop(node_id: u64) -> ShardOperation {
+pub fn create_drop(node_id: u64) -> ShardOperation {
     ShardOperation::DropReplica {
         node_id: NodeId(node_id),
     }

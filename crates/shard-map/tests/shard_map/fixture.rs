@@ -111,6 +111,12 @@ impl Fixture {
             .insert(node_id, downtime);
     }
 
+    /// Reports `condition` for every shard on the node.
+    pub fn set_condition(&mut self, node_id: u64, condition: ReplicaCondition) {
+        let conditions = self.map.iter_shards().map(|shard| (shard.key, condition));
+        (self.observations.replica_conditions).insert(NodeId(node_id), conditions.collect());
+    }
+
     pub fn request_operation(
         &mut self,
         shard_index: usize,

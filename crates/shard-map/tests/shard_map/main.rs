@@ -6,4 +6,5 @@ mod operations;
 mod placement;
 mod priorities;
 mod random_histories;
+mod replica_health;
 mod upgrade;

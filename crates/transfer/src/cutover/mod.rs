@@ -147,6 +147,10 @@ async fn execute_step(
                 _ => "transfer.complete",
             };
             runtime.pass_failpoint(failpoint).await;
+            if event == TransferEvent::Complete {
+                // The reports from which the controller started a drop may be seconds old.
+                cluster.confirm_replica_drop(replica.get_key()).await?;
+            }
             let command = Command::AdvanceTransfer {
                 shard_key: replica.get_key(),
                 transfer_id,

@@ -30,8 +30,8 @@ pub(super) struct AlignmentKey {
 }
 
 impl Scheduler<'_> {
-    /// Prefers the source of already staged files. Among equally loaded replicas, the preferred
-    /// leader is the last choice.
+    /// Prefers working replicas, and the source of already staged files. Among equally loaded
+    /// replicas, the preferred leader is the last choice.
     pub(super) fn select_source(&self, shard: &Shard) -> Option<NodeId> {
         let requeued = self.planner.map.find_requeued_transfer(shard.key);
         let staged_id = requeued.and_then(|requeued| requeued.request.source_node_id);
@@ -39,7 +39,9 @@ impl Scheduler<'_> {
             .filter(|&node_id| self.planner.is_reachable(node_id))
             .min_by_key(|&node_id| {
                 let slots = self.get_load(node_id).outgoing;
+                let condition = self.planner.get_replica_condition(node_id, shard.key);
                 (
+                    !condition.is_working(),
                     slots.rebuild_count,
                     Some(node_id) != staged_id,
                     slots.other_count,

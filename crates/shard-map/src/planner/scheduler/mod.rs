@@ -119,10 +119,11 @@ impl<'a> Scheduler<'a> {
         let expected_count = self.planner.get_expected_replica_count(shard);
         if shard.replicas.len() < expected_count {
             self.start_addition(shard, None, TransferCause::ReplicationFactor);
-        } else if shard.replicas.len() > expected_count {
+        } else if shard.replicas.len() > expected_count && !self.is_drop_next_in_queue(shard) {
             let surplus_id = shard.list_node_ids().into_iter().max_by_key(|&node_id| {
                 (
                     self.planner.get_downtime(node_id),
+                    self.planner.get_replica_condition(node_id, shard.key),
                     !self.planner.has_state(node_id, NodeState::Active),
                     self.count_rack_replicas(shard, node_id, None),
                     self.get_load(node_id).replica_count,
@@ -131,6 +132,21 @@ impl<'a> Scheduler<'a> {
             let surplus_id = surplus_id.expect("a shard has replicas");
             self.start_removal(shard, surplus_id, TransferCause::ReplicationFactor);
         }
+    }
+
+    /// Whether an operator has chosen the surplus replica, with a drop that can start now.
+    fn is_drop_next_in_queue(&self, shard: &Shard) -> bool {
+        let planner = self.planner;
+        (planner.map.iter_undecided_transfers(shard.key))
+            .find(|(_, request)| request.cause != TransferCause::Rebalance)
+            .is_some_and(|(_, request)| {
+                request.added_node_id.is_none() && self.keeps_majority(shard, &request)
+            })
+    }
+
+    fn keeps_majority(&self, shard: &Shard, request: &TransferRequest) -> bool {
+        self.planner.check_liveness(shard, request).is_ok()
+            && self.planner.check_working_majority(shard, request).is_ok()
     }
 
     fn schedule_drain(&mut self, shard: &Shard) {
@@ -187,7 +203,7 @@ impl<'a> Scheduler<'a> {
             && request
                 .added_node_id
                 .is_none_or(|id| self.can_receive(shard, id, request.cause))
-            && self.planner.check_liveness(shard, &request).is_ok()
+            && self.keeps_majority(shard, &request)
             && self.busy_shards.insert(shard.key)
         {
             self.add_load(&request);

@@ -1,0 +1,115 @@
+//! A corrupt, full or starting replica does not count as working.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use liveshard_fault_tests::RECOVERY_TIMEOUT;
+use liveshard_history::Write;
+use liveshard_model::ShardHealth;
+use liveshard_simulator::wait_until;
+use tokio::time::sleep;
+
+use super::{
+    corruption::{corrupt_files_with_magic, get_shard_health, start_cluster},
+    *,
+};
+
+const SCRUB_INTERVAL: Duration = Duration::from_millis(100);
+
+async fn wait_for_replica_count(cluster: &TestCluster, expected_count: usize) {
+    wait_until(RECOVERY_TIMEOUT, || {
+        cluster.list_first_shard_hosts(NAME).len() == expected_count
+    })
+    .await;
+}
+
+fn has_replica(cluster: &TestCluster, host: &Host) -> bool {
+    (cluster.list_first_shard_hosts(NAME).iter()).any(|other| other.index == host.index)
+}
+
+#[test]
+fn lower_replication_factor_drops_the_replica_under_repair() {
+    for host_index in 0..3 {
+        run_seeds(async |simulation| {
+            let (cluster, workload) = start_cluster(&simulation, 3, SCRUB_INTERVAL).await;
+            let host = &cluster.get_host(host_index);
+            let repairs = (host.machine.get_failpoints()).hold_failpoint("transfer.restore_chunk");
+            corrupt_files_with_magic(host, b"LSRECORD");
+            wait_until(RECOVERY_TIMEOUT, || repairs.get_hit_count() > 0).await;
+            let health = get_shard_health(host).await;
+            // The latest reports of the controller precede the corruption.
+            cluster.set_replication_factor(NAME, 1).await;
+            wait_for_replica_count(&cluster, 1).await;
+            assert!(!has_replica(&cluster, host));
+            assert_eq!(health, ShardHealth::Degraded);
+            finish_without_errors(&workload).await;
+        });
+    }
+}
+
+/// Fills the disk of `host`, and commits upserts that its replica does not receive.
+async fn pause_replica(cluster: &TestCluster, workload: &Workload, host: &Host) {
+    let disk = host.machine.get_disk();
+    disk.set_capacity(Some(disk.get_used_bytes() + (8 << 20)));
+    let runtime = host.machine.get_runtime();
+    let content = vec![0; (8 << 20) - (48 << 10)];
+    let write = (runtime.get_disk()).write_atomically("filler".as_ref(), content.into());
+    write.await.unwrap();
+    sleep(Duration::from_secs(3)).await;
+    let coordinator = cluster.get_host((host.index + 1) % 3);
+    let write = Write::Upsert(workload.allocate_write_id());
+    let result = workload.write_keys(&coordinator, &[100], write).await;
+    result.unwrap();
+}
+
+#[test]
+fn lower_replication_factor_drops_the_replica_on_a_full_disk() {
+    for host_index in 0..3 {
+        run_seeds(async |simulation| {
+            let (cluster, workload) = start_cluster(&simulation, 3, Duration::ZERO).await;
+            let host = &cluster.get_host(host_index);
+            pause_replica(&cluster, &workload, host).await;
+            assert_eq!(get_shard_health(host).await, ShardHealth::Degraded);
+            cluster.set_replication_factor(NAME, 2).await;
+            wait_for_replica_count(&cluster, 2).await;
+            assert!(!has_replica(&cluster, host));
+            finish_without_errors(&workload).await;
+        });
+    }
+}
+
+#[test]
+fn node_with_a_full_disk_is_ready_before_and_after_a_restart() {
+    run_seeds(async |simulation| {
+        let (cluster, workload) = start_cluster(&simulation, 3, Duration::ZERO).await;
+        let host = &cluster.list_first_shard_hosts(NAME)[1];
+        pause_replica(&cluster, &workload, host).await;
+        assert!(host.is_ready());
+        host.restart_process();
+        wait_until(RECOVERY_TIMEOUT, || host.is_ready()).await;
+        assert_eq!(get_shard_health(host).await, ShardHealth::Degraded);
+    });
+}
+
+#[test]
+fn replica_of_a_node_that_has_not_opened_its_wal_is_not_operational() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        load_collection(&cluster, 3).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        let (survivor, dead_host, starting_host) = hosts.iter().collect_tuple().unwrap();
+        let starting_id = starting_host.get_node_id();
+        dead_host.machine.kill_process();
+        starting_host.machine.kill_process();
+        let disk = starting_host.machine.get_disk();
+        for path in disk.list_files("wal") {
+            disk.flip_bit(path, 0);
+        }
+        starting_host.restart_process();
+        sleep(Duration::from_secs(3)).await;
+        let node = survivor.get_node();
+        assert!(node.get_cluster().unwrap().is_node_reachable(starting_id));
+        assert_eq!(starting_host.find_node_id(), None);
+        assert_eq!(get_shard_health(survivor).await, ShardHealth::Unavailable);
+    });
+}

@@ -1,0 +1,90 @@
+//! The conditions of replicas, and what follows from them for their shard.
+
+use itertools::Itertools;
+use liveshard_model::{Error, NodeId, ReplicaCondition, Result, ShardHealth, ShardKey};
+
+use super::{has_majority, transfers::list_new_node_ids};
+use crate::{Observations, Planner, Shard, ShardMap, TransferRequest};
+
+impl Observations {
+    /// Returns `None` for a node that was not asked.
+    fn find_condition(&self, node_id: NodeId, shard_key: ShardKey) -> Option<ReplicaCondition> {
+        let condition = self.replica_conditions.get(&node_id)?.get(&shard_key);
+        Some(condition.copied().unwrap_or(ReplicaCondition::Unreported))
+    }
+
+    /// False for a node that has not reported.
+    pub fn is_reported_operational(&self, node_id: NodeId, shard_key: ShardKey) -> bool {
+        (self.find_condition(node_id, shard_key)).is_some_and(ReplicaCondition::is_operational)
+    }
+
+    /// The nodes on which an authoritative replica is unreported or catching up.
+    pub fn list_starting_nodes(&self, map: &ShardMap) -> Vec<NodeId> {
+        let node_ids = map.iter_shards().flat_map(|shard| {
+            (shard.replicas.iter().map(|replica| replica.node_id)).filter(|&node_id| {
+                matches!(
+                    self.find_condition(node_id, shard.key),
+                    Some(ReplicaCondition::Unreported | ReplicaCondition::CatchingUp)
+                )
+            })
+        });
+        node_ids.unique().collect()
+    }
+}
+
+impl Planner<'_> {
+    pub fn get_replica_condition(&self, node_id: NodeId, shard_key: ShardKey) -> ReplicaCondition {
+        if !self.is_reachable(node_id) {
+            return ReplicaCondition::Unreachable;
+        }
+        (self.observations.find_condition(node_id, shard_key)).unwrap_or(ReplicaCondition::Healthy)
+    }
+
+    pub fn get_shard_health(&self, shard: &Shard) -> ShardHealth {
+        let node_ids = shard.list_node_ids();
+        let get_condition = |node_id| self.get_replica_condition(node_id, shard.key);
+        let healthy_count = (node_ids.iter())
+            .filter(|&&id| get_condition(id) == ReplicaCondition::Healthy)
+            .count();
+        if !has_majority(&node_ids, |id| get_condition(id).is_operational()) {
+            ShardHealth::Unavailable
+        } else if healthy_count < self.get_expected_replica_count(shard) {
+            ShardHealth::Degraded
+        } else {
+            ShardHealth::Healthy
+        }
+    }
+
+    /// Fails if `request` drops a replica, and no majority of the remaining ones is working.
+    pub fn check_working_majority(&self, shard: &Shard, request: &TransferRequest) -> Result<()> {
+        self.check_remaining_majority(shard, request, ReplicaCondition::is_working)
+    }
+
+    /// A move replaces a replica with a verified copy that has caught up, and the replica of a removed
+    /// node has no files to lose. Neither can fail this check.
+    pub(super) fn check_remaining_majority(
+        &self,
+        shard: &Shard,
+        request: &TransferRequest,
+        is_accepted: fn(ReplicaCondition) -> bool,
+    ) -> Result<()> {
+        let (None, Some(removed_id)) = (request.added_node_id, request.removed_node_id) else {
+            return Ok(());
+        };
+        let node_ids = list_new_node_ids(shard, request);
+        let get_condition = |node_id| self.get_replica_condition(node_id, shard.key);
+        if self.map.is_node_removed(removed_id)
+            || has_majority(&node_ids, |id| is_accepted(get_condition(id)))
+        {
+            return Ok(());
+        }
+        Err(Error::InvalidInput(format!(
+            "Shard {} has no majority of working replicas without peer {removed_id} ({}). Drop an \
+             impaired replica instead, or wait for its repair",
+            shard.key.shard_id,
+            (node_ids.iter())
+                .map(|&id| format!("peer {id}: {}", get_condition(id).get_name()))
+                .join(", ")
+        )))
+    }
+}

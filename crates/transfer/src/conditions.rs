@@ -1,0 +1,51 @@
+//! Determines the conditions of this node's replicas.
+
+use std::collections::BTreeMap;
+
+use liveshard_cluster::ReplicaReport;
+use liveshard_model::{ReplicaCondition, ShardKey, SpaceLevel};
+use liveshard_replica::ShardReplica;
+
+use crate::context::Context;
+
+/// Omits the replicas that are being opened.
+pub(crate) fn describe_replicas(context: &Context) -> BTreeMap<ShardKey, ReplicaReport> {
+    let map = context.cluster.load_map();
+    let failed_ids = context.failed_replica_ids.lock().clone();
+    let mut reports = BTreeMap::new();
+    for (_, shard, member) in map.iter_node_members(context.cluster.get_node_id()) {
+        let replica = (context.find_replica(shard.key))
+            .filter(|replica| replica.get_group().get_member().replica_id == member.replica_id);
+        let report = match replica {
+            Some(replica) => ReplicaReport {
+                size_bytes: replica.get_store().estimate_size_bytes(),
+                condition: get_replica_condition(context, &replica),
+            },
+            None if failed_ids.contains(&member.replica_id) => ReplicaReport {
+                size_bytes: 0,
+                condition: ReplicaCondition::Recovering,
+            },
+            None => continue,
+        };
+        reports.insert(shard.key, report);
+    }
+    reports
+}
+
+pub(crate) fn get_replica_condition(context: &Context, replica: &ShardReplica) -> ReplicaCondition {
+    let status = replica.get_group().get_status();
+    let space_level = context.storage.get_space_level();
+    if status.is_stopped || status.is_recovering || status.required_checkpoint_index.is_some() {
+        ReplicaCondition::Recovering
+    } else if !replica.get_store().list_suspect_files().is_empty() {
+        ReplicaCondition::Corrupt
+    } else if space_level == SpaceLevel::Exhausted {
+        ReplicaCondition::DiskFull
+    } else if !status.has_caught_up {
+        ReplicaCondition::CatchingUp
+    } else if space_level == SpaceLevel::Low {
+        ReplicaCondition::LowSpace
+    } else {
+        ReplicaCondition::Healthy
+    }
+}

@@ -1,0 +1,35 @@
+# A corrupt, full or starting replica counted as healthy
+
+**Found by** an independent, model-run test of transfers, on real processes.
+
+**How it showed.** With one of three replicas under repair, `replication_factor: 1` deleted the two intact ones, and
+two acknowledged points were lost. Beside a full disk, a decrease chose a working replica and never ended. `status` said
+`Healthy` in both cases. It also exited with 0 for a shard whose second replica was on a node that had not opened its WAL.
+
+**Cause.** A report had one bit per replica, which ignored damage and disk space. A missing report counted as
+healthy. The choice of a surplus replica did not read the reports at all.
+
+**Fix.** `ReplicaCondition` is the one definition for the planner, the overview and the metrics.
+
+- The surplus replica is the one in the worst condition, unless an operator's drop can start.
+- A drop starts only if a majority of the remaining replicas is working, and is aborted when that ends.
+- The controller's reports are up to 3 s old, and a drop takes milliseconds. The shard's leader therefore repeats the
+  check with fresh reports before it submits the completion.
+- A node that restarted with a full disk never became ready, because its replicas could not catch up. The new test
+  found that. It is now ready after 10 s.
+
+**Failed attempt.** At first, a drop just after a collection's creation waited for the next round of reports, which
+failed a test of F20. The controller now asks nodes with a starting replica every 200 ms.
+
+**Rejected.** The report suggested clearing the existing bit. Two corrupt replicas would then make a shard that serves
+every request `Unavailable`, and that state points operators to `recover`. Only cluster versions 1 and 2, whose report
+has no other field, work that way.
+
+**Tests.** `fault-tests/tests/recovery/replica_health.rs`, whose four tests fail without the fix, and
+`shard-map/tests/shard_map/replica_health.rs`.
+
+**Cost.** A new report in cluster version 3, and one round of reports per drop. With two of three disks below a quarter
+of their reserve, a lower factor waits until points are deleted or space is added. A shard is `Degraded` in more cases.
+
+**Limit.** Damage counts once a read or the scrub has met it in the current process. A drop does not verify the files
+of the remaining replicas.
