@@ -34,6 +34,7 @@ GRPC_CODES = {
     404: {grpc.StatusCode.NOT_FOUND},
     409: {grpc.StatusCode.ALREADY_EXISTS},
     422: {grpc.StatusCode.INVALID_ARGUMENT},
+    503: {grpc.StatusCode.UNAVAILABLE},
 }
 
 

@@ -44,7 +44,8 @@ pub(super) fn attach_scope(
     {
         scope.set_expensive();
     }
-    let body = if scope.is_expensive() {
+    // A gRPC error has no body, and is valid only if its HEADERS frame ends the stream.
+    let body = if scope.is_expensive() && !body.is_end_stream() {
         if let Some(byte_count) = body.size_hint().exact() {
             parts
                 .headers
