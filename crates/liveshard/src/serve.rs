@@ -217,7 +217,7 @@ async fn serve_until_exit(
     let runtime = options.security.secure_network(runtime)?;
     let server = Server::new(runtime.clone(), server_options);
     let bind = async |address: &str| {
-        TcpListener::bind(address)
+        liveshard_runtime::bind_listener(address)
             .await
             .with_context(|| format!("cannot listen on {address}"))
     };

@@ -19,6 +19,7 @@ use std::{io, path::Path, sync::Arc};
 
 use rustix::process::{Resource, getrlimit};
 
+pub use self::network::bind_listener;
 use self::{disk::HostDisk, network::HostNetwork, platform::HostPlatform};
 use crate::{Failpoints, QuotaAwareDisk, Runtime};
 
