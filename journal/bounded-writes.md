@@ -67,9 +67,3 @@ A payload update skips each index whose top-level key has the same text as befor
 
 A fixed 512 points per entry is 0.4 s with the prefix index above. The coordinator cannot know that cost,
 so it halves the batch, down to 16, while an entry takes over 10 ms and over 1.5 times the fastest one.
-
-## Open: a permit across a disk read
-
-The last pass of an index build holds `field_index_permit` while it reads the payloads that changed last, normally at most
-32. They are usually still buffered, but a slow read would delay the shard's writes, and the reads that wait for them.
-Reading first, and taking the permit only when all remaining rows are buffered, would end that. It is not built.

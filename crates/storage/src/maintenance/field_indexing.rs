@@ -63,10 +63,24 @@ fn take_changes(state: &mut State) -> (Arc<View>, RoaringBitmap) {
     (state.view.clone(), rows.unwrap_or_default())
 }
 
-async fn finish_build(replica: Arc<Replica>, indexes: FieldIndexes) -> Result<()> {
-    let _permit = replica.field_index_permit.acquire().await;
-    let (view, rows) = replica.update_state(take_changes);
-    let indexes = index_rows(&replica, indexes, view, rows, Pass::CatchUp).await?;
+/// Writes wait for the permit, so it is held only for a pass that needs no disk read.
+async fn finish_build(replica: Arc<Replica>, mut indexes: FieldIndexes) -> Result<()> {
+    let _permit = loop {
+        let permit = replica.field_index_permit.acquire().await;
+        let (view, rows) = replica.update_state(take_changes);
+        let is_last_pass = (rows.iter())
+            .all(|row| !view.get_live_rows().contains(row) || view.payloads.is_buffered(row));
+        let permit = is_last_pass.then_some(permit);
+        let pass = if is_last_pass {
+            Pass::CatchUp
+        } else {
+            Pass::ThrottlingCatchUp
+        };
+        indexes = index_rows(&replica, indexes, view, rows, pass).await?;
+        if is_last_pass {
+            break permit;
+        }
+    };
     replica.update_state(|state| {
         let paths = indexes.iter().map(|(path, _)| (**path).clone());
         state.checkpoints.changes.built_fields.extend(paths);

@@ -147,6 +147,11 @@ impl RecordLog {
             .partition_point(|file| file.last_sequence < sequence)]
     }
 
+    /// Whether the record of `row` can be read without I/O.
+    pub fn is_buffered(&self, row: Row) -> bool {
+        self.find_buffered_record(self.get_sequence(row)).is_some()
+    }
+
     pub(super) fn find_buffered_record(&self, sequence: u64) -> Option<&Bytes> {
         let position = self
             .sealed_buffers

@@ -342,6 +342,33 @@ fn field_index_includes_writes_made_during_its_last_batch() {
 }
 
 #[test]
+fn writes_do_not_wait_for_the_last_payload_read_of_a_field_index() {
+    run_simulation(8, async |simulation| {
+        let mut replica = TestReplica::create(simulation.add_node("a")).await;
+        replica
+            .apply_write(Workload::new(8).generate_upsert(0..20, None))
+            .await;
+        let failpoint = (replica.node.get_failpoints()).hold_failpoint("storage.index_fields");
+        replica
+            .store
+            .set_index_targets(create_targets(None, &[("price", FieldType::Integer)]));
+        failpoint.wait_for_hits(1).await;
+        replica.apply_write(create_price_update([1], 500)).await;
+        replica.start_checkpoint().await;
+        replica.node.get_disk().set_latency_ms(5_000..=5_000);
+        drop(failpoint);
+        sleep(Duration::from_millis(100)).await;
+        replica.apply_write(create_deletion([2])).await;
+        assert!(replica.store.load_view().get_statistics().is_indexing);
+
+        replica.node.get_disk().set_latency_ms(0..=1);
+        wait_for_background_work().await;
+        assert!(!replica.store.load_view().get_statistics().is_indexing);
+        replica.check_content().await;
+    });
+}
+
+#[test]
 fn codebook_change_can_be_reverted_while_it_runs() {
     for delay_ms in (0..200).step_by(20) {
         run_simulation(delay_ms, async |simulation| {
