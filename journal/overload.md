@@ -46,7 +46,7 @@ Together with cheaper searches and messages, the same cluster then sustained 5,5
 
 On 36 nodes, two loads below the capacity, 5 and 11 s after an overload, had 372 and 27 refusals, although no node detected
 a new overload. An interval ends only when the next request arrives, so the idle time belongs to an interval with a
-refusal, and does not count as recovery. This is not fixed.
+refusal, and does not count as recovery. `overload-after-idleness.md` has the fix.
 
 ## Peer handshakes on starved nodes
 

@@ -153,6 +153,9 @@ impl State {
         let interval = std::mem::take(&mut self.interval);
         self.interval.start_time = Some(now);
         let is_slow = 2 * interval.slow_count > interval.success_count;
+        // Only a request ends an interval, so all refusals were within its first `INTERVAL`.
+        let has_recent_refusal =
+            interval.has_refusal && duration < INTERVAL * (RECOVERY_INTERVAL_COUNT + 1);
         let mean_latency = (interval.total_latency).checked_div(interval.success_count as u32);
         match &mut self.mode {
             Mode::Unlimited if is_slow => {
@@ -204,7 +207,7 @@ impl State {
             Mode::Limited {
                 recovery_interval_count,
                 ..
-            } if !interval.has_refusal => {
+            } if !has_recent_refusal => {
                 *recovery_interval_count += duration.div_duration_f64(INTERVAL).min(1e3) as u32;
                 if *recovery_interval_count >= RECOVERY_INTERVAL_COUNT {
                     tracing::info!("no longer overloaded");
@@ -275,6 +278,15 @@ mod tests {
         assert!(latencies[4].len() >= 950);
         assert!(latencies[4].iter().all(|&time| time < 4 * TARGET_LATENCY));
         assert!(latencies[5].len() >= 790);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn limit_ends_during_an_idle_period() {
+        // The last load is below the capacity, but needs more concurrency than the overload did.
+        let get_delay_ms = |arrival_ms| if arrival_ms < 4000 { 0 } else { 300 };
+        let latencies = send_load(&[2000, 2000, 2000, 2000, 0, 0, 800], get_delay_ms).await;
+        assert!(latencies[3].len() < 2000);
+        assert_eq!(latencies[6].len(), 800);
     }
 
     #[tokio::test(start_paused = true)]
