@@ -37,7 +37,8 @@ pub struct DiskTraffic {
 pub(super) struct Device {
     pub speed: Option<DiskSpeed>,
     pub traffic: DiskTraffic,
-    pub is_powered: bool,
+    is_powered: bool,
+    pub power_cycle_count: u64,
     image: File,
     busy_until: Instant,
     write_cache_bytes: usize,
@@ -52,6 +53,7 @@ impl Device {
             speed: None,
             traffic: DiskTraffic::default(),
             is_powered: true,
+            power_cycle_count: 0,
             image,
             busy_until: Instant::now(),
             write_cache_bytes,
@@ -101,7 +103,7 @@ impl Device {
         Ok(())
     }
 
-    /// Reverts the cached writes. Requests fail until `is_powered` is set again.
+    /// Reverts the cached writes. Requests fail until `restore_power`.
     pub fn cut_power(&mut self) -> io::Result<()> {
         self.is_powered = false;
         self.undo_log_bytes = 0;
@@ -109,6 +111,11 @@ impl Device {
             .drain(..)
             .rev()
             .try_for_each(|(offset, previous)| self.image.write_all_at(&previous, offset))
+    }
+
+    pub fn restore_power(&mut self) {
+        self.is_powered = true;
+        self.power_cycle_count += 1;
     }
 
     fn read_image(&self, offset: u64, byte_count: usize) -> io::Result<Vec<u8>> {

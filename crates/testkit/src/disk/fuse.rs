@@ -1,4 +1,7 @@
-//! Exposes a `Device` as the only file of a FUSE file system, for use by a loop device.
+//! Exposes a `Device` as a file of a FUSE file system, for use by a loop device.
+//!
+//! The file's name is `Device::power_cycle_count`, and the files of earlier power cycles fail every
+//! request. A mount that survives in another mount namespace is therefore never reused.
 
 use std::ffi::OsStr;
 use std::io;
@@ -12,12 +15,11 @@ use fuser::{
     FopenFlags, Generation, INodeNo, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty,
     ReplyEntry, ReplyOpen, ReplyWrite, Request, WriteFlags,
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::device::Device;
 
-pub(super) const DEVICE_FILE_NAME: &str = "device";
-const DEVICE_INODE: INodeNo = INodeNo(2);
+const FIRST_DEVICE_INODE: u64 = 2;
 const ATTRIBUTE_TTL: Duration = Duration::from_secs(86_400);
 /// Hardware does not wait for a CPU, so the device thread preempts the servers.
 const DEVICE_THREAD_NICENESS: i32 = -15;
@@ -41,10 +43,18 @@ impl DeviceFilesystem {
         .expect("mounting does not panic")
     }
 
+    fn lock_device(&self, inode: INodeNo) -> io::Result<MutexGuard<'_, Device>> {
+        let device = self.device.lock();
+        if inode.0 != FIRST_DEVICE_INODE + device.power_cycle_count {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        Ok(device)
+    }
+
     fn get_attributes(&self, inode: INodeNo) -> FileAttr {
         FileAttr {
             ino: inode,
-            kind: if inode == DEVICE_INODE {
+            kind: if inode.0 >= FIRST_DEVICE_INODE {
                 FileType::RegularFile
             } else {
                 FileType::Directory
@@ -75,12 +85,12 @@ fn send_empty_reply(reply: ReplyEmpty, result: io::Result<()>) {
 
 impl Filesystem for DeviceFilesystem {
     fn lookup(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        if name != DEVICE_FILE_NAME {
+        let Ok(power_cycle_count) = name.to_string_lossy().parse::<u64>() else {
             return reply.error(Errno::ENOENT);
-        }
+        };
         reply.entry(
             &ATTRIBUTE_TTL,
-            &self.get_attributes(DEVICE_INODE),
+            &self.get_attributes(INodeNo(FIRST_DEVICE_INODE + power_cycle_count)),
             Generation(0),
         );
     }
@@ -97,7 +107,7 @@ impl Filesystem for DeviceFilesystem {
     fn read(
         &self,
         _: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         _: FileHandle,
         offset: u64,
         byte_count: u32,
@@ -105,7 +115,10 @@ impl Filesystem for DeviceFilesystem {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        match self.device.lock().read_range(offset, byte_count as usize) {
+        match self
+            .lock_device(inode)
+            .and_then(|mut device| device.read_range(offset, byte_count as usize))
+        {
             Ok(data) => reply.data(&data),
             Err(error) => reply.error(error.into()),
         }
@@ -114,7 +127,7 @@ impl Filesystem for DeviceFilesystem {
     fn write(
         &self,
         _: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         _: FileHandle,
         offset: u64,
         data: &[u8],
@@ -123,27 +136,38 @@ impl Filesystem for DeviceFilesystem {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        match self.device.lock().write_range(offset, data) {
+        match self
+            .lock_device(inode)
+            .and_then(|mut device| device.write_range(offset, data))
+        {
             Ok(()) => reply.written(data.len() as u32),
             Err(error) => reply.error(error.into()),
         }
     }
 
-    fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        send_empty_reply(reply, self.device.lock().flush_cache());
+    fn fsync(&self, _: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        send_empty_reply(
+            reply,
+            self.lock_device(inode)
+                .and_then(|mut device| device.flush_cache()),
+        );
     }
 
     /// The loop driver calls this only to discard a range or to zero it.
     fn fallocate(
         &self,
         _: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         _: FileHandle,
         offset: u64,
         byte_count: u64,
         _: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        send_empty_reply(reply, self.device.lock().discard_range(offset, byte_count));
+        send_empty_reply(
+            reply,
+            self.lock_device(inode)
+                .and_then(|mut device| device.discard_range(offset, byte_count)),
+        );
     }
 }

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use self::device::Device;
 pub use self::device::{DiskSpeed, DiskTraffic};
-use self::fuse::{DEVICE_FILE_NAME, DeviceFilesystem};
+use self::fuse::DeviceFilesystem;
 use crate::cleanup::CleanupCommand;
 use crate::process::run_command;
 
@@ -35,7 +35,7 @@ pub struct ThrottledDisk {
     _unmount: CleanupCommand,
     _session: fuser::BackgroundSession,
     device: Arc<Mutex<Device>>,
-    device_path: PathBuf,
+    fuse_mount_point: PathBuf,
     mount_point: PathBuf,
 }
 
@@ -67,7 +67,7 @@ impl ThrottledDisk {
                 .spawn_session(&fuse_mount_point)
                 .with_context(|| format!("cannot mount FUSE at {}", fuse_mount_point.display()))?,
             device,
-            device_path: fuse_mount_point.join(DEVICE_FILE_NAME),
+            fuse_mount_point,
             mount_point,
         };
         disk.mount_filesystem()?;
@@ -109,16 +109,24 @@ impl ThrottledDisk {
     /// No file on the disk may be open.
     pub fn restore_power(&self) -> Result<()> {
         run_command(Command::new("umount").arg(&self.mount_point))?;
-        self.device.lock().is_powered = true;
-        self.mount_filesystem()
+        self.device.lock().restore_power();
+        let read_bytes = self.get_traffic().read_bytes;
+        self.mount_filesystem()?;
+        ensure!(
+            self.get_traffic().read_bytes > read_bytes,
+            "the mount at {} read nothing from its device",
+            self.mount_point.display()
+        );
+        Ok(())
     }
 
     /// The `loop` option allocates a loop device that the kernel releases at the unmount.
     fn mount_filesystem(&self) -> Result<()> {
+        let file_name = self.device.lock().power_cycle_count.to_string();
         run_command(
             Command::new("mount")
                 .args(["-t", "ext4", "-o", "loop,noatime,discard"])
-                .args([&self.device_path, &self.mount_point]),
+                .args([&self.fuse_mount_point.join(file_name), &self.mount_point]),
         )
     }
 }
