@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use liveshard_cluster::Cluster;
 use liveshard_model::{
-    ContentHash, Error, MapVersion, NodeId, Result, ShardId, ShardKey, SnapshotId,
+    CollectionId, ContentHash, Error, MapVersion, NodeId, Result, ShardId, ShardKey, SnapshotId,
 };
 use liveshard_runtime::{Backoff, Runtime};
 use liveshard_shard_map::{FileLocation, SnapshotContents};
@@ -281,6 +281,10 @@ impl SnapshotSources for Repository {
             manifest,
             source: reader.sources[&shard_id].clone(),
         })
+    }
+
+    fn get_collection_id(&self, contents: &SnapshotContents) -> Result<CollectionId> {
+        Ok(SnapshotIndex::from_bytes(&contents.index)?.collection_id)
     }
 
     async fn find_seed(&self, shard_key: ShardKey) -> Result<Option<ShardSnapshot>> {

@@ -5,6 +5,7 @@
 //! - `files/<name>/<hash>` is a file that the backup uploaded. No other backup writes that key.
 //! - `completed/<name>` is written after the last file.
 //! - `deleted/<name>` is a permanent tombstone, which overrides the other objects.
+//! - `damaged/<name>/<hash>` records a failed read of that file. No later backup shares it.
 //!
 //! A backup shares files only with its parent, and only if the parent has no tombstone after the
 //! backup's own plan is written. A deletion writes its tombstone before it reads the plans. So
@@ -27,6 +28,7 @@ const PLANS_PREFIX: &str = "plans";
 const FILES_PREFIX: &str = "files";
 const COMPLETED_PREFIX: &str = "completed";
 const DELETED_PREFIX: &str = "deleted";
+const DAMAGED_PREFIX: &str = "damaged";
 
 /// Bounds the memory of one upload. S3 requires at least 5 MiB.
 const PART_BYTES: usize = 8 << 20;
@@ -113,17 +115,24 @@ impl BackupStore {
         self.read_plan(name).await
     }
 
-    /// Fills `plan.files` with `files`, sharing those that `parent` has. Writes nothing.
+    /// Fills `plan.files` with `files`, sharing those of `parent` that are not known to be damaged.
+    /// Writes nothing.
     pub async fn assign_files(
         &self,
         plan: &mut BackupPlan,
         files: Vec<FileDescriptor>,
         parent: Option<&BackupPlan>,
     ) -> Result<()> {
-        let name = &plan.name;
+        let (name, markers) = (&plan.name, &self.list_damage_markers().await?);
         let entries = stream::iter(files).map(|file| async move {
             let uploader = match parent.and_then(|parent| parent.files.get(&file.hash)) {
-                Some((_, uploader)) if self.has_file(uploader, &file).await? => uploader,
+                Some((_, uploader))
+                    if self
+                        .is_file_usable(uploader, file.hash, file.size_bytes, markers)
+                        .await? =>
+                {
+                    uploader
+                }
                 _ => name,
             };
             Ok::<_, Error>((file.hash, (file.size_bytes, uploader.clone())))
@@ -155,16 +164,39 @@ impl BackupStore {
         Ok(())
     }
 
-    /// Call it after all files that the backup uploads are stored.
+    /// Fails if an object of `plan` is missing, has another size, or is known to be damaged.
+    pub async fn check_files(&self, plan: &BackupPlan) -> Result<()> {
+        let markers = &self.list_damage_markers().await?;
+        let checks = stream::iter(plan.files.clone()).map(|(hash, (size_bytes, uploader))| async move {
+            if self.is_file_usable(&uploader, hash, size_bytes, markers).await? {
+                return Ok(());
+            }
+            self.require_no_tombstone(&plan.name).await?;
+            Err(Error::Internal(format!(
+                "Object {} of backup `{}` is missing or damaged. Repeat the backup, which uploads it again",
+                get_file_path(&uploader, hash),
+                plan.name
+            )))
+        });
+        checks.buffered(PARALLEL_REQUEST_COUNT).try_collect().await
+    }
+
+    /// Call it after `check_files`. It is idempotent, and the backup may be complete after an error.
     pub async fn complete_backup(&self, name: &str) -> Result<()> {
         self.write_object(COMPLETED_PREFIX, name, Bytes::new())
             .await?;
-        self.require_no_tombstone(name).await
+        let result = self.require_no_tombstone(name).await;
+        if matches!(result, Err(Error::NotFound(_))) {
+            // Removes the objects that were written after the operator's deletion.
+            self.delete_backup(name).await?;
+        }
+        result
     }
 
     /// Also cancels a running backup, and finishes all earlier deletions that were interrupted.
     pub async fn delete_backup(&self, name: &str) -> Result<()> {
         if !self.has_object(PLANS_PREFIX, name).await?
+            && !self.has_object(COMPLETED_PREFIX, name).await?
             && !self.has_object(DELETED_PREFIX, name).await?
         {
             return Err(build_not_found_error(name));
@@ -242,6 +274,41 @@ impl BackupStore {
         result
     }
 
+    /// `markers` is the result of `list_damage_markers`.
+    async fn is_file_usable(
+        &self,
+        uploader: &str,
+        hash: ContentHash,
+        size_bytes: u64,
+        markers: &BTreeSet<Path>,
+    ) -> Result<bool> {
+        Ok(!markers.contains(&get_marker_path(uploader, hash))
+            && self
+                .find_object_size(&get_file_path(uploader, hash))
+                .await?
+                == Some(size_bytes))
+    }
+
+    async fn list_damage_markers(&self) -> Result<BTreeSet<Path>> {
+        let objects = self.list_objects(DAMAGED_PREFIX).await?;
+        Ok(objects.into_iter().map(|(_, path)| path).collect())
+    }
+
+    /// Returns `read_error`, extended with the remedy if the marker cannot be written.
+    async fn record_damage(&self, uploader: &str, hash: ContentHash, read_error: Error) -> Error {
+        let path = get_marker_path(uploader, hash);
+        let Err(write_error) = self.objects.put(&path, PutPayload::new()).await else {
+            return read_error;
+        };
+        let message = format!(
+            "{read_error}. Take the next backup with full=true, because {path} cannot be written: {write_error}"
+        );
+        match read_error {
+            Error::Unavailable(_) => Error::Unavailable(message),
+            _ => Error::Internal(message),
+        }
+    }
+
     async fn write_plan(
         &self,
         plan: &mut BackupPlan,
@@ -257,36 +324,46 @@ impl BackupStore {
     /// during the scan. A listing is not atomic, so it could miss both a new plan and its parent.
     async fn find_garbage(&self) -> Result<Option<Vec<Path>>> {
         let deleted_names = self.list_names(DELETED_PREFIX).await?;
-        let mut needed_paths = BTreeSet::new();
-        for plan in self.read_plans(&deleted_names).await? {
-            // A corrupt plan may need any file, so it blocks the removal until it is deleted too.
-            let files = ignore_not_found(plan)?
-                .into_iter()
-                .flat_map(|plan| plan.files);
-            needed_paths.extend(files.map(|(hash, (_, uploader))| get_file_path(&uploader, hash)));
+        let mut objects = self.list_objects(FILES_PREFIX).await?;
+        objects.extend(self.list_objects(DAMAGED_PREFIX).await?);
+        // Either object shows that a backup exists, so one incomplete listing loses no file.
+        let mut names = BTreeSet::new();
+        for prefix in [COMPLETED_PREFIX, PLANS_PREFIX] {
+            for (name, path) in self.list_objects(prefix).await? {
+                names.insert(name.clone());
+                objects.push((name, path));
+            }
         }
+        let plans = self.read_plans(&names - &deleted_names).await;
         if self.list_names(DELETED_PREFIX).await? != deleted_names {
             return Ok(None);
         }
-        let mut paths = Vec::new();
-        for prefix in [FILES_PREFIX, COMPLETED_PREFIX, PLANS_PREFIX] {
-            for (name, path) in self.list_objects(prefix).await? {
-                if deleted_names.contains(&name) && !needed_paths.contains(&path) {
-                    paths.push(path);
-                }
+        let mut needed_paths = BTreeSet::new();
+        for (name, plan) in plans {
+            // A corrupt or missing plan may need any file, so it blocks the removal until its
+            // backup is deleted too.
+            let plan = ignore_not_found(plan)?.ok_or_else(|| {
+                Error::Internal(format!(
+                    "No file was removed, because the plan of backup `{name}` is missing. Repeat \
+                     the deletion. If this error remains, delete that backup too"
+                ))
+            })?;
+            for (hash, (_, uploader)) in plan.files {
+                needed_paths.insert(get_file_path(&uploader, hash));
+                needed_paths.insert(get_marker_path(&uploader, hash));
             }
         }
-        Ok(Some(paths))
+        objects.retain(|(name, path)| deleted_names.contains(name) && !needed_paths.contains(path));
+        Ok(Some(objects.into_iter().map(|(_, path)| path).collect()))
     }
 
     /// Returns each plan with whether its backup is complete, oldest first.
     async fn list_valid_plans(&self) -> Result<Vec<(BackupPlan, bool)>> {
         let completed_names = self.list_names(COMPLETED_PREFIX).await?;
+        let deleted_names = self.list_names(DELETED_PREFIX).await?;
+        let names = &self.list_names(PLANS_PREFIX).await? - &deleted_names;
         let mut plans = Vec::new();
-        for result in self
-            .read_plans(&self.list_names(DELETED_PREFIX).await?)
-            .await?
-        {
+        for (_, result) in self.read_plans(names).await {
             match result {
                 Ok(plan) => {
                     let is_complete = completed_names.contains(&plan.name);
@@ -300,13 +377,12 @@ impl BackupStore {
         Ok(plans)
     }
 
-    async fn read_plans(
-        &self,
-        excluded_names: &BTreeSet<String>,
-    ) -> Result<Vec<Result<BackupPlan>>> {
-        let names = &self.list_names(PLANS_PREFIX).await? - excluded_names;
-        let reads = stream::iter(names).map(|name| async move { self.read_plan(&name).await });
-        Ok(reads.buffered(PARALLEL_REQUEST_COUNT).collect().await)
+    async fn read_plans(&self, names: BTreeSet<String>) -> Vec<(String, Result<BackupPlan>)> {
+        let reads = stream::iter(names).map(|name| async move {
+            let plan = self.read_plan(&name).await;
+            (name, plan)
+        });
+        reads.buffered(PARALLEL_REQUEST_COUNT).collect().await
     }
 
     async fn read_plan(&self, name: &str) -> Result<BackupPlan> {
@@ -398,26 +474,33 @@ impl ChunkSource for BackupSource {
             get_file_path(uploader, file.hash),
             file.get_chunk_range(chunk_index),
         );
-        let result = self.store.objects.get_range(&path, range).await;
-        // A range past the end of a truncated object would otherwise count as an outage.
-        if result.is_err()
-            && let Some(size_bytes) = self.store.find_object_size(&path).await?
-            && size_bytes != file.size_bytes
-        {
-            return Err(Error::Internal(format!(
-                "Object {path} has {size_bytes} bytes, expected {}",
-                file.size_bytes
-            )));
-        }
-        let chunk = result.map_err(convert_error)?;
-        file.verify_chunk(chunk_index, &chunk)?;
-        Ok(chunk)
+        let error = match self.store.objects.get_range(&path, range).await {
+            Ok(chunk) => match file.verify_chunk(chunk_index, &chunk) {
+                Ok(()) => return Ok(chunk),
+                Err(error) => error,
+            },
+            Err(error) => match self.store.find_object_size(&path).await? {
+                None => return Err(convert_error(error)),
+                // A range past the end of a truncated object would otherwise count as an outage.
+                Some(size_bytes) if size_bytes != file.size_bytes => Error::Internal(format!(
+                    "Object {path} has {size_bytes} bytes, expected {}",
+                    file.size_bytes
+                )),
+                // The store responds, so the cause may be a bad sector.
+                Some(_) => convert_error(error),
+            },
+        };
+        Err(self.store.record_damage(uploader, file.hash, error).await)
     }
 }
 
 /// `Path::from_iter` escapes separators and `..` within a segment, so no name leaves its prefix.
 fn get_file_path(uploader: &str, hash: ContentHash) -> Path {
     Path::from_iter([FILES_PREFIX, uploader, &hash.to_string()])
+}
+
+fn get_marker_path(uploader: &str, hash: ContentHash) -> Path {
+    Path::from_iter([DAMAGED_PREFIX, uploader, &hash.to_string()])
 }
 
 /// The part is empty at the end of `chunks`.

@@ -92,6 +92,8 @@ impl Cluster {
                 self.run_planner(&map, Observations::default(), |planner| {
                     planner.check_forced_removal(node_id)
                 })?;
+            } else {
+                (self.read_linearizable_map().await?).check_holder_removal(node_id)?;
             }
             self.submit_command(command).await?;
         }

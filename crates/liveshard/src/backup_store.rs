@@ -18,10 +18,11 @@ use object_store::{
     client::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     },
-    local::LocalFileSystem,
     path::Path,
     prefix::PrefixStore,
 };
+
+use crate::directory_store::DirectoryStore;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Applies to the wait for a response, which includes the upload of one part, and then to each
@@ -129,12 +130,8 @@ pub fn open_backup_store(location: &str) -> Result<BackupStore> {
         "expected a directory or s3://BUCKET[/PREFIX]"
     );
     let directory = std::path::absolute(directory)?;
-    std::fs::create_dir_all(&directory)?;
-    let objects = LocalFileSystem::new_with_prefix(&directory)?
-        .with_fsync(true)
-        .with_automatic_cleanup(true);
     Ok(BackupStore::new(
-        Arc::new(objects),
+        Arc::new(DirectoryStore::open_directory(&directory)?),
         &format!("file://{}", directory.display()),
     ))
 }
@@ -165,6 +162,24 @@ mod tests {
             }
             Ok(response)
         }
+    }
+
+    /// A path above `PATH_MAX` makes `stat` fail for an entry that `readdir` returns.
+    #[tokio::test]
+    async fn directory_listing_fails_if_the_metadata_of_an_entry_is_unreadable() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut store_path, plans_path) =
+            (directory.path().to_owned(), directory.path().join("plans"));
+        while store_path.as_os_str().len() < 3900 {
+            store_path.push("d".repeat(100));
+        }
+        let store = open_backup_store(store_path.to_str().unwrap()).unwrap();
+        assert_eq!(store.list_backups().await, Ok(Vec::new()));
+
+        std::fs::create_dir(&plans_path).unwrap();
+        std::fs::write(plans_path.join("p".repeat(250)), "").unwrap();
+        std::fs::rename(plans_path, store_path.join("plans")).unwrap();
+        store.list_backups().await.unwrap_err();
     }
 
     #[tokio::test(start_paused = true)]

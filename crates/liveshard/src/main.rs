@@ -8,6 +8,7 @@ mod cluster_monitor;
 mod cpu_monitor;
 mod demo;
 mod dev;
+mod directory_store;
 mod logging;
 mod migrate;
 mod operator;

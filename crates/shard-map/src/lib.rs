@@ -11,6 +11,7 @@ mod node;
 mod placement;
 mod planner;
 mod snapshot;
+mod snapshot_holders;
 mod suspension;
 mod transfer;
 

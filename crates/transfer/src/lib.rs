@@ -19,6 +19,7 @@ mod repair;
 mod restore;
 mod scrub;
 mod shard_recovery;
+mod snapshot_scrub;
 mod snapshot_sources;
 mod staging;
 mod stalls;

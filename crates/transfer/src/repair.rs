@@ -50,7 +50,14 @@ pub(crate) async fn repair_files(
 async fn repair_file(context: &Context, target: Target, file: &StoredFile) -> Result<()> {
     let node_ids = context.list_peer_ids(&context.cluster.load_map(), target.shard_key);
     let source = PeerSource::from_replicas(context, target, &node_ids);
+    restore_corrupt_chunks(context, &source, file).await
+}
 
+pub(crate) async fn restore_corrupt_chunks(
+    context: &Context,
+    source: &PeerSource,
+    file: &StoredFile,
+) -> Result<()> {
     // The apply loop may be waiting, so the reads have the highest bulk priority.
     let descriptor = file.get_descriptor();
     for chunk_index in 0..descriptor.get_chunk_count() {

@@ -9,19 +9,69 @@ use liveshard_model::{ContentHash, NodeId};
 use liveshard_runtime::BulkClass;
 use tokio::time::{Instant, sleep};
 
-use crate::context::Context;
+use crate::{context::Context, snapshot_scrub::scrub_snapshot};
 
 const MIN_STEP_DURATION: Duration = Duration::from_millis(100);
 const MAX_STEP_DURATION: Duration = Duration::from_secs(10);
 
-pub(crate) async fn scrub_files(context: Arc<Context>, interval: Duration) {
-    let (start_time, start_unix_time) = (Instant::now(), context.runtime.get_unix_time());
-    let mut window = start_unix_time..start_unix_time;
-    loop {
-        sleep((interval / 100).clamp(MIN_STEP_DURATION, MAX_STEP_DURATION)).await;
-        window = window.end..start_unix_time + start_time.elapsed();
-        let is_due = |hash| is_file_due(hash, context.cluster.get_node_id(), interval, &window);
+/// Divides the time since the start of the node into consecutive windows.
+struct Schedule {
+    node_id: NodeId,
+    interval: Duration,
+    start_time: Instant,
+    start_unix_time: Duration,
+    window_end: Duration,
+}
 
+impl Schedule {
+    fn new(context: &Context, interval: Duration) -> Self {
+        let start_unix_time = context.runtime.get_unix_time();
+        Self {
+            node_id: context.cluster.get_node_id(),
+            interval,
+            start_time: Instant::now(),
+            start_unix_time,
+            window_end: start_unix_time,
+        }
+    }
+
+    /// Returns a predicate for the hashes that have become due since the previous call.
+    async fn wait_for_window(&mut self) -> impl Fn(ContentHash) -> bool {
+        sleep((self.interval / 100).clamp(MIN_STEP_DURATION, MAX_STEP_DURATION)).await;
+        let window = self.window_end..self.start_unix_time + self.start_time.elapsed();
+        self.window_end = window.end;
+        move |hash| is_file_due(hash, self.node_id, self.interval, &window)
+    }
+}
+
+/// The loops are concurrent, so a large snapshot does not delay the files of the replicas.
+pub(crate) async fn scrub_files(context: Arc<Context>, interval: Duration) {
+    tokio::join!(
+        scrub_replicas(&context, interval),
+        scrub_snapshots(&context, interval)
+    );
+}
+
+/// The id of a snapshot determines the time of all its files, so its manifests are read once.
+async fn scrub_snapshots(context: &Context, interval: Duration) {
+    let mut schedule = Schedule::new(context, interval);
+    loop {
+        let is_due = schedule.wait_for_window().await;
+        let snapshots = context.cluster.load_map().snapshots.clone();
+        for (id, snapshot) in snapshots {
+            if let Some(publication) = &snapshot.publication
+                && is_due(ContentHash::from_content(&id.0.to_le_bytes()))
+            {
+                scrub_snapshot(context, id, publication).await;
+            }
+        }
+    }
+}
+
+async fn scrub_replicas(context: &Context, interval: Duration) {
+    let mut schedule = Schedule::new(context, interval);
+    loop {
+        let is_due = schedule.wait_for_window().await;
         let (mut files, mut manifest_keys) = (Vec::new(), Vec::new());
         for (&key, replica) in context.table.load().iter() {
             let stored_files = replica.get_store().list_files();

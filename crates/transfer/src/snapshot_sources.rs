@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use liveshard_model::{ContentHash, Error, Result, ShardId, ShardKey};
+use liveshard_model::{CollectionId, ContentHash, Error, Result, ShardId, ShardKey};
 use liveshard_shard_map::SnapshotContents;
 use liveshard_storage::{FileDescriptor, Manifest};
 use parking_lot::Mutex;
@@ -28,6 +28,9 @@ pub trait SnapshotSources: Send + Sync {
         contents: &SnapshotContents,
         shard_id: ShardId,
     ) -> Result<ShardSnapshot>;
+
+    /// Returns the collection that `contents` was taken from.
+    fn get_collection_id(&self, contents: &SnapshotContents) -> Result<CollectionId>;
 
     /// Returns an earlier state of the live shard `shard_key`, from which an install on this node
     /// takes the files that the shard still has.

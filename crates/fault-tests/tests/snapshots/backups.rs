@@ -13,19 +13,19 @@ use tokio::time::sleep;
 
 use crate::fixture::*;
 
-async fn list_backups(host: &Host) -> Vec<BackupInfo> {
+pub async fn list_backups(host: &Host) -> Vec<BackupInfo> {
     host.run_request(async |node| node.list_backups().await)
         .await
         .unwrap()
 }
 
-async fn verify_backup(host: &Host, backup: &BackupInfo) -> Result<Vec<String>> {
+pub async fn verify_backup(host: &Host, backup: &BackupInfo) -> Result<Vec<String>> {
     let name = backup.name.clone();
     host.run_request(async move |node| node.verify_backup(&name).await)
         .await
 }
 
-async fn delete_backup(host: &Host, backup: &BackupInfo) {
+pub async fn delete_backup(host: &Host, backup: &BackupInfo) {
     let name = backup.name.clone();
     host.run_request(async move |node| node.delete_backup(&name).await)
         .await

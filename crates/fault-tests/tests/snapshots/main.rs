@@ -1,10 +1,13 @@
 //! Snapshots, backups and restores of simulated clusters.
 
 mod backups;
+mod faulty_store;
 mod fixture;
+mod holders;
 mod invalid_content;
 mod restore_indexes;
 mod restore_writes;
 mod restores;
 mod seeding;
 mod snapshots;
+mod store_faults;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use liveshard_backup::BackupPlan;
+use liveshard_backup::{BackupPlan, BackupStore};
 use liveshard_model::{BackupInfo, Error, NodeId, Result, ShardId};
 use liveshard_runtime::{Backoff, Executor};
 use liveshard_storage::{FileDescriptor, Manifest};
@@ -16,8 +16,8 @@ use crate::context::Context;
 
 /// Per uploading node.
 const PARALLEL_UPLOAD_COUNT: usize = 4;
-/// The outage that fails a backup also fails the first attempts to delete it.
-const DELETION_BACKOFF: Backoff = Backoff::for_bulk_io().with_timeout(Duration::from_hours(24));
+/// The outage that fails a backup also fails the first attempts to delete or complete it.
+const OUTAGE_BACKOFF: Backoff = Backoff::for_bulk_io().with_timeout(Duration::from_hours(24));
 
 /// A temporary snapshot, and a plan that lists no file yet.
 struct PreparedBackup {
@@ -112,7 +112,8 @@ pub(super) async fn create_backup(
                 .push(file);
         }
     }
-    let completion = finish_backup(context.clone(), lease, plan.name.clone(), uploads);
+    let info = plan.to_info(!is_asynchronous);
+    let completion = finish_backup(context.clone(), lease, plan, uploads);
     if is_asynchronous {
         context
             .runtime
@@ -121,17 +122,18 @@ pub(super) async fn create_backup(
     } else {
         completion.await?;
     }
-    Ok(plan.to_info(!is_asynchronous))
+    Ok(info)
 }
 
-/// Deletes the backup if an upload fails.
+/// Deletes the backup if it lacks a file. From the first attempt to complete it, other nodes may
+/// list it as complete, so only an operator deletes it.
 async fn finish_backup(
     context: Arc<Context>,
     lease: SnapshotLease,
-    name: String,
+    plan: BackupPlan,
     uploads: BTreeMap<NodeId, Vec<FileDescriptor>>,
 ) -> Result<()> {
-    let (repository, name, snapshot_id) = (&context.repository, name.as_str(), lease.id);
+    let (repository, name, snapshot_id) = (&context.repository, plan.name.as_str(), lease.id);
     let store = repository.require_store()?;
     let uploads = uploads.into_iter().map(|(holder_id, files)| {
         let uploads = stream::iter(files)
@@ -141,24 +143,59 @@ async fn finish_backup(
             .try_collect::<()>()
     });
     let result = match try_join_all(uploads).await {
-        Ok(_) => store.complete_backup(name).await,
+        Ok(_) => store.check_files(&plan).await,
         Err(error) => Err(error),
     };
-    if let Err(error) = &result {
-        let deletion = store.delete_backup(name).await;
+    if let Err(error) = result {
+        let deletion = store_outcome(&context, name, Outcome::Failed).await;
         tracing::warn!(name, %error, ?deletion, "the backup failed");
-        let is_transient = |error: &Error| matches!(error, Error::Unavailable(_));
-        if deletion.as_ref().is_err_and(is_transient) {
-            let (store, name) = (store.clone(), name.to_owned());
-            let retry_deletion = async move {
-                let attempt = || store.delete_backup(&name);
-                let deletion = DELETION_BACKOFF
-                    .retry_operation(attempt, is_transient)
-                    .await;
-                tracing::info!(name, ?deletion, "retried the deletion of a failed backup");
-            };
-            context.runtime.spawn_task(retry_deletion).detach();
+        return Err(error);
+    }
+    let completion = store_outcome(&context, name, Outcome::Complete).await;
+    completion.map_err(|error| {
+        tracing::warn!(name, %error, "cannot complete the backup");
+        match error {
+            Error::Unavailable(cause) => Error::UnknownOutcome(format!(
+                "{cause}. All files of backup `{name}` are stored, and its completion is retried. \
+                 GET /backups shows its status"
+            )),
+            error => error,
         }
+    })
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Outcome {
+    Complete,
+    Failed,
+}
+
+impl Outcome {
+    async fn write_to_store(self, store: &BackupStore, name: &str) -> Result<()> {
+        match self {
+            Self::Complete => store.complete_backup(name).await,
+            Self::Failed => store.delete_backup(name).await,
+        }
+    }
+}
+
+/// Returns the result of the first attempt, and retries in the background through an outage.
+async fn store_outcome(context: &Context, name: &str, outcome: Outcome) -> Result<()> {
+    let (store, name) = (context.repository.require_store()?.clone(), name.to_owned());
+    let result = outcome.write_to_store(&store, &name).await;
+    let is_transient = |error: &Error| matches!(error, Error::Unavailable(_));
+    if result.as_ref().is_err_and(is_transient) {
+        let retries = async move {
+            let attempt = || outcome.write_to_store(&store, &name);
+            let result = OUTAGE_BACKOFF.retry_operation(attempt, is_transient).await;
+            tracing::info!(
+                name,
+                ?outcome,
+                ?result,
+                "retried storing the outcome of a backup"
+            );
+        };
+        context.runtime.spawn_task(retries).detach();
     }
     result
 }

@@ -55,12 +55,34 @@ pub(super) async fn create_snapshot(
         info: info.clone(),
         contents,
     };
-    let command = SnapshotCommand::PublishSnapshot {
-        id: lease.id,
-        publication,
-    };
-    context.cluster.submit_command(command.into()).await?;
+    publish_snapshot(&context, lease.id, publication).await?;
     Ok(info)
+}
+
+/// The map prevents the removal of a holder only from the publication on.
+async fn publish_snapshot(
+    context: &Context,
+    id: SnapshotId,
+    publication: SnapshotPublication,
+) -> Result<()> {
+    context.runtime.pass_failpoint("snapshot.publish").await;
+    let (cluster, contents) = (&context.cluster, publication.contents.clone());
+    let command = SnapshotCommand::PublishSnapshot { id, publication };
+    cluster.submit_command(command.into()).await?;
+    let removed_holder = contents
+        .iter_holders()
+        .find(|&(_, node_id)| !cluster.load_map().is_staying(node_id));
+    let Some((shard_id, node_id)) = removed_holder else {
+        return Ok(());
+    };
+    let command = SnapshotCommand::DeleteSnapshot {
+        id,
+        is_published: true,
+    };
+    cluster.submit_command(command.into()).await?;
+    Err(Error::Unavailable(format!(
+        "Peer {node_id} had the snapshot's files of shard {shard_id}, and was removed. Create the snapshot again"
+    )))
 }
 
 /// The snapshots of a deleted collection remain under its name, even if that becomes an alias.

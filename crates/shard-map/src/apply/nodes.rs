@@ -49,7 +49,7 @@ impl ShardMap {
         Some(format!("shard {shard_id} of collection `{name}`"))
     }
 
-    fn is_staying(&self, node_id: NodeId) -> bool {
+    pub fn is_staying(&self, node_id: NodeId) -> bool {
         (self.nodes.get(&node_id)).is_some_and(|node| node.state != NodeState::Leaving)
     }
 

@@ -3,6 +3,7 @@
 mod descriptor;
 mod directory;
 mod integrity;
+mod unowned;
 mod writer;
 
 pub(crate) use descriptor::DescriptorBuilder;

@@ -1,0 +1,107 @@
+//! The files of a snapshot on a node that no longer has the replica.
+
+use std::time::Duration;
+
+use liveshard_fault_tests::RECOVERY_TIMEOUT;
+use liveshard_model::*;
+use liveshard_simulator::{run_simulation, wait_until};
+use sha2::{Digest, Sha256};
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Returns a node with snapshot files, other than host 0, once it has no replica.
+async fn drain_holder(fixture: &Fixture) -> NodeId {
+    let cluster = &fixture.cluster;
+    let holder = (cluster.list_hosts().into_iter().skip(1))
+        .find(|host| !host.machine.get_disk().list_files("snapshots").is_empty());
+    let holder_id = holder.unwrap().get_node_id();
+    cluster
+        .retry_request(|node| async move { node.set_node_draining(holder_id, true).await })
+        .await;
+    wait_until(RECOVERY_TIMEOUT, || {
+        cluster
+            .load_latest_map()
+            .iter_node_members(holder_id)
+            .count()
+            == 0
+    })
+    .await;
+    holder_id
+}
+
+async fn remove_node(fixture: &Fixture, node_id: NodeId) -> Result<()> {
+    let host = fixture.cluster.get_host(0);
+    host.run_request(async move |node| node.remove_node(node_id, false).await)
+        .await
+}
+
+#[test]
+fn drained_node_is_not_removed_while_it_holds_a_snapshot() {
+    run_simulation(1, async |simulation| {
+        let fixture = Fixture::start(&simulation, 4, 100).await;
+        let host = fixture.cluster.get_host(0);
+        let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+        let holder_id = drain_holder(&fixture).await;
+
+        assert_invalid_input(remove_node(&fixture, holder_id).await, &snapshot.info.name);
+        snapshot.clone().download_archive(host.clone()).await;
+        snapshot.delete_snapshot(&host).await.unwrap();
+        remove_node(&fixture, holder_id).await.unwrap();
+    });
+}
+
+#[test]
+fn snapshot_fails_if_its_holder_is_removed_before_its_publication() {
+    run_simulation(2, async |simulation| {
+        let fixture = Fixture::start(&simulation, 4, 100).await;
+        let (cluster, failpoints) = (
+            &fixture.cluster,
+            fixture.hold_failpoints("snapshot.publish"),
+        );
+        let creation = cluster.spawn_task(Snapshot::create(cluster.get_host(0), None));
+        wait_for_hit(&failpoints).await;
+        let holder_id = drain_holder(&fixture).await;
+        remove_node(&fixture, holder_id).await.unwrap();
+        drop(failpoints);
+
+        let error = creation.await.map(|snapshot| snapshot.info).unwrap_err();
+        assert!(error.to_string().contains("was removed"), "{error}");
+        assert!(cluster.load_latest_map().snapshots.is_empty());
+    });
+}
+
+#[test]
+fn scrub_repairs_a_snapshot_from_the_replicas() {
+    run_simulation(3, async |simulation| {
+        let fixture = Fixture::start(&simulation, 4, 300).await;
+        let host = fixture.cluster.get_host(0);
+        sleep(Duration::from_secs(10)).await;
+        let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+        let holder = fixture
+            .cluster
+            .find_host(drain_holder(&fixture).await)
+            .unwrap();
+        holder.update_options(|options| options.scrub_interval = SCRUB_INTERVAL);
+        holder.restart_process();
+        fixture.cluster.wait_for_convergence().await;
+
+        let replica_paths = host.machine.get_disk().list_files("replicas");
+        let mut paths = holder.machine.get_disk().list_files("snapshots");
+        paths.retain(|path| {
+            replica_paths
+                .iter()
+                .any(|other| other.file_name() == path.file_name())
+        });
+        assert!(!paths.is_empty());
+        for path in paths {
+            holder.machine.get_disk().flip_bit(path, 20);
+        }
+        sleep(2 * SCRUB_INTERVAL).await;
+
+        let archive = snapshot.clone().download_archive(host).await;
+        assert_eq!(hex::encode(Sha256::digest(archive)), snapshot.info.checksum);
+    });
+}
