@@ -84,7 +84,7 @@ Options for a lagging replica:
 | Option | Assessment |
 | --- | --- |
 | Scroll with `consistency=all` or `majority` | Harmful. Qdrant drops the points on which replicas differ, and takes the short page for the last one: with `all`, one outdated vector ended a scroll after 20 of 300 points. `--update` would delete the rest. |
-| Read every replica through its own peer | Not built. It is exact, but needs the REST address of each peer, which Qdrant does not publish. |
+| Read every replica through its own peer | [Added later](migration-read-one-peer.md) for counts. It is exact, but needs the REST address of each peer, which Qdrant does not publish. |
 | Fail if the counts of both sides differ after a pass | Not built. Every pass under writes would fail. |
 | List ids on one replica, retrieve them from all, and compare the replicas' counts | Chosen. |
 

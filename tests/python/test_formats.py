@@ -112,6 +112,8 @@ def run_migration(fixture: FormatFixture, **state_changes: object) -> subprocess
 def test_migration_resumes(fixture: FormatFixture, http: httpx.Client, expected: dict) -> None:
     result = run_migration(fixture)
     assert result.returncode == 0 and re.search("Resuming after [1-9]", result.stderr), result
+    body = {"metadata": {"liveshard_migration": None}}
+    http.patch("/collections/migrated", json=body).raise_for_status()
     assert_collection_equals(http, "migrated", expected["collections"]["events"])
 
 

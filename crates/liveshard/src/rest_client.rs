@@ -4,6 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use liveshard_api::read_pem_file;
+use liveshard_model::RESERVED_KEY;
 use liveshard_runtime::Backoff;
 use reqwest::{
     Certificate, Client, Method, RequestBuilder, StatusCode, Url, header::AUTHORIZATION,
@@ -45,6 +46,7 @@ impl ClientOptions {
     }
 }
 
+#[derive(Clone)]
 pub struct RestClient {
     client: Client,
     base_url: Url,
@@ -82,6 +84,14 @@ impl RestClient {
         Ok(Self { client, base_url })
     }
 
+    /// Returns a client of another server, with the same API key and certificates.
+    pub fn with_base_url(&self, base_url: Url) -> Self {
+        Self {
+            client: self.client.clone(),
+            base_url,
+        }
+    }
+
     /// The scheme, host and port, without any credentials of the URL.
     pub fn get_origin(&self) -> String {
         self.base_url.origin().ascii_serialization()
@@ -105,6 +115,10 @@ impl RestClient {
 
     /// Returns the `result` field of the response, or fails with the server's error message.
     pub async fn send_request<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
+        self.fetch_body(request).await.map(Envelope::into_result)
+    }
+
+    async fn fetch_body<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
         let describe_failure = || format!("no response from {}", self.get_origin());
         let response = request.send().await.with_context(describe_failure)?;
         let status = response.status();
@@ -118,9 +132,8 @@ impl RestClient {
             );
             return Err(ServerError { status, message }.into());
         }
-        let Envelope { result } = serde_json::from_slice(&content)
-            .with_context(|| format!("cannot parse the response of {}", self.get_origin()))?;
-        Ok(result)
+        parse_response(&content)
+            .with_context(|| format!("cannot parse the response of {}", self.get_origin()))
     }
 
     /// Like `send_request`, but retries after a connection error or a temporary refusal.
@@ -128,7 +141,9 @@ impl RestClient {
         &self,
         request: RequestBuilder,
     ) -> Result<T> {
-        self.send_with_retries(request, is_temporary).await
+        self.send_with_retries(request, is_temporary)
+            .await
+            .map(Envelope::into_result)
     }
 
     /// Like `send_request`, but retries while the server, which may be starting, does not listen.
@@ -140,6 +155,7 @@ impl RestClient {
             error.downcast_ref().is_some_and(reqwest::Error::is_connect)
         })
         .await
+        .map(Envelope::into_result)
     }
 
     async fn send_with_retries<T: DeserializeOwned>(
@@ -149,7 +165,7 @@ impl RestClient {
     ) -> Result<T> {
         let send_attempt = || async {
             let attempt = request.try_clone().context("cannot build the request")?;
-            self.send_request(attempt).await
+            self.fetch_body(attempt).await
         };
         REQUEST_BACKOFF
             .retry_operation(send_attempt, is_retryable)
@@ -161,6 +177,13 @@ impl RestClient {
             .await
     }
 
+    /// Distinguishes liveshard from Qdrant, which has the same protocol and default address.
+    pub async fn is_liveshard(&self) -> Result<bool> {
+        let request = self.build_request(Method::GET, &[""], &[])?;
+        let body: Value = self.send_with_retries(request, is_temporary).await?;
+        Ok(body["liveshard_version"].is_string())
+    }
+
     pub async fn has_collection(&self, name: &str) -> Result<bool> {
         let result: Value = self
             .fetch_resource(&["collections", name, "exists"])
@@ -169,16 +192,31 @@ impl RestClient {
     }
 }
 
+/// `serde_json` replaces an object that starts with `RESERVED_KEY` by the JSON text of its value. With
+/// a prefix, the key is parsed like any other, and liveshard's validation still refuses it.
+fn parse_response<T: DeserializeOwned>(content: &[u8]) -> Result<T> {
+    let [object_start, replacement] = ["", "_"].map(|prefix| format!("{{\"{prefix}{RESERVED_KEY}"));
+    Ok(serde_json::from_str(
+        &str::from_utf8(content)?.replace(&object_start, &replacement),
+    )?)
+}
+
 #[derive(Deserialize)]
 struct Envelope<T> {
     result: T,
 }
 
+impl<T> Envelope<T> {
+    fn into_result(self) -> T {
+        self.result
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("{message} ({status})")]
-struct ServerError {
-    status: StatusCode,
-    message: String,
+pub struct ServerError {
+    pub status: StatusCode,
+    pub message: String,
 }
 
 fn is_temporary(error: &anyhow::Error) -> bool {

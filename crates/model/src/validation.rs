@@ -253,14 +253,8 @@ impl CollectionConfig {
                     limits::MAX_VECTOR_NORM
                 )));
             }
-        } else if norm != 0.0 && (norm - 1.0).abs() > f64::from(f32::EPSILON) {
-            // The tolerance makes normalization idempotent: a vector that is read and written
-            // back keeps its bits.
-            let scale = norm.recip();
-            *vector = vector
-                .iter()
-                .map(|&component| (f64::from(component) * scale) as f32)
-                .collect();
+        } else if let Some(normalized) = normalize_vector(vector, norm) {
+            *vector = normalized;
         }
         Ok(())
     }
@@ -294,6 +288,20 @@ pub fn compute_norm(vector: &[f32]) -> f64 {
         }
     }
     sums.iter().sum::<f64>().sqrt()
+}
+
+/// Returns the stored form of a Cosine vector with the Euclidean norm `norm`, or `None` if that is
+/// `vector` itself.
+pub fn normalize_vector(vector: &[f32], norm: f64) -> Option<Vector> {
+    // The tolerance makes normalization idempotent: a vector that is read and written back keeps
+    // its bits.
+    (norm != 0.0 && (norm - 1.0).abs() > f64::from(f32::EPSILON)).then(|| {
+        let scale = norm.recip();
+        vector
+            .iter()
+            .map(|&component| (f64::from(component) * scale) as f32)
+            .collect()
+    })
 }
 
 fn validate_replication_factor(factor: Option<u32>) -> Result<()> {

@@ -1,9 +1,10 @@
 //! One side of a migration, through the REST protocol that Qdrant and liveshard share.
 
-use std::{collections::BTreeMap, num::NonZeroUsize};
+use std::{collections::BTreeMap, num::NonZeroUsize, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use reqwest::{Method, RequestBuilder};
+use liveshard_runtime::Backoff;
+use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{
     Value, json,
@@ -11,10 +12,12 @@ use serde_json::{
 };
 use uuid::Uuid;
 
-use crate::rest_client::RestClient;
+use crate::rest_client::{RestClient, ServerError};
 
 /// An upsert request holds one point, or as many as fit in this size.
 const MAX_UPSERT_BYTES: usize = 16 << 20;
+/// The rate limits of Qdrant's strict mode are per minute, and concurrent requests compete for them.
+const RATE_LIMIT_BACKOFF: Backoff = Backoff::for_bulk_io().with_timeout(Duration::from_mins(10));
 
 /// The variants are in scroll order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,11 +33,16 @@ pub struct Point {
     /// Unparsed, because converting the numbers would take most of the CPU time of a pass.
     #[serde(default)]
     pub vector: Box<RawValue>,
+    /// Unparsed, so that the target validates the text of the source.
     #[serde(default)]
-    pub payload: Value,
+    pub payload: Box<RawValue>,
 }
 
 impl Point {
+    pub fn parse_payload(&self) -> serde_json::Result<Value> {
+        serde_json::from_str(self.payload.get())
+    }
+
     /// The name of an unnamed vector is empty.
     pub fn parse_vectors(&self) -> serde_json::Result<BTreeMap<String, Vec<f32>>> {
         match self.vector.get() {
@@ -76,6 +84,10 @@ impl RemoteCollection {
         }
     }
 
+    pub fn get_client(&self) -> &RestClient {
+        &self.client
+    }
+
     pub fn get_name(&self) -> &str {
         &self.name
     }
@@ -91,6 +103,16 @@ impl RemoteCollection {
     pub async fn fetch_info(&self) -> Result<Value> {
         self.client
             .fetch_resource(&["collections", &self.name])
+            .await
+    }
+
+    pub async fn fetch_cluster_info(&self) -> Result<Value> {
+        self.send_request(self.build_request(Method::GET, &["cluster"], &[])?)
+            .await
+    }
+
+    pub async fn set_metadata(&self, key: &str, value: &impl Serialize) -> Result<()> {
+        self.send_update(Method::PATCH, &[], &json!({"metadata": {key: value}}))
             .await
     }
 
@@ -204,10 +226,7 @@ impl RemoteCollection {
         body: &impl Serialize,
     ) -> Result<()> {
         let request = self.build_request(method, subpath, &[])?.json(body);
-        self.client
-            .send_idempotent_request::<Value>(request)
-            .await
-            .map(drop)
+        self.send_request::<Value>(request).await.map(drop)
     }
 
     async fn send_read<T: DeserializeOwned>(
@@ -225,7 +244,31 @@ impl RemoteCollection {
         let request = self
             .build_request(Method::POST, subpath, &query_pairs)?
             .json(body);
-        self.client.send_idempotent_request(request).await
+        self.send_request(request).await
+    }
+
+    async fn send_request<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
+        let mut backoff = RATE_LIMIT_BACKOFF;
+        loop {
+            let attempt = request.try_clone().context("cannot build the request")?;
+            let error = match self.client.send_idempotent_request(attempt).await {
+                Ok(result) => return Ok(result),
+                Err(error) => error,
+            };
+            match error.downcast_ref::<ServerError>() {
+                Some(cause) if cause.message.contains("larger than rate limiter capacity") => {
+                    return Err(
+                        error.context("--batch-size exceeds the `read_rate_limit` of strict mode")
+                    );
+                }
+                Some(cause)
+                    if cause.status == StatusCode::TOO_MANY_REQUESTS && !backoff.is_expired() =>
+                {
+                    backoff.wait_for_retry().await;
+                }
+                _ => return Err(error),
+            }
+        }
     }
 
     fn build_request(

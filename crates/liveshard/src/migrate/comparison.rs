@@ -10,8 +10,12 @@ use super::collection::Point;
 const COSINE_TOLERANCE: f32 = 1e-5;
 
 pub fn are_points_equal(schema: &VectorSchema, source: &Point, target: &Point) -> bool {
-    source.payload == target.payload
+    (source.payload.get() == target.payload.get() || are_payloads_equal(source, target))
         && (source.vector.get() == target.vector.get() || are_vectors_equal(schema, source, target))
+}
+
+fn are_payloads_equal(source: &Point, target: &Point) -> bool {
+    matches!((source.parse_payload(), target.parse_payload()), (Ok(source), Ok(target)) if source == target)
 }
 
 fn are_vectors_equal(schema: &VectorSchema, source: &Point, target: &Point) -> bool {

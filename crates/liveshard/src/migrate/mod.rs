@@ -6,22 +6,30 @@
 mod collection;
 mod comparison;
 mod compatibility;
+mod digest;
+mod identity;
+mod marker;
 mod pass;
+mod plan;
 mod points;
 mod schema;
+mod source;
 mod source_reader;
 mod staleness;
 mod state;
 mod summary;
+mod writer;
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use reqwest::Url;
 
 use self::{
     collection::RemoteCollection,
-    pass::{Migration, PassOptions},
+    identity::check_target_server,
+    pass::{Migration, PassOptions, SOURCE_FAILURE},
+    source::Source,
 };
 use crate::{
     rest_client::{ClientOptions, RestClient},
@@ -45,6 +53,14 @@ struct SourceOptions {
     /// REST address of the Qdrant to copy from
     #[arg(long, value_name = "URL", env = "LIVESHARD_SOURCE_URL")]
     source_url: Url,
+    /// REST address of another peer of that Qdrant, to read its replicas. Repeat it for each peer
+    #[arg(
+        long,
+        value_name = "URL",
+        env = "LIVESHARD_SOURCE_PEER_URL",
+        value_delimiter = ','
+    )]
+    source_peer_url: Vec<Url>,
     /// API key of the source; a read-only key suffices
     #[arg(long, value_name = "KEY", allow_hyphen_values = true)]
     #[arg(env = "LIVESHARD_SOURCE_API_KEY", hide_env_values = true)]
@@ -69,9 +85,25 @@ pub fn run_migration(options: MigrateOptions) -> Result<()> {
     target.run_command(async |target_client| {
         let target_name = pass.target_collection.as_ref().unwrap_or(&pass.collection);
         let (is_verification, is_read_only) = (pass.verify, pass.is_read_only());
+        let collection = RemoteCollection::new(source_client, &pass.collection);
+        let target = RemoteCollection::new(target_client, target_name);
+        eprintln!(
+            "Source: {:?}\nTarget: {:?}",
+            collection.get_location(),
+            target.get_location()
+        );
+        check_target_server(&target).await?;
+        let source =
+            Source::inspect_collection(collection, source.source_peer_url, pass.batch_size)
+                .await
+                .context(SOURCE_FAILURE)?;
+        // The operator must learn this before the application's writes are paused.
+        if let Some(reason) = source.describe_uncounted_replicas() {
+            eprintln!("--verify will fail, because {reason}.");
+        }
         let migration = Migration {
-            source: RemoteCollection::new(source_client, &pass.collection).into(),
-            target: RemoteCollection::new(target_client, target_name).into(),
+            source: source.into(),
+            target: target.into(),
             options: pass,
         };
         let summary = migration.run_pass().await?;

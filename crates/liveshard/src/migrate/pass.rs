@@ -1,27 +1,24 @@
 //! The steps of one pass: the collection, its payload indexes, and its points.
 
-use std::{num::NonZeroUsize, path::PathBuf, pin::pin, sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use futures::TryStreamExt;
 use serde_json::Value;
 
 use super::{
     collection::{Consistency, RemoteCollection},
     compatibility::list_incompatibilities,
+    identity::check_distinct_collections,
     points::Synchronizer,
     schema,
+    source::Source,
     source_reader::SourceReader,
     staleness::wait_for_current_source,
-    state::PassState,
     summary::Summary,
 };
-use crate::{
-    progress::{Progress, Unit},
-    terminal::escape_text,
-};
+use crate::terminal::escape_text;
 
-const SOURCE_FAILURE: &str = "cannot read the source collection";
+pub const SOURCE_FAILURE: &str = "cannot read the source collection";
 
 #[derive(clap::Args)]
 pub struct PassOptions {
@@ -36,9 +33,12 @@ pub struct PassOptions {
     /// Replicas per shard [default: that of the source, and at least 3]
     #[arg(long, value_name = "COUNT")]
     replication_factor: Option<u32>,
-    /// Make an existing target equal to the source, which overwrites and deletes its points
+    /// Make an existing target equal to the source, unless another client has written to it
     #[arg(long)]
-    update: bool,
+    pub update: bool,
+    /// With --update, also revert the writes that other clients have made in the target
+    #[arg(long, requires = "update")]
+    pub overwrite: bool,
     /// Only compare both sides, and fail if they differ
     #[arg(long, conflicts_with = "update")]
     pub verify: bool,
@@ -47,26 +47,48 @@ pub struct PassOptions {
     dry_run: bool,
     /// Points per read request
     #[arg(long, value_name = "COUNT", default_value = "1000")]
-    batch_size: NonZeroUsize,
+    pub batch_size: NonZeroUsize,
     /// Batches that are read and written concurrently
     #[arg(long, value_name = "COUNT", default_value = "4")]
-    concurrency: NonZeroUsize,
+    pub concurrency: NonZeroUsize,
     /// How long to wait for a source that makes no progress in applying acknowledged writes
     #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = humantime::parse_duration)]
     source_lag_timeout: Duration,
     /// Records the position of an unfinished copy, from which the same command resumes
     #[arg(long, value_name = "FILE", default_value = "liveshard-migrate.json")]
-    state_file: PathBuf,
+    pub state_file: PathBuf,
 }
 
 impl PassOptions {
     pub fn is_read_only(&self) -> bool {
         self.verify || self.dry_run
     }
+
+    /// These flags take effect only when the target is created.
+    fn check_target_parameters(&self, target_info: &Value) -> Result<()> {
+        for (flag, expected, key, remedy) in [
+            ("--shards", self.shards, "shard_number", "Delete the target"),
+            (
+                "--replication-factor",
+                self.replication_factor,
+                "replication_factor",
+                "Update the target",
+            ),
+        ] {
+            if let Some(expected) = expected {
+                let actual = &target_info["config"]["params"][key];
+                ensure!(
+                    *actual == expected,
+                    "{flag} is {expected}, but the existing target has {key} {actual}. {remedy}, or omit the flag"
+                );
+            }
+        }
+        Ok(())
+    }
 }
 
 pub struct Migration {
-    pub source: Arc<RemoteCollection>,
+    pub source: Arc<Source>,
     pub target: Arc<RemoteCollection>,
     pub options: PassOptions,
 }
@@ -78,15 +100,14 @@ impl Migration {
             target,
             options,
         } = self;
-        ensure!(
-            source.get_location() != target.get_location(),
-            "the source and the target are both {:?}",
-            source.get_location()
-        );
         let staleness = wait_for_current_source(source, options.source_lag_timeout)
             .await
             .context(SOURCE_FAILURE)?;
-        let source_info = source.fetch_info().await.context(SOURCE_FAILURE)?;
+        let source_info = source
+            .collection
+            .fetch_info()
+            .await
+            .context(SOURCE_FAILURE)?;
         let creation_request = schema::build_creation_request(
             &source_info,
             options.shards,
@@ -102,8 +123,14 @@ impl Migration {
             false => None,
         };
         let has_target = target_info.is_some();
+        if let Some(target_info) = &target_info {
+            if source.is_liveshard {
+                check_distinct_collections(&source.collection, target).await?;
+            }
+            options.check_target_parameters(target_info)?;
+        }
 
-        let mut state = PassState::new(source.get_location(), target.get_location());
+        let mut schema_summary = Summary::default();
         for description in list_incompatibilities(
             &source_info,
             target.get_name(),
@@ -111,10 +138,10 @@ impl Migration {
             &creation_request,
         )? {
             eprintln!("Incompatible {}", escape_text(&description));
-            state.summary.incompatibility_count += 1;
+            schema_summary.incompatibility_count += 1;
         }
         if !options.dry_run {
-            state.summary.check_compatibility()?;
+            schema_summary.check_compatibility()?;
         } else if !has_target {
             eprintln!(
                 "Would create {:?} with {} shards and a replication factor of {}.",
@@ -123,100 +150,46 @@ impl Migration {
                 creation_request["replication_factor"]
             );
         }
-        if !options.is_read_only() {
-            state = self
-                .prepare_target(has_target, &creation_request, state)
-                .await?;
-        }
-        state.summary.changed_index_count += self
-            .synchronize_indexes(&source_info, &target_info.unwrap_or_default())
-            .await?;
-        let synchronizer = Synchronizer {
+        let synchronizer = Arc::new(Synchronizer {
             source: SourceReader::new(source.clone(), &source_info, staleness.as_ref())?,
             target: (has_target || !options.dry_run).then(|| target.clone()),
             schema: schema::parse_dense_vectors(&source_info)?,
             batch_size: options.batch_size,
             is_read_only: options.is_read_only(),
-        };
-        state.summary.record_staleness(staleness);
-        let mut summary = self.synchronize_points(synchronizer.into(), state).await?;
-        if options.verify && summary.stale_source_reason.is_none() {
-            summary.record_staleness(wait_for_current_source(source, Duration::ZERO).await?);
-        }
-        if !options.is_read_only() {
-            std::fs::remove_file(&options.state_file)?;
-        }
-        Ok(summary)
-    }
-
-    /// Returns the number of payload indexes that differed.
-    async fn synchronize_indexes(&self, source_info: &Value, target_info: &Value) -> Result<u64> {
-        let changes = schema::list_index_changes(source_info, target_info);
-        if !self.options.is_read_only() {
-            for &(field_name, index) in &changes {
-                (self.target.set_index(field_name, index).await)
+        });
+        let index_changes =
+            schema::list_index_changes(&source_info, target_info.as_ref().unwrap_or(&Value::Null));
+        let mut summary = if options.is_read_only() {
+            let mut summary = self.compare_points(&synchronizer).await?.summary;
+            summary.incompatibility_count += schema_summary.incompatibility_count;
+            summary.changed_index_count = index_changes.len() as u64;
+            summary.record_staleness(staleness);
+            summary
+        } else {
+            let (mut state, scope) = self
+                .prepare_target(
+                    &synchronizer,
+                    target_info.as_ref(),
+                    creation_request,
+                    !index_changes.is_empty(),
+                )
+                .await?;
+            for &(field_name, index) in &index_changes {
+                (target.set_index(field_name, index).await)
                     .with_context(|| format!("cannot copy the payload index of {field_name:?}"))?;
             }
-        }
-        Ok(changes.len() as u64)
-    }
-
-    /// Creates a missing target. Returns the state of an interrupted copy, or else `initial_state`.
-    async fn prepare_target(
-        &self,
-        has_target: bool,
-        creation_request: &Value,
-        initial_state: PassState,
-    ) -> Result<PassState> {
-        let Self {
-            target, options, ..
-        } = self;
-        let saved_state = initial_state.load_matching_state(&options.state_file)?;
-        if !has_target {
-            target
-                .create_collection(creation_request)
-                .await
-                .context("cannot create the target collection")?;
-        } else if !options.update {
-            // An update never resumes, because it would miss the changes before the saved position.
-            let state = saved_state.with_context(|| format!(
-                "{:?} exists. --verify compares it with the source; --update overwrites and deletes its points to make it equal",
-                target.get_location()
-            ))?;
-            eprintln!(
-                "Resuming after {} points.",
-                state.summary.count_compared_points()
-            );
-            return Ok(state);
-        }
-        initial_state.save_state(&options.state_file)?;
-        Ok(initial_state)
-    }
-
-    async fn synchronize_points(
-        &self,
-        synchronizer: Arc<Synchronizer>,
-        mut state: PassState,
-    ) -> Result<Summary> {
-        let Self {
-            source, options, ..
-        } = self;
-        let mut progress = Progress::new(Unit::Points);
-        let point_count = source.count_points(Consistency::One).await?;
-        let mut ranges =
-            pin!(synchronizer.synchronize_ranges(state.next_offset, options.concurrency));
-        while let Some((end_id, summary)) = ranges.try_next().await? {
-            state.summary.add_point_counts(&summary);
-            state.next_offset = end_id;
-            if !options.is_read_only() && end_id.is_some() {
-                state.save_state(&options.state_file)?;
-            }
-            progress.show_progress(state.summary.count_compared_points(), point_count, "");
-        }
-        state.summary.source_point_count = source.count_points(Consistency::One).await?;
+            state.summary.changed_index_count += index_changes.len() as u64;
+            state.summary.record_staleness(staleness);
+            self.synchronize_points(&synchronizer, state, scope).await?
+        };
+        summary.source_point_count = source.count_points().await?;
         if let Some(target) = &synchronizer.target {
-            state.summary.target_point_count = target.count_points(Consistency::One).await?;
+            summary.target_point_count = target.count_points(Consistency::One).await?;
         }
-        Ok(state.summary)
+        if options.verify && summary.stale_source_reason.is_none() {
+            summary.stale_source_reason = source.describe_uncounted_replicas();
+            summary.record_staleness(wait_for_current_source(source, Duration::ZERO).await?);
+        }
+        Ok(summary)
     }
 }

@@ -1,21 +1,32 @@
-//! Compares the points of both sides by id range, and writes their differences.
+//! Compares the points of both sides by id range.
 
 use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
 
 use anyhow::{Context, Result};
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, stream};
 use liveshard_model::VectorSchema;
 
 use super::{
     collection::{Point, PointId, RemoteCollection},
     comparison::are_points_equal,
-    compatibility::report_incompatible_points,
+    digest::{Digest, EMPTY_DIGEST, compute_digest},
     source_reader::{IdRange, SourceReader},
     summary::Summary,
 };
 
-const SOURCE_FAILURE: &str = "cannot read points from the source";
-const TARGET_FAILURE: &str = "a request to the target failed";
+pub const SOURCE_FAILURE: &str = "cannot read points from the source";
+pub const TARGET_FAILURE: &str = "a request to the target failed";
+
+/// What makes one range of the target equal to the source.
+#[derive(Default)]
+pub struct Difference {
+    pub upserted_points: BTreeMap<PointId, Point>,
+    /// The changed and the extra points of the target.
+    pub replaced_digests: BTreeMap<PointId, Digest>,
+    /// Of all points that the target has in the range.
+    pub target_digest: Digest,
+    pub summary: Summary,
+}
 
 pub struct Synchronizer {
     pub source: SourceReader,
@@ -23,94 +34,85 @@ pub struct Synchronizer {
     pub target: Option<Arc<RemoteCollection>>,
     pub schema: VectorSchema,
     pub batch_size: NonZeroUsize,
+    /// A read-only pass computes no digests, which would need the vectors parsed.
     pub is_read_only: bool,
 }
 
 impl Synchronizer {
-    /// Covers all ids from `start_id` on, and yields the ends of the finished ranges in id order.
-    pub fn synchronize_ranges(
-        self: &Arc<Self>,
+    /// Covers all ids from `start_id` on, and yields each range with the source's ids, in id order.
+    pub fn list_ranges(
+        &self,
         start_id: Option<PointId>,
-        concurrency: NonZeroUsize,
-    ) -> impl Stream<Item = Result<(Option<PointId>, Summary)>> {
-        let ranges = stream::try_unfold(
+    ) -> impl Stream<Item = Result<(IdRange, Vec<PointId>)>> {
+        stream::try_unfold(
             (start_id, false),
             move |(start_id, is_finished)| async move {
                 if is_finished {
                     return Ok(None);
                 }
                 let listing = self.source.list_ids(start_id, self.batch_size);
-                let range = listing.await.context(SOURCE_FAILURE)?;
-                let end_id = range.end_id;
-                anyhow::Ok(Some((range, (end_id, end_id.is_none()))))
+                let (range, ids) = listing.await.context(SOURCE_FAILURE)?;
+                Ok(Some(((range, ids), (range.end_id, range.end_id.is_none()))))
             },
-        );
-        ranges
-            .map_ok(move |range| async move {
-                let end_id = range.end_id;
-                let task = tokio::spawn(self.clone().synchronize_range(range));
-                Ok((end_id, task.await??))
-            })
-            .try_buffered(concurrency.get())
+        )
     }
 
-    async fn synchronize_range(self: Arc<Self>, range: IdRange) -> Result<Summary> {
-        let ((mut points, diverged_point_count), incompatibility_count) = tokio::try_join!(
-            self.source.read_points(&range.ids),
-            self.source.report_duplicate_ids(&range.ids)
-        )
-        .context(SOURCE_FAILURE)?;
-        let mut summary = Summary {
-            diverged_point_count,
-            incompatibility_count,
-            ..Summary::default()
-        };
-        if !self.is_read_only {
-            summary.check_compatibility()?;
+    /// `ids` are those of the source in `range`.
+    pub async fn compare_range(&self, range: IdRange, ids: &[PointId]) -> Result<Difference> {
+        let mut difference = Difference::default();
+        for ids in ids.chunks(self.batch_size.get()) {
+            self.read_source(ids, &mut difference)
+                .await
+                .context(SOURCE_FAILURE)?;
         }
         if let Some(target) = &self.target {
-            let comparison = self.compare_range(target, &range, &mut points, &mut summary);
-            comparison.await.context(TARGET_FAILURE)?;
+            self.read_target(target, range, &mut difference)
+                .await
+                .context(TARGET_FAILURE)?;
         }
-        summary.missing_point_count = points.len() as u64 - summary.changed_point_count;
-        let report_points = || report_incompatible_points(&self.schema, points.values());
-        match &self.target {
-            Some(target) if !self.is_read_only => {
-                if let Err(error) = target.upsert_points(points.values()).await {
-                    report_points()?;
-                    return Err(error.context(TARGET_FAILURE));
-                }
-            }
-            _ => summary.incompatibility_count += report_points()?,
-        }
-        Ok(summary)
+        difference.summary.missing_point_count =
+            difference.upserted_points.len() as u64 - difference.summary.changed_point_count;
+        Ok(difference)
     }
 
-    /// Removes the equal points from `source_points`, and deletes the extra points of `target`.
-    async fn compare_range(
+    async fn read_source(&self, ids: &[PointId], difference: &mut Difference) -> Result<()> {
+        let ((mut points, diverged_count), duplicate_count) = tokio::try_join!(
+            self.source.read_points(ids),
+            self.source.report_duplicate_ids(ids)
+        )?;
+        let rounded_count = self.source.restore_large_integers(&mut points).await?;
+        difference.summary.diverged_point_count += diverged_count;
+        difference.summary.incompatibility_count += duplicate_count + rounded_count;
+        difference.upserted_points.append(&mut points);
+        Ok(())
+    }
+
+    /// Removes the equal points from `upserted_points`, and records the others of `target`.
+    async fn read_target(
         &self,
         target: &RemoteCollection,
-        range: &IdRange,
-        source_points: &mut BTreeMap<PointId, Point>,
-        summary: &mut Summary,
+        range: IdRange,
+        difference: &mut Difference,
     ) -> Result<()> {
-        let mut offset = range.start_id;
+        let (mut offset, summary) = (range.start_id, &mut difference.summary);
         loop {
             let page = target.scroll_points(offset, self.batch_size, true).await?;
-            let mut extra_ids = Vec::new();
             for point in (page.points.iter()).filter(|point| range.is_before_end(point.id)) {
-                match source_points.get(&point.id) {
-                    None => extra_ids.push(point.id),
+                let digest = match self.is_read_only {
+                    true => EMPTY_DIGEST,
+                    false => compute_digest(point)?,
+                };
+                difference.target_digest += digest;
+                match difference.upserted_points.get(&point.id) {
                     Some(source_point) if are_points_equal(&self.schema, source_point, point) => {
-                        source_points.remove(&point.id);
+                        difference.upserted_points.remove(&point.id);
                         summary.equal_point_count += 1;
+                        continue;
                     }
                     Some(_) => summary.changed_point_count += 1,
+                    None => summary.extra_point_count += 1,
                 }
-            }
-            summary.extra_point_count += extra_ids.len() as u64;
-            if !self.is_read_only && !extra_ids.is_empty() {
-                target.delete_points(&extra_ids).await?;
+                difference.replaced_digests.insert(point.id, digest);
             }
             offset = page.next_page_offset.filter(|&id| range.is_before_end(id));
             if offset.is_none() {

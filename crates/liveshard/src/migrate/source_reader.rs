@@ -7,8 +7,9 @@ use liveshard_runtime::Backoff;
 use serde_json::{Value, json};
 
 use super::{
-    collection::{Consistency, Point, PointId, RemoteCollection},
+    collection::{Consistency, Point, PointId},
     schema::{list_entries, list_vectors, parse_dense_vectors},
+    source::Source,
     staleness::Staleness,
 };
 
@@ -16,11 +17,10 @@ use super::{
 const REREAD_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// `start_id` is inclusive and `end_id` is exclusive. `None` is unbounded.
+#[derive(Clone, Copy)]
 pub struct IdRange {
     pub start_id: Option<PointId>,
     pub end_id: Option<PointId>,
-    /// The ids that the source had in the range.
-    pub ids: Vec<PointId>,
 }
 
 impl IdRange {
@@ -30,25 +30,23 @@ impl IdRange {
 }
 
 pub struct SourceReader {
-    collection: Arc<RemoteCollection>,
+    source: Arc<Source>,
     /// Excludes the kinds of vectors that are reported once for the whole collection.
     with_vector: Value,
     has_shard_keys: bool,
+    missing_urls_remedy: Option<String>,
     consistency: Consistency,
     reread_timeout: Duration,
 }
 
 impl SourceReader {
-    pub fn new(
-        collection: Arc<RemoteCollection>,
-        info: &Value,
-        staleness: Option<&Staleness>,
-    ) -> Result<Self> {
+    pub fn new(source: Arc<Source>, info: &Value, staleness: Option<&Staleness>) -> Result<Self> {
         let (params, dense_vectors) = (&info["config"]["params"], parse_dense_vectors(info)?);
         let has_only_dense_vectors = dense_vectors.len() == list_vectors(info).len()
             && list_entries(&params["sparse_vectors"]).next().is_none();
         Ok(Self {
-            collection,
+            missing_urls_remedy: source.describe_missing_urls(1),
+            source,
             with_vector: match has_only_dense_vectors {
                 true => true.into(),
                 false => dense_vectors.into_keys().collect(),
@@ -63,20 +61,71 @@ impl SourceReader {
         })
     }
 
+    /// Returns the range of the next `limit` ids from `start_id`, and those ids.
     pub async fn list_ids(
         &self,
         start_id: Option<PointId>,
         limit: NonZeroUsize,
-    ) -> Result<IdRange> {
+    ) -> Result<(IdRange, Vec<PointId>)> {
         let page = self
+            .source
             .collection
             .scroll_points(start_id, limit, false)
             .await?;
-        Ok(IdRange {
+        let range = IdRange {
             start_id,
             end_id: page.next_page_offset,
-            ids: page.points.iter().map(|point| point.id).collect(),
-        })
+        };
+        Ok((range, page.points.iter().map(|point| point.id).collect()))
+    }
+
+    pub async fn list_ids_in_range(
+        &self,
+        range: IdRange,
+        limit: NonZeroUsize,
+    ) -> Result<Vec<PointId>> {
+        let (mut ids, mut offset) = (Vec::new(), range.start_id);
+        loop {
+            let (page_range, page_ids) = self.list_ids(offset, limit).await?;
+            ids.extend(page_ids.into_iter().filter(|&id| range.is_before_end(id)));
+            offset = page_range.end_id.filter(|&id| range.is_before_end(id));
+            if offset.is_none() {
+                return Ok(ids);
+            }
+        }
+    }
+
+    /// Reads a point that may have a rounded integer through every named peer, and keeps the exact
+    /// value. Prints each such point that an unnamed peer may hold, and returns their number.
+    pub async fn restore_large_integers(
+        &self,
+        points: &mut BTreeMap<PointId, Point>,
+    ) -> Result<u64> {
+        let mut point_count = 0;
+        for (&id, point) in points {
+            for peer in &self.source.peers {
+                let float_count = count_ambiguous_floats(point);
+                if float_count > 0
+                    && let Some(other) = peer
+                        .retrieve_points(&[id], &self.with_vector, Consistency::One)
+                        .await?
+                        .pop()
+                    && count_ambiguous_floats(&other) < float_count
+                {
+                    *point = other;
+                }
+            }
+            if let Some(remedy) = &self.missing_urls_remedy
+                && count_ambiguous_floats(point) > 0
+            {
+                eprintln!(
+                    "Incompatible point {}: its payload has a number from 2^63, which Qdrant rounds between peers. {remedy}",
+                    json!(id)
+                );
+                point_count += 1;
+            }
+        }
+        Ok(point_count)
     }
 
     /// Returns the points of `ids` that still exist, and the number of those in which the replicas
@@ -111,6 +160,7 @@ impl SourceReader {
             return Ok(BTreeMap::new());
         }
         let points = self
+            .source
             .collection
             .retrieve_points(ids, &self.with_vector, consistency)
             .await?;
@@ -125,6 +175,7 @@ impl SourceReader {
         while let Some(ids) = subsets.pop() {
             let filter = json!({"must": [{"has_id": ids}]});
             let point_count = self
+                .source
                 .collection
                 .count_matches(filter, Consistency::One)
                 .await?;
@@ -142,4 +193,19 @@ impl SourceReader {
         }
         Ok(duplicate_count)
     }
+}
+
+/// Counts the floats of the payload that can result from an integer between 2^63 and 2^64 - 1.
+fn count_ambiguous_floats(point: &Point) -> usize {
+    fn count_in_value(value: &Value) -> usize {
+        let is_in_range = |float| (i64::MAX as f64..=u64::MAX as f64).contains(&float);
+        match value {
+            Value::Array(elements) => elements.iter().map(count_in_value).sum(),
+            Value::Object(object) => object.values().map(count_in_value).sum(),
+            _ => (value.is_f64() && value.as_f64().is_some_and(is_in_range)).into(),
+        }
+    }
+    point
+        .parse_payload()
+        .map_or(0, |payload| count_in_value(&payload))
 }

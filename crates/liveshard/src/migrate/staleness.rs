@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
-use super::collection::{Consistency, RemoteCollection};
+use super::{collection::Consistency, source::Source};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -32,7 +32,7 @@ pub enum Staleness {
 /// Returns `None` once reads include all writes that `source` acknowledged before this call, or
 /// the reason why they do not after `timeout` without progress.
 pub async fn wait_for_current_source(
-    source: &RemoteCollection,
+    source: &Source,
     timeout: Duration,
 ) -> Result<Option<Staleness>> {
     let (mut min_backlog, mut progress_time) = (None, Instant::now());
@@ -62,8 +62,8 @@ pub async fn wait_for_current_source(
     }
 }
 
-async fn detect_staleness(source: &RemoteCollection) -> Result<Option<Staleness>> {
-    let info = source.fetch_info().await?;
+async fn detect_staleness(source: &Source) -> Result<Option<Staleness>> {
+    let info = source.collection.fetch_info().await?;
     Ok(
         if let Some(count @ 1..) = info["update_queue"]["length"].as_u64() {
             Some(Staleness::QueuedOperations(count))
@@ -81,13 +81,13 @@ async fn detect_staleness(source: &RemoteCollection) -> Result<Option<Staleness>
     )
 }
 
-async fn count_deferred_points(source: &RemoteCollection, info: &Value) -> Result<u64> {
+async fn count_deferred_points(source: &Source, info: &Value) -> Result<u64> {
     // Once the option is turned off, Qdrant no longer reports the points that it still hides.
     if info["config"]["optimizer_config"]["prevent_unoptimized"] == false
         && info["status"] != "green"
     {
         let stored_count = info["points_count"].as_u64().unwrap_or(0);
-        return Ok(stored_count.saturating_sub(source.count_points(Consistency::One).await?));
+        return Ok(stored_count.saturating_sub(source.count_points().await?));
     }
     Ok(info["update_queue"]["deferred_points"]
         .as_u64()
@@ -96,12 +96,20 @@ async fn count_deferred_points(source: &RemoteCollection, info: &Value) -> Resul
 
 /// Returns how many points the smallest replicas lack. Their count is taken before and after the
 /// others, so that concurrent writes do not appear as lag.
-async fn measure_replica_lag(source: &RemoteCollection) -> Result<u64> {
-    let initial_min_count = source.count_points(Consistency::All).await?;
-    let (median_count, single_count) = tokio::try_join!(
-        source.count_points(Consistency::Majority),
-        source.count_points(Consistency::One)
+async fn measure_replica_lag(source: &Source) -> Result<u64> {
+    let collection = &source.collection;
+    if !source.allows_exact_counts {
+        return match source.peers.is_empty() {
+            true => Ok(0),
+            false => (source.count_through_all_peers().await)
+                .map(|(min_count, max_count)| max_count - min_count),
+        };
+    }
+    let initial_min_count = collection.count_points(Consistency::All).await?;
+    let (median_count, (_, max_count)) = tokio::try_join!(
+        collection.count_points(Consistency::Majority),
+        source.count_through_all_peers()
     )?;
-    let min_count = initial_min_count.max(source.count_points(Consistency::All).await?);
-    Ok(median_count.max(single_count).saturating_sub(min_count))
+    let min_count = initial_min_count.max(collection.count_points(Consistency::All).await?);
+    Ok(median_count.max(max_count).saturating_sub(min_count))
 }

@@ -1,7 +1,10 @@
 //! The source is a collection of the same liveshard cluster, or in the submodules a mock of Qdrant.
 
+mod foreign_writes;
+mod identities;
 mod incompatibilities;
 mod mock_qdrant;
+mod source_peers;
 mod stale_sources;
 
 use std::sync::{Arc, Mutex};
@@ -31,9 +34,15 @@ async fn run_pass(harness: &Harness, command: &str) -> [u64; 4] {
 
 async fn assert_collections_are_equal(harness: &Harness) {
     let read_collection = async |name| {
-        let info = harness
+        let mut info = harness
             .fetch_result(&format!("GET /collections/{name}"), Value::Null)
             .await;
+        let config = info["config"].as_object_mut().unwrap();
+        let metadata = config.entry("metadata").or_insert(json!({}));
+        metadata
+            .as_object_mut()
+            .unwrap()
+            .remove("liveshard_migration");
         let page = harness
             .fetch_result(
                 &format!("POST /collections/{name}/points/scroll"),

@@ -1,5 +1,6 @@
 //! Sources with content that liveshard refuses or stores differently.
 
+use axum::http::StatusCode;
 use serde_json::{Value, json};
 
 use super::{mock_qdrant::MockQdrant, run_pass};
@@ -128,4 +129,57 @@ async fn cosine_vectors_without_unit_length_are_verified() {
         run_pass(&harness, &format!("{command} --update")).await,
         [2, 0, 1, 0]
     );
+}
+
+#[tokio::test]
+async fn reserved_key_is_incompatible_and_the_same_text_as_a_value_is_not() {
+    let harness = Harness::start_cluster(1).await;
+    let (mut source, key) = (MockQdrant::new(&[3]), liveshard_model::RESERVED_KEY);
+    source.replicas[0].get_mut(&1).unwrap()["payload"] = json!({"a": {key: "[1]"}});
+    source.replicas[0].get_mut(&2).unwrap()["payload"] =
+        json!({"a": key, "b": format!("{key}\":")});
+    let command = source.start_server().await;
+    for flags in [" --dry-run", "", " --verify"] {
+        assert_incompatibilities(
+            &harness,
+            &format!("{command}{flags}"),
+            &[("point 1", "is reserved")],
+        )
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn source_that_forbids_exact_counts_is_copied_and_verified() {
+    let harness = Harness::start_cluster(1).await;
+    let mut source = MockQdrant::new(&[25]);
+    source.info["config"]["strict_mode_config"] =
+        json!({"enabled": true, "search_allow_exact": false});
+    let config = json!({"vectors": {"size": 2, "distance": "Dot"}});
+    harness.fetch_result("PUT /collections/copy", config).await;
+    let command = source.start_server().await + " --source-lag-timeout 0s";
+    assert_eq!(
+        run_pass(&harness, &format!("{command} --update")).await,
+        [0, 25, 0, 0]
+    );
+    assert_eq!(
+        run_pass(&harness, &format!("{command} --verify")).await,
+        [25, 0, 0, 0]
+    );
+}
+
+#[tokio::test]
+async fn copy_outlasts_the_rate_limit_of_the_source() {
+    /// More than the attempts after any other temporary error.
+    const REFUSAL_COUNT: u32 = 20;
+    let harness = Harness::start_cluster(1).await;
+    let mut scroll_count = 0;
+    let command = MockQdrant::new(&[5])
+        .start_server_with_hook(Box::new(move |_, endpoint| {
+            scroll_count += u32::from(endpoint == "scroll");
+            (endpoint == "scroll" && scroll_count <= REFUSAL_COUNT)
+                .then_some(StatusCode::TOO_MANY_REQUESTS)
+        }))
+        .await;
+    assert_eq!(run_pass(&harness, &command).await, [0, 5, 0, 0]);
 }

@@ -17,6 +17,8 @@ type RequestHook = Box<dyn FnMut(&mut MockQdrant, &str) -> Option<StatusCode> + 
 
 pub struct MockQdrant {
     pub info: Value,
+    /// The replica at index `i` is on the peer `(peer_id + i) % replicas.len()`.
+    pub peer_id: usize,
     /// The visible points. The first replica answers the reads with a consistency of 1.
     pub replicas: Vec<Replica>,
     pub has_dead_replica: bool,
@@ -40,6 +42,7 @@ impl MockQdrant {
                 "update_queue": {"length": 0},
             }),
             replicas: point_counts.iter().copied().map(build_replica).collect(),
+            peer_id: 0,
             has_dead_replica: false,
             duplicate_ids: Vec::new(),
         }
@@ -52,6 +55,11 @@ impl MockQdrant {
 
     /// `hook` runs before each request with its last path segment, and can return an error status.
     pub async fn start_server_with_hook(self, hook: RequestHook) -> String {
+        super::format_command(&self.serve_requests(hook).await)
+    }
+
+    /// Returns the URL of the server.
+    pub async fn serve_requests(self, hook: RequestHook) -> String {
         let state = Arc::new(Mutex::new((self, hook)));
         let handle_request = move |uri: Uri, body: Bytes| async move {
             let (source, hook) = &mut *state.lock().unwrap();
@@ -69,8 +77,15 @@ impl MockQdrant {
                 let body = json!({"status": {"error": "does not have enough active replicas"}});
                 return (StatusCode::INTERNAL_SERVER_ERROR, body.to_string());
             }
+            if endpoint == "count"
+                && source.info["config"]["strict_mode_config"]["search_allow_exact"] == false
+            {
+                let body = json!({"status": {"error": "Exact search disabled!"}});
+                return (StatusCode::BAD_REQUEST, body.to_string());
+            }
             let body = serde_json::from_slice(&body).unwrap_or_default();
             let result = match endpoint {
+                "cluster" => source.describe_replicas(),
                 "count" => source.count_points(&body, consistency),
                 "points" => source.retrieve_points(&body, consistency),
                 "scroll" => source.scroll_points(&body, consistency),
@@ -78,7 +93,15 @@ impl MockQdrant {
             };
             (StatusCode::OK, json!({"result": result}).to_string())
         };
-        super::format_command(&super::serve_router(Router::new().fallback(handle_request)).await)
+        super::serve_router(Router::new().fallback(handle_request)).await
+    }
+
+    fn describe_replicas(&self) -> Value {
+        let remote_shards: Value = (0..self.replicas.len())
+            .filter(|&peer_id| peer_id != self.peer_id)
+            .map(|peer_id| json!({"shard_id": 0, "peer_id": peer_id}))
+            .collect();
+        json!({"peer_id": self.peer_id, "local_shards": [{"shard_id": 0}], "remote_shards": remote_shards})
     }
 
     fn select_replicas(&self, consistency: &str) -> &[Replica] {

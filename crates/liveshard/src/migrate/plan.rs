@@ -1,0 +1,59 @@
+//! Compares all points without writing, and lists the ranges that differ.
+
+use std::{pin::pin, sync::Arc};
+
+use anyhow::Result;
+use futures::TryStreamExt;
+
+use super::{
+    compatibility::report_incompatible_points,
+    digest::Digest,
+    pass::Migration,
+    points::{Difference, Synchronizer},
+    source_reader::IdRange,
+    summary::Summary,
+};
+use crate::progress::{Progress, Unit};
+
+#[derive(Default)]
+pub struct Plan {
+    pub summary: Summary,
+    /// The part of `summary` for the ranges without differences.
+    pub equal_summary: Summary,
+    pub target_digest: Digest,
+    /// Each with the digest of the target's points in it.
+    pub differing_ranges: Vec<(IdRange, Digest)>,
+}
+
+impl Migration {
+    pub async fn compare_points(&self, synchronizer: &Arc<Synchronizer>) -> Result<Plan> {
+        let (mut plan, mut progress) = (Plan::default(), Progress::new(Unit::Points));
+        let point_count = self.source.count_points().await?;
+        let tasks = synchronizer.list_ranges(None).map_ok(|(range, ids)| {
+            let synchronizer = synchronizer.clone();
+            let task = tokio::spawn(async move {
+                let Difference {
+                    upserted_points,
+                    target_digest,
+                    mut summary,
+                    ..
+                } = synchronizer.compare_range(range, &ids).await?;
+                summary.incompatibility_count +=
+                    report_incompatible_points(&synchronizer.schema, upserted_points.values())?;
+                anyhow::Ok((range, target_digest, summary))
+            });
+            async { task.await? }
+        });
+        let mut results = pin!(tasks.try_buffered(self.options.concurrency.get()));
+        while let Some((range, digest, summary)) = results.try_next().await? {
+            plan.summary.add_point_counts(&summary);
+            plan.target_digest += digest;
+            match summary.has_differences() {
+                true => plan.differing_ranges.push((range, digest)),
+                false => plan.equal_summary.add_point_counts(&summary),
+            }
+            progress.show_progress(plan.summary.count_compared_points(), point_count, "");
+        }
+        Ok(plan)
+    }
+}
