@@ -37,4 +37,4 @@ Correcting the map afterwards would race with the controller's aborts. So the su
 replicas' configurations with their maps, and the first recovered map decides the voters of the latest
 configuration that a lost version produced. The losing replica stays until that decision has committed.
 
-Limit: only running replicas report. One that is still loading, or that its node's map lacks, does not.
+Only running replicas report. `unstored-map.md` covers those that are still loading, or that their node's map lacked.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    io,
     path::Path,
     sync::{
         Arc,
@@ -16,7 +17,12 @@ use liveshard_runtime::{FileFormat, Runtime};
 use liveshard_shard_map::{Command, ShardMap, apply_command};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::{Notify, watch},
+    time::timeout,
+};
+
+use crate::Cluster;
 
 /// A node that is further behind receives the whole map.
 const HISTORY_LENGTH: usize = 256;
@@ -25,7 +31,7 @@ const CACHE_FORMAT: FileFormat = FileFormat {
     magic: *b"LSHDSMAP",
     version: 1,
 };
-/// Bounds the rate of the cache's fsyncs, which compete with those of the WAL.
+/// Bounds the rate of the cache's fsyncs, which compete with those of the WAL, unless a task waits.
 const CACHE_WRITE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Committed versions in transit between nodes.
@@ -48,7 +54,31 @@ pub(crate) struct MapStore {
     received: watch::Sender<Arc<ShardMap>>,
     published: ArcSwap<ShardMap>,
     publications: watch::Sender<Arc<ShardMap>>,
-    cached_version: watch::Sender<MapVersion>,
+    cache_progress: watch::Sender<CacheProgress>,
+    cache_write_requested: Notify,
+}
+
+#[derive(Clone, Copy, Default)]
+struct CacheProgress {
+    durable_version: MapVersion,
+    /// The newest version whose write has failed on a full disk.
+    rejected_version: MapVersion,
+}
+
+impl Cluster {
+    /// Waits until every later process of this node starts from the published `version` or a newer
+    /// one. Fails only while the disk is full.
+    pub async fn wait_for_durable_map(&self, version: MapVersion) -> io::Result<()> {
+        let is_decided = |progress: &CacheProgress| {
+            progress.durable_version.max(progress.rejected_version) >= version
+        };
+        let progress = self.membership.store.wait_for_cache(is_decided).await;
+        if progress.durable_version < version {
+            let message = format!("no disk space to store map version {version}");
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        Ok(())
+    }
 }
 
 impl MapStore {
@@ -70,7 +100,8 @@ impl MapStore {
             received: watch::Sender::new(map.clone()),
             published: ArcSwap::new(map.clone()),
             publications: watch::Sender::new(map),
-            cached_version: watch::Sender::default(),
+            cache_progress: watch::Sender::default(),
+            cache_write_requested: Notify::new(),
         }
     }
 
@@ -180,25 +211,44 @@ impl MapStore {
 
     /// Waits until the cache file has every version that has been received so far.
     pub async fn wait_until_cached(&self) {
-        let (version, mut versions) =
-            (self.get_received_version(), self.cached_version.subscribe());
-        drop(versions.wait_for(|cached| *cached >= version).await);
+        let version = self.get_received_version();
+        self.wait_for_cache(|progress| progress.durable_version >= version)
+            .await;
     }
 
-    /// Writes published maps to the cache file. No read or write of points waits for it.
+    async fn wait_for_cache(&self, is_expected: impl Fn(&CacheProgress) -> bool) -> CacheProgress {
+        let mut receiver = self.cache_progress.subscribe();
+        if !is_expected(&receiver.borrow()) {
+            self.cache_write_requested.notify_one();
+        }
+        *(receiver.wait_for(is_expected).await).expect("the store owns the sender")
+    }
+
+    /// Writes published maps to the cache file. Only the creation and the deletion of a replica
+    /// wait for it.
     pub async fn persist_maps(&self, runtime: &Runtime) {
         let mut publications = self.subscribe_map();
+        let mut progress = CacheProgress::default();
         loop {
-            let cached_version = *self.cached_version.borrow();
-            let map = wait_for_map(&mut publications, |map| map.version > cached_version).await;
+            let map = wait_for_map(&mut publications, |map| {
+                map.version > progress.durable_version
+            })
+            .await;
+            runtime.pass_failpoint("cluster.cache_map").await;
             match CACHE_FORMAT
                 .write_file(runtime, Path::new(CACHE_PATH), &map)
                 .await
             {
-                Ok(()) => _ = self.cached_version.send_replace(map.version),
-                Err(error) => tracing::warn!(%error, "cannot write the cached shard map"),
+                Ok(()) => progress.durable_version = map.version,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot write the cached shard map");
+                    if error.kind() == io::ErrorKind::StorageFull {
+                        progress.rejected_version = map.version;
+                    }
+                }
             }
-            sleep(CACHE_WRITE_INTERVAL).await;
+            self.cache_progress.send_replace(progress);
+            let _ = timeout(CACHE_WRITE_INTERVAL, self.cache_write_requested.notified()).await;
         }
     }
 }

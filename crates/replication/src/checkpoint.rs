@@ -33,6 +33,25 @@ pub enum InitialState {
     Checkpoint { replication_state: Bytes },
 }
 
+impl InitialState {
+    pub(crate) fn into_replication_state(self) -> io::Result<ReplicationState> {
+        match self {
+            Self::Founding { voters } => Ok(ReplicationState {
+                applied_id: LogId::default(),
+                term: 0,
+                configuration: LoggedConfiguration {
+                    id: LogId::default(),
+                    configuration: Arc::new(Configuration::from_voters(voters)),
+                },
+                deduplication: DeduplicationTable::default(),
+            }),
+            Self::Checkpoint { replication_state } => {
+                REPLICATION_STATE_FORMAT.decode_value(&replication_state)
+            }
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReplicationState {
     pub applied_id: LogId,
@@ -58,44 +77,29 @@ pub(crate) async fn load_replica(
 ) -> Result<StoredReplica, StartError> {
     let to_start_error = |source| StartError::InvalidState { replica_id, source };
     let has_checkpoint = matches!(initial_state, InitialState::Checkpoint { .. });
-    let state = match initial_state {
-        InitialState::Founding { voters } => ReplicationState {
-            applied_id: LogId::default(),
-            term: 0,
-            configuration: LoggedConfiguration {
-                id: LogId::default(),
-                configuration: Arc::new(Configuration::from_voters(voters)),
-            },
-            deduplication: DeduplicationTable::default(),
-        },
-        InitialState::Checkpoint { replication_state } => REPLICATION_STATE_FORMAT
-            .decode_value(&replication_state)
-            .map_err(to_start_error)?,
-    };
+    let state = initial_state
+        .into_replication_state()
+        .map_err(to_start_error)?;
     let stored = wal.get_group_state(replica_id);
     if stored.is_some() {
         // An earlier run of the replica in this process may have unsynced writes.
         wal.wait_until_durable(wal.get_submitted_sequence()).await;
     }
     let mut stored = stored.unwrap_or_default();
-    let (hard_state, fences) = decode_hard_state(stored.hard_state).map_err(to_start_error)?;
+    let (hard_state, fences) =
+        decode_hard_state(stored.hard_state.take()).map_err(to_start_error)?;
 
     let LogId { term, index } = state.applied_id;
-    let offset = index
-        .checked_sub(stored.purged.index)
-        .ok_or(StartError::CheckpointTooOld {
+    if index < stored.purged.index {
+        return Err(StartError::CheckpointTooOld {
             replica_id,
             checkpoint_index: index,
             purged_index: stored.purged.index,
-        })?;
+        });
+    }
     // The log can be short or divergent: entries are applied before they are synced, and the
     // checkpoint may be another replica's.
-    if [&stored.purged.term]
-        .into_iter()
-        .chain(&stored.entry_terms)
-        .nth(offset as usize)
-        != Some(&term)
-    {
+    if stored.get_term(index) != Some(term) {
         stored.purged = LogPosition { index, term };
         stored.entry_terms.clear();
         wal.reset_group(replica_id, stored.purged);

@@ -23,6 +23,7 @@ mod retention;
 mod stamps;
 mod state_machine;
 mod status;
+mod stored_log;
 mod unapplied_commands;
 
 pub use checkpoint::InitialState;
@@ -31,7 +32,9 @@ pub use deduplication::{Applied, RequestId, RequestLease};
 pub use disk_check::MapEvidence;
 pub use error::{BarrierError, HandoverError, ProposeError, StartError};
 pub use group::Group;
-pub use liveshard_raft::{Change, ChangeStep, Configuration, Decision, Member, Origin, Stage};
+pub use liveshard_raft::{
+    Change, ChangeStep, Configuration, Decision, LogId, Member, Origin, Stage,
+};
 pub use replication::Replication;
 pub use state_machine::StateMachine;
 pub use status::{GroupProgress, GroupStatus};

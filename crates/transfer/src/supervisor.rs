@@ -111,6 +111,16 @@ impl Supervisor {
         } = &*self.context;
         let _opening = replication.mark_replica_as_opening(self.member.replica_id);
         runtime.pass_failpoint("transfer.open_replica").await;
+        if replication
+            .get_purged_index(self.member.replica_id)
+            .is_none()
+        {
+            // A metadata recovery keeps only the replicas that a stored map contains.
+            let cluster = &self.context.cluster;
+            cluster
+                .wait_for_durable_map(cluster.load_map().version)
+                .await?;
+        }
         self.staging.finish_install().await?;
         let directory = self.staging.get_replica_directory();
         let store = match ReplicaStore::open(storage, directory).await {

@@ -48,6 +48,16 @@ pub struct GroupState {
     pub entry_terms: Vec<u64>,
 }
 
+impl GroupState {
+    /// Returns the term of a retained entry, or of the last purged one.
+    pub fn get_term(&self, index: u64) -> Option<u64> {
+        let mut terms = [&self.purged.term].into_iter().chain(&self.entry_terms);
+        terms
+            .nth(index.checked_sub(self.purged.index)? as usize)
+            .copied()
+    }
+}
+
 /// On a small disk, `target_total_bytes` and `max_file_bytes` are lowered to 1/8 and 1/64 of its size.
 #[derive(Clone, Debug)]
 pub struct WalOptions {

@@ -2,6 +2,7 @@
 
 mod client;
 mod leader;
+mod logged_map;
 mod recovery;
 mod replica;
 mod state_machine;

@@ -3,14 +3,15 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::ErrorKind,
+    path::PathBuf,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
 use futures::future::try_join_all;
 use itertools::Itertools;
-use liveshard_model::{Error, NodeId, RecoveryOutcome, Result, ShardKey};
-use liveshard_replication::Configuration;
+use liveshard_model::{ClusterVersion, Error, NodeId, RecoveryOutcome, Result, ShardKey};
+use liveshard_replication::{Configuration, Stage};
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, ShardMap, create_recovered_map};
 use liveshard_transport::{Rpc, TrafficClass};
@@ -20,7 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Checkpoint, METADATA_TIMEOUT};
+use super::{Checkpoint, METADATA_TIMEOUT, logged_map::LoggedMap};
 use crate::Cluster;
 
 /// Lets a node that has just started connect to its peers, and lets the survivors exchange maps.
@@ -41,7 +42,7 @@ impl Rpc for RecoverMetadata {
 #[derive(Serialize, Deserialize)]
 struct InspectSurvivor;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Survivor {
     node_id: NodeId,
     map: Arc<ShardMap>,
@@ -62,13 +63,19 @@ fn collect_logged_voters(
         .flat_map(|survivor| &survivor.configurations);
     let later_configurations = reports.filter_map(|(shard_key, replica, configuration)| {
         let origin = configuration.origin?;
-        let is_member = map.get_shard(*shard_key)?.find_member(replica.node_id) == Some(*replica);
-        let voters = configuration.voters.iter().map(|voter| Replica {
+        let shard = map.get_shard(*shard_key)?;
+        let is_member = shard.find_member(replica.node_id) == Some(*replica);
+        let voters = Vec::from_iter(configuration.voters.iter().map(|voter| Replica {
             replica_id: voter.replica_id,
             node_id: voter.node_id,
+        }));
+        // A replica acts only on a committed decision, whereas `map` can have an uncommitted one.
+        let is_decision_overruled = shard.transfer.as_ref().is_some_and(|transfer| {
+            configuration.get_stage(transfer.id) == Some(Stage::Finished)
+                && (transfer.is_running() || shard.replicas != voters)
         });
-        (is_member && origin.map_version > map.version)
-            .then(|| (origin.map_version, (*shard_key, voters.collect())))
+        (is_member && (origin.map_version > map.version || is_decision_overruled))
+            .then_some((origin.map_version, (*shard_key, voters)))
     });
     // The last entry of a shard replaces its earlier ones.
     later_configurations
@@ -81,6 +88,18 @@ impl Rpc for InspectSurvivor {
     const NAME: &'static str = "cluster.inspect_survivor";
     const CLASS: TrafficClass = TrafficClass::Query;
     type Response = Survivor;
+}
+
+/// Fails while a shard replica of the node cannot report its configuration.
+#[derive(Serialize, Deserialize)]
+struct InspectLogs {
+    committed_map: Arc<ShardMap>,
+}
+
+impl Rpc for InspectLogs {
+    const NAME: &'static str = "cluster.inspect_logs";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = Result<(Survivor, Option<LoggedMap>)>;
 }
 
 impl Cluster {
@@ -100,6 +119,10 @@ impl Cluster {
         let (transport, cluster) = (&self.membership.transport, self.clone());
         transport.register_handler(move |_, InspectSurvivor| {
             std::future::ready(cluster.inspect_survivor())
+        });
+        let cluster = self.clone();
+        transport.register_handler(move |_, InspectLogs { committed_map }| {
+            cluster.clone().inspect_logs(committed_map)
         });
         let (cluster, permits) = (self.clone(), Arc::new(Semaphore::new(1)));
         transport.register_handler(move |_, request| {
@@ -148,6 +171,20 @@ impl Cluster {
                 voters.len()
             )));
         }
+        let request = InspectLogs {
+            committed_map: map.clone(),
+        };
+        let calls = survivors
+            .iter()
+            .map(|survivor| self.fetch_logs(survivor, &request));
+        let (survivors, logged_maps): (Vec<_>, Vec<_>) =
+            try_join_all(calls).await?.into_iter().unzip();
+        let (node_id, map) = (survivors.iter().zip(&logged_maps))
+            .filter_map(|(survivor, logged)| Some((survivor, logged.as_ref()?)))
+            .max_by_key(|(_, logged)| logged.entry_id)
+            .map_or((node_id, map), |(survivor, logged)| {
+                (&survivor.node_id, &logged.map)
+            });
         let lost_ids = map
             .nodes
             .keys()
@@ -219,6 +256,71 @@ impl Cluster {
             )));
         }
         Ok(survivors)
+    }
+
+    async fn fetch_logs(
+        &self,
+        survivor: &Survivor,
+        request: &InspectLogs,
+    ) -> Result<(Survivor, Option<LoggedMap>)> {
+        // The cluster version cannot rise without a quorum, so the peer's own release decides.
+        let status = self.membership.transport.get_peer_status(survivor.node_id);
+        if status
+            .protocol_version
+            .is_some_and(|version| version < ClusterVersion::V3)
+        {
+            return Ok((survivor.clone(), None));
+        }
+        self.call_survivor(survivor.node_id, request).await?
+    }
+
+    async fn inspect_logs(
+        self,
+        committed_map: Arc<ShardMap>,
+    ) -> Result<(Survivor, Option<LoggedMap>)> {
+        self.membership
+            .store
+            .receive_snapshot(committed_map.clone());
+        let backoff = Backoff::for_foreground().with_timeout(METADATA_TIMEOUT);
+        let survivor = backoff
+            .retry_operation(|| self.inspect_loaded_survivor(), |_| true)
+            .await?;
+        let logged_map = self
+            .read_logged_map(&committed_map, &survivor.reachable_ids)
+            .await;
+        // The recovery is also the remedy for a damaged metadata checkpoint.
+        let logged_map = logged_map
+            .inspect_err(|error| tracing::error!(%error, "cannot replay the metadata log"))
+            .unwrap_or_default();
+        Ok((survivor, logged_map))
+    }
+
+    /// Fails unless each shard replica that has a log and files reports its configuration.
+    async fn inspect_loaded_survivor(&self) -> Result<Survivor> {
+        let survivor = self.inspect_survivor();
+        let (node_id, disk) = (survivor.node_id, self.membership.runtime.get_disk());
+        let members = survivor.map.iter_node_members(node_id).collect_vec();
+        for (collection, shard, replica) in members {
+            let directory = PathBuf::from(format!("replicas/{}", replica.replica_id));
+            if (survivor.configurations.iter()).all(|(_, reporter, _)| *reporter != replica)
+                && self
+                    .client
+                    .replication
+                    .get_purged_index(replica.replica_id)
+                    .is_some()
+                && disk.has_path(&directory).await?
+            {
+                return Err(Error::Unavailable(format!(
+                    "Peer {node_id} has files of shard {} of collection `{}` that are still loading \
+                     or are corrupt. Repeat the request later. To recover without them, move {} out \
+                     of its data directory",
+                    shard.key.shard_id,
+                    collection.name,
+                    directory.display()
+                )));
+            }
+        }
+        Ok(survivor)
     }
 
     fn inspect_survivor(&self) -> Survivor {

@@ -2,7 +2,7 @@
 
 use std::{error::Error, io, sync::Arc};
 
-use liveshard_replication::{Decision, Group, GroupStatus, InitialState, StartError};
+use liveshard_replication::{Decision, Group, GroupStatus, StartError};
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, TransferStage};
 use tokio::time::timeout;
@@ -208,15 +208,9 @@ impl ReplicaHost {
         let state_machine = MapStateMachine::new(runtime.clone(), store.clone(), &checkpoint);
         let applied_version = state_machine.applied_version.clone();
         let member = to_member(checkpoint.replica);
-        let initial_state = match checkpoint.replication_state {
-            Some(replication_state) => InitialState::Checkpoint { replication_state },
-            None => InitialState::Founding {
-                voters: vec![member],
-            },
-        };
         let replication = self.client.replication.clone();
         let group = replication
-            .start_group(member, initial_state, state_machine)
+            .start_group(member, checkpoint.to_initial_state(), state_machine)
             .await?;
         Ok(Voter {
             membership: self.membership.clone(),

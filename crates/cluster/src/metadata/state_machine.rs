@@ -13,11 +13,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use liveshard_model::{MapVersion, Result};
-use liveshard_replication::StateMachine;
+use liveshard_replication::{InitialState, StateMachine};
 use liveshard_runtime::{FileFormat, Runtime};
 use liveshard_shard_map::{Replica, ShardMap, apply_command};
 use serde::{Deserialize, Serialize};
 
+use super::to_member;
 use crate::map_store::{MapStore, MapUpdate};
 
 const DIRECTORY: &str = "metadata";
@@ -46,6 +47,15 @@ impl Checkpoint {
             replica: map.metadata_group.voters[0],
             map,
             replication_state: None,
+        }
+    }
+
+    pub fn to_initial_state(&self) -> InitialState {
+        match self.replication_state.clone() {
+            Some(replication_state) => InitialState::Checkpoint { replication_state },
+            None => InitialState::Founding {
+                voters: vec![to_member(self.replica)],
+            },
         }
     }
 

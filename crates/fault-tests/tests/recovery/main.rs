@@ -13,6 +13,7 @@ mod old_disk;
 mod operations;
 mod readiness;
 mod replica_health;
+mod unstored_maps;
 
 use std::ops::Range;
 

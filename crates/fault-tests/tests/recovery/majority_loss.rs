@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use super::*;
 
-async fn recover_shard(host: &Host, accepts_data_loss: bool) -> Result<RecoveryOutcome> {
+pub(super) async fn recover_shard(host: &Host, accepts_data_loss: bool) -> Result<RecoveryOutcome> {
     host.run_request(|node| async move {
         node.recover_shard(NAME, ShardId(0), accepts_data_loss)
             .await
@@ -24,13 +24,16 @@ async fn recover_shard(host: &Host, accepts_data_loss: bool) -> Result<RecoveryO
     .await
 }
 
-async fn recover_metadata(host: &Host, accepts_data_loss: bool) -> Result<RecoveryOutcome> {
+pub(super) async fn recover_metadata(
+    host: &Host,
+    accepts_data_loss: bool,
+) -> Result<RecoveryOutcome> {
     host.run_request(|node| async move { node.recover_metadata(accepts_data_loss).await })
         .await
 }
 
 /// The write is not part of a workload's history, so it may be lost.
-async fn write_unrecorded_point(host: &Host, key: u64) -> Result<u64> {
+pub(super) async fn write_unrecorded_point(host: &Host, key: u64) -> Result<u64> {
     let request = WriteRequest::Upsert(vec![create_point(key, 1)]);
     host.run_request(|node| async move { node.write_points(NAME, request).await })
         .await
@@ -42,7 +45,7 @@ async fn count_points(cluster: &TestCluster) -> u64 {
         .await
 }
 
-async fn stop_hosts(hosts: &[Host]) {
+pub(super) async fn stop_hosts(hosts: &[Host]) {
     hosts.iter().for_each(|host| host.machine.cut_power());
     sleep(GUARANTEE_TIMEOUT).await;
 }

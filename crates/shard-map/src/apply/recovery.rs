@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use liveshard_model::{Error, NodeId, Result, ShardKey, TransferId};
+use liveshard_model::{Error, MapVersion, NodeId, Result, ShardKey, TransferId};
 
 use super::{edit_shard, fences::clear_fences, nodes::remove_matching_nodes, remove_entries};
 use crate::{
@@ -12,6 +12,13 @@ use crate::{
 
 /// Exceeds the number of versions, and of ids of one kind, that only lost nodes can have seen.
 const RECOVERY_ID_GAP: u64 = 1_000_000_000;
+
+impl ShardMap {
+    /// Whether a metadata recovery lies between `version` and this map.
+    pub fn has_recovery_after(&self, version: MapVersion) -> bool {
+        self.version.0 / RECOVERY_ID_GAP > version.0 / RECOVERY_ID_GAP
+    }
+}
 
 /// Returns the first map of a new metadata group whose only voter is on `founder_id`. It supersedes
 /// every version of the old group, and reuses none of that group's ids.

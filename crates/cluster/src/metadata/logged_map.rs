@@ -1,0 +1,117 @@
+//! Replays the metadata log of a survivor. Without a quorum, a restarted voter cannot tell which of
+//! its entries are committed, so it applies none of them.
+
+use std::{collections::BTreeSet, io, sync::Arc};
+
+use liveshard_model::NodeId;
+use liveshard_replication::LogId;
+use liveshard_shard_map::{Command, ShardMap, apply_command};
+use serde::{Deserialize, Serialize};
+
+use super::Checkpoint;
+use crate::Cluster;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct LoggedMap {
+    /// The entry that produced `map`.
+    pub entry_id: LogId,
+    pub map: Arc<ShardMap>,
+}
+
+impl Cluster {
+    /// Returns the last successor of `committed_map` that the local metadata log produces.
+    pub(super) async fn read_logged_map(
+        &self,
+        committed_map: &ShardMap,
+        survivor_ids: &BTreeSet<NodeId>,
+    ) -> io::Result<Option<LoggedMap>> {
+        let Some(checkpoint) = Checkpoint::read_file(&self.membership.runtime).await? else {
+            return Ok(None);
+        };
+        let entries = (self.client.replication)
+            .read_stored_commands(checkpoint.replica.replica_id, checkpoint.to_initial_state())
+            .await?;
+        let commands = (entries.iter())
+            .map(|(id, command)| Ok((*id, postcard::from_bytes(command)?)))
+            .collect::<postcard::Result<Vec<_>>>()
+            .map_err(io::Error::other)?;
+        Ok(replay_commands(
+            checkpoint.map,
+            commands,
+            committed_map,
+            survivor_ids,
+        ))
+    }
+}
+
+fn replay_commands(
+    mut map: Arc<ShardMap>,
+    commands: Vec<(LogId, Command)>,
+    committed_map: &ShardMap,
+    survivor_ids: &BTreeSet<NodeId>,
+) -> Option<LoggedMap> {
+    let mut last_entry_id = None;
+    for (entry_id, command) in commands {
+        // A later leader has replaced this part of the log.
+        if map.version == committed_map.version && *map != *committed_map {
+            return None;
+        }
+        let Ok(next_map) = apply_command(&map, &command) else {
+            continue;
+        };
+        // A survivor keeps its id, and with it the replicas that may be the only copies.
+        if survivor_ids.iter().any(|&id| next_map.is_node_removed(id)) {
+            break;
+        }
+        (map, last_entry_id) = (Arc::new(next_map), Some(entry_id));
+    }
+    let entry_id = last_entry_id.filter(|_| map.version > committed_map.version)?;
+    Some(LoggedMap { entry_id, map })
+}
+
+#[cfg(test)]
+mod tests {
+    use liveshard_model::ClusterId;
+    use liveshard_shard_map::{JoinToken, NodeLocation};
+
+    use super::*;
+
+    fn create_location(rack: &str) -> NodeLocation {
+        NodeLocation {
+            peer_address: "host:7000".into(),
+            rack: rack.into(),
+        }
+    }
+
+    #[test]
+    fn only_a_log_that_contains_the_committed_map_extends_it() {
+        let node_id = NodeId(1);
+        let base_map = Arc::new(ShardMap::new(
+            ClusterId(1),
+            JoinToken(1),
+            create_location("a"),
+        ));
+        let create_command = |rack| Command::SetNodeLocation {
+            node_id,
+            location: create_location(rack),
+        };
+        let committed_map = apply_command(&base_map, &create_command("b")).unwrap();
+        for (racks, expected_rack) in [
+            (&["b", "c"][..], Some("c")),
+            (&["b"], None),
+            (&["x", "y", "z"], None),
+        ] {
+            let commands = (1..)
+                .zip(racks)
+                .map(|(index, &rack)| (LogId { term: 1, index }, create_command(rack)));
+            let logged = replay_commands(
+                base_map.clone(),
+                commands.collect(),
+                &committed_map,
+                &[node_id].into(),
+            );
+            let rack = logged.map(|logged| logged.map.nodes[&node_id].location.rack.clone());
+            assert_eq!(rack.as_deref(), expected_rack);
+        }
+    }
+}
