@@ -80,6 +80,10 @@ paths:
         - $ref: "#/components/parameters/CollectionName"
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/AcceptDataLoss"
+        - name: source_peer_id
+          in: query
+          description: The survivor to continue from. Required if the survivors have conflicting writes.
+          schema: { type: integer }
       responses:
         "200": { $ref: "#/components/responses/Recovery" }
         default: { $ref: "#/components/responses/Error" }

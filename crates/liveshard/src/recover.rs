@@ -22,17 +22,32 @@ pub struct RecoverOptions {
 #[derive(clap::Subcommand)]
 enum Group {
     /// Continue a shard from its most up-to-date survivor, or empty if it has none
-    Shard { collection: String, shard_id: u32 },
+    Shard {
+        collection: String,
+        shard_id: u32,
+        /// Continue from this peer's replica. Required if the survivors have conflicting writes
+        #[arg(long, value_name = "PEER_ID")]
+        source_peer_id: Option<u64>,
+    },
     /// Continue the metadata group from the newest surviving map, and remove all unreachable peers
     Metadata,
 }
 
 pub fn run_recovery(options: RecoverOptions) -> Result<()> {
     options.client.run_command(async |client| {
+        let mut query_pairs = vec![("accept_data_loss", options.accept_data_loss.to_string())];
+        if let Group::Shard {
+            source_peer_id: Some(peer_id),
+            ..
+        } = &options.group
+        {
+            query_pairs.push(("source_peer_id", peer_id.to_string()));
+        }
         let path_segments: &[&str] = match &options.group {
             Group::Shard {
                 collection,
                 shard_id,
+                ..
             } => &[
                 "collections",
                 collection,
@@ -42,7 +57,6 @@ pub fn run_recovery(options: RecoverOptions) -> Result<()> {
             ],
             Group::Metadata => &["cluster", "metadata", "recover"],
         };
-        let query_pairs = [("accept_data_loss", options.accept_data_loss.to_string())];
         let request = client.build_request(Method::POST, path_segments, &query_pairs)?;
         let outcome: Value = client.send_request(request).await?;
         let source = match &outcome["source_peer_id"] {

@@ -75,10 +75,12 @@ pub trait Service: OperatorService + SnapshotService + Send + Sync + 'static {
 
     /// Continues a shard that has lost its majority from its surviving replicas, or empty if it
     /// has none. Without `accepts_data_loss`, it fails with a description of the effects.
+    /// `source_node_id` selects the survivor, and is required if their logs have conflicting writes.
     async fn recover_shard(
         &self,
         name: &str,
         shard_id: ShardId,
+        source_node_id: Option<NodeId>,
         accepts_data_loss: bool,
     ) -> Result<RecoveryOutcome>;
 

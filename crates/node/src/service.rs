@@ -191,6 +191,7 @@ impl Service for Node {
         &self,
         name: &str,
         shard_id: ShardId,
+        source_node_id: Option<NodeId>,
         accepts_data_loss: bool,
     ) -> Result<RecoveryOutcome> {
         let name = name.to_owned();
@@ -202,7 +203,7 @@ impl Service for Node {
             };
             context
                 .reconciler
-                .recover_shard(shard_key, accepts_data_loss)
+                .recover_shard(shard_key, source_node_id, accepts_data_loss)
                 .await
         })
         .await

@@ -12,6 +12,7 @@ mod configuration;
 mod entry;
 mod fence_state;
 mod log;
+mod log_summary;
 mod message;
 mod progress;
 mod raft;
@@ -22,6 +23,7 @@ pub use configuration::{Change, ChangeStep, Configuration, Decision, Member, Ori
 pub use entry::{Entry, LogId, LoggedConfiguration, Payload};
 pub use fence_state::{FencePlan, FenceState, PeerVoters};
 pub use log::Log;
+pub use log_summary::LogSummary;
 pub use message::{Append, Body, Condition, Message, Report};
 pub use progress::MAX_APPEND_BYTES;
 pub use raft::{AUDIT_INTERVAL, Effect, HardState, Raft, Rejection, Startup, TICK_INTERVAL};

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use crate::{Entry, LogId, LoggedConfiguration};
+use crate::{Entry, LogId, LogSummary, LoggedConfiguration};
 
 /// Invariant: purged <= applied <= commit <= last, and durable <= last. The commit index can exceed
 /// the durable index, because a quorum need not include this replica.
@@ -83,6 +83,16 @@ impl Log {
     pub fn has_id(&self, id: LogId) -> bool {
         (self.get_purged_index()..=self.last_index).contains(&id.index)
             && self.get_id(id.index) == id
+    }
+
+    /// The result assumes that the last entry is a command.
+    pub fn to_summary(&self) -> LogSummary {
+        let term_ends = (self.term_starts[1..].iter()).map(|start| self.get_id(start.index - 1));
+        LogSummary {
+            earlier_term_ends: term_ends.collect(),
+            commit_id: self.get_commit_id(),
+            ..LogSummary::from_last_id(self.get_last_id())
+        }
     }
 
     pub fn get_last_configuration(&self) -> &LoggedConfiguration {

@@ -33,7 +33,7 @@ pub use disk_check::MapEvidence;
 pub use error::{BarrierError, HandoverError, ProposeError, StartError};
 pub use group::Group;
 pub use liveshard_raft::{
-    Change, ChangeStep, Configuration, Decision, LogId, Member, Origin, Stage,
+    Change, ChangeStep, Configuration, Decision, LogId, LogSummary, Member, Origin, Stage,
 };
 pub use replication::Replication;
 pub use state_machine::StateMachine;

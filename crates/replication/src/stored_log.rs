@@ -5,12 +5,13 @@ use std::{io, path::Path, pin::pin};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use liveshard_model::ReplicaId;
-use liveshard_raft::{Entry, LogId};
+use liveshard_raft::{Entry, LogId, LogSummary};
 use liveshard_runtime::FileFormat;
 use liveshard_wal::WalError;
 
 use crate::{
-    Applied, InitialState, Replication, checkpoint::read_entries, deduplication::decode_command,
+    Applied, Group, InitialState, Replication, checkpoint::read_entries,
+    deduplication::decode_command,
 };
 
 /// The content is a `Vec<Entry>`.
@@ -18,6 +19,27 @@ const EXPORT_FORMAT: FileFormat = FileFormat {
     magic: *b"LVSLOGEX",
     version: 1,
 };
+
+impl Group {
+    /// An unreadable entry counts as a command.
+    pub async fn summarize_log(&self) -> LogSummary {
+        let log = self.0.driver.lock().raft.get_log().clone();
+        let (wal, replica_id) = (&self.0.context.wal, self.0.member.replica_id);
+        let mut summary = log.to_summary();
+        for index in (log.get_commit_index() + 1..=log.get_last_index()).rev() {
+            match read_entries(wal, replica_id, index..index + 1)
+                .await
+                .as_deref()
+            {
+                Ok([entry]) if entry.id == log.get_id(index) && entry.to_command().is_none() => {
+                    summary.last_command_id = log.get_id(index - 1);
+                }
+                _ => break,
+            }
+        }
+        summary
+    }
+}
 
 impl Replication {
     /// Returns the commands that a state machine in `initial_state` would apply if the whole stored

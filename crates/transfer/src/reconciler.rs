@@ -93,9 +93,10 @@ impl Reconciler {
     pub async fn recover_shard(
         &self,
         shard_key: ShardKey,
+        source_node_id: Option<NodeId>,
         accepts_data_loss: bool,
     ) -> Result<RecoveryOutcome> {
-        shard_recovery::recover_shard(&self.0, shard_key, accepts_data_loss).await
+        shard_recovery::recover_shard(&self.0, shard_key, source_node_id, accepts_data_loss).await
     }
 
     /// Returns all running replicas, including learners. Drop the guard before any `.await`.

@@ -2,7 +2,10 @@
 
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
-use liveshard_model::{Error, MapVersion, NodeId, RecoveryOutcome, Result, ShardKey};
+use liveshard_model::{
+    ClusterVersion, Error, MapVersion, NodeId, RecoveryOutcome, Result, ShardKey,
+};
+use liveshard_replication::{LogId, LogSummary};
 use liveshard_shard_map::{Command, NodeState, RecoverySource, Replica, Shard, ShardMap};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -42,6 +45,21 @@ impl Rpc for InspectReplica {
     type Response = Result<ReplicaCondition>;
 }
 
+#[derive(Serialize, Deserialize)]
+struct SummarizeLog(Target);
+
+impl Rpc for SummarizeLog {
+    const NAME: &'static str = "transfer.summarize_log";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = Result<LogSummary>;
+}
+
+struct Survivor {
+    member: Replica,
+    is_voter: bool,
+    log: LogSummary,
+}
+
 struct Plan {
     shard: Arc<Shard>,
     source: RecoverySource,
@@ -53,6 +71,15 @@ pub(crate) fn register_handler(context: &Arc<Context>) {
     context
         .transport
         .register_handler(move |_, request| inspect_replica(handler.clone(), request));
+    let replication = context.replication.clone();
+    context
+        .transport
+        .register_handler(move |_, SummarizeLog(Target { replica_id, .. })| {
+            let group = (replication.find_group(replica_id)).ok_or_else(|| {
+                Error::Unavailable(format!("Replica {replica_id} stopped during the recovery"))
+            });
+            async move { Ok(group?.summarize_log().await) }
+        });
 }
 
 async fn inspect_replica(
@@ -90,10 +117,11 @@ async fn inspect_replica(
 pub(crate) async fn recover_shard(
     context: &Context,
     shard_key: ShardKey,
+    source_node_id: Option<NodeId>,
     accepts_data_loss: bool,
 ) -> Result<RecoveryOutcome> {
     let cluster = &context.cluster;
-    let first_plan = plan_recovery(context, shard_key).await?;
+    let first_plan = plan_recovery(context, shard_key, source_node_id).await?;
     if !accepts_data_loss {
         return Err(Error::from_unaccepted_data_loss(
             &first_plan.describe_effects(),
@@ -103,7 +131,7 @@ pub(crate) async fn recover_shard(
     cluster
         .submit_command(Command::RemoveLostNodes(first_plan.lost_node_ids.clone()))
         .await?;
-    let plan = plan_recovery(context, shard_key).await?;
+    let plan = plan_recovery(context, shard_key, source_node_id).await?;
     if !plan
         .lost_node_ids
         .iter()
@@ -136,7 +164,11 @@ pub(crate) async fn recover_shard(
     })
 }
 
-async fn plan_recovery(context: &Context, shard_key: ShardKey) -> Result<Plan> {
+async fn plan_recovery(
+    context: &Context,
+    shard_key: ShardKey,
+    source_node_id: Option<NodeId>,
+) -> Result<Plan> {
     let map = context.cluster.prepare_planning().await.map_err(|error| {
         Error::Unavailable(format!(
             "{error}. If it has lost its majority, recover it first"
@@ -170,10 +202,23 @@ async fn plan_recovery(context: &Context, shard_key: ShardKey) -> Result<Plan> {
                 last_index,
                 has_leader,
             } => {
-                survivors.push((
-                    (last_term, last_index, shard.replicas.contains(&member)),
+                // The cluster version cannot rise beside a lost node, so the peer's release decides.
+                let version = context.transport.get_peer_status(node_id).protocol_version;
+                let log = if version.is_some_and(|version| version < ClusterVersion::V3) {
+                    LogSummary::from_last_id(LogId {
+                        term: last_term,
+                        index: last_index,
+                    })
+                } else {
+                    let request = SummarizeLog(request.target);
+                    call_peer(&context.transport, node_id, &request, INSPECTION_TIMEOUT).await??
+                };
+                let is_voter = shard.replicas.contains(&member);
+                survivors.push(Survivor {
                     member,
-                ));
+                    is_voter,
+                    log,
+                });
                 is_leader_known |= has_leader;
             }
             // A recovery deletes the replicas that it excludes, and this may be the best copy.
@@ -186,9 +231,10 @@ async fn plan_recovery(context: &Context, shard_key: ShardKey) -> Result<Plan> {
             ReplicaCondition::NoFiles => {}
         }
     }
-    survivors.sort_by_key(|&(rank, _)| Reverse(rank));
-    let running_count = (survivors.iter())
-        .filter(|(_, member)| shard.replicas.contains(member))
+    survivors.sort_by_key(|survivor| Reverse((survivor.log.last_id, survivor.is_voter)));
+    let running_count = survivors
+        .iter()
+        .filter(|survivor| survivor.is_voter)
         .count();
     // A leader without a quorum steps down, so a known leader has one that this node cannot reach.
     if is_leader_known || 2 * running_count > shard.replicas.len() {
@@ -198,15 +244,20 @@ async fn plan_recovery(context: &Context, shard_key: ShardKey) -> Result<Plan> {
         )));
     }
 
-    let source = match survivors.split_first() {
+    let source = match select_source(&survivors, source_node_id)? {
         None => RecoverySource::Empty(select_founder(context, &map)),
-        Some((&((best_term, ..), best), others)) => {
+        Some(best) => {
             // No voter may have applied an entry that the next leader lacks. Two further voters could
             // elect without `best`, and only a log that ends in the same term is a prefix of its log.
-            let second = (others.iter())
-                .find(|&&((last_term, _, is_voter), _)| is_voter && last_term == best_term)
-                .map(|&(_, member)| member);
-            RecoverySource::Survivors([best].into_iter().chain(second).collect())
+            let second = survivors.iter().find(|other| {
+                let (id, best_id) = (other.log.last_id, best.log.last_id);
+                other.member != best.member
+                    && other.is_voter
+                    && id.term == best_id.term
+                    && id <= best_id
+            });
+            let voters = [best].into_iter().chain(second);
+            RecoverySource::Survivors(voters.map(|voter| voter.member).collect())
         }
     };
     Ok(Plan {
@@ -214,6 +265,40 @@ async fn plan_recovery(context: &Context, shard_key: ShardKey) -> Result<Plan> {
         source,
         lost_node_ids: lost_members.iter().map(|member| member.node_id).collect(),
     })
+}
+
+/// Returns the survivor on `source_node_id`, or else the first that has the writes of all others.
+fn select_source(
+    survivors: &[Survivor],
+    source_node_id: Option<NodeId>,
+) -> Result<Option<&Survivor>> {
+    let logs = Vec::from_iter(survivors.iter().map(|survivor| &survivor.log));
+    let source = survivors.iter().find(|survivor| match source_node_id {
+        Some(node_id) => survivor.member.node_id == node_id,
+        None => survivor.log.has_all_commands(&logs),
+    });
+    match (source, source_node_id) {
+        (None, Some(node_id)) => Err(Error::InvalidInput(format!(
+            "The source peer {node_id} has no running replica of the shard"
+        ))),
+        (None, None) if !survivors.is_empty() => {
+            let descriptions =
+                Vec::from_iter(survivors.iter().map(|Survivor { member, log, .. }| {
+                    let LogId { term, index } = log.last_command_id;
+                    format!(
+                        "peer {} has writes through index {index} of term {term}",
+                        member.node_id
+                    )
+                }));
+            Err(Error::InvalidInput(format!(
+                "The survivors have conflicting writes, and only the lost replicas knew which were \
+                 acknowledged: {}. Usually they are those of the highest term. Select a survivor \
+                 with --source-peer-id (REST: source_peer_id)",
+                descriptions.join("; ")
+            )))
+        }
+        _ => Ok(source),
+    }
 }
 
 fn select_founder(context: &Context, map: &ShardMap) -> NodeId {

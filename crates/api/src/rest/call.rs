@@ -79,6 +79,12 @@ impl Call {
         Ok(param.map(|(_, text)| text))
     }
 
+    pub fn parse_query_param<T: FromStr<Err: Display>>(&self, name: &str) -> Result<Option<T>> {
+        (self.find_query_param(name)?)
+            .map(|text| parse_param(name, &text))
+            .transpose()
+    }
+
     /// Parses a boolean query parameter that defaults to false.
     pub fn parse_flag(&self, name: &str) -> Result<bool> {
         self.find_query_param(name)?.map_or(Ok(false), |text| {

@@ -145,9 +145,10 @@ pub async fn recover_shard(call: Call) -> Result<Value> {
         ShardId(call.parse_path_param("id")?),
     );
     let accepts_data_loss = call.parse_flag("accept_data_loss")?;
+    let source_node_id = call.parse_query_param("source_peer_id")?.map(NodeId);
     let outcome = call
         .service
-        .recover_shard(name, shard_id, accepts_data_loss)
+        .recover_shard(name, shard_id, source_node_id, accepts_data_loss)
         .await?;
     Ok(describe_recovery(&outcome))
 }

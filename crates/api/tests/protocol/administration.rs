@@ -298,7 +298,11 @@ async fn cluster_operations_reach_the_service() {
         ),
         (
             "POST C/shards/1/recover?accept_data_loss=true",
-            Call::RecoverShard(ShardId(1), true),
+            Call::RecoverShard(ShardId(1), None, true),
+        ),
+        (
+            "POST C/shards/1/recover?source_peer_id=2",
+            Call::RecoverShard(ShardId(1), Some(NodeId(2)), false),
         ),
         ("DELETE /cluster/peer/2", Call::RemoveNode(NodeId(2), false)),
         (

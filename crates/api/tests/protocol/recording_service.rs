@@ -24,7 +24,7 @@ pub enum Call {
     ChangeShard(ShardId, ShardOperation),
     SetDraining(NodeId, bool),
     RemoveNode(NodeId, bool),
-    RecoverShard(ShardId, bool),
+    RecoverShard(ShardId, Option<NodeId>, bool),
     RecoverMetadata(bool),
 }
 
@@ -313,10 +313,14 @@ impl Service for RecordingService {
         &self,
         name: &str,
         shard_id: ShardId,
+        source_node_id: Option<NodeId>,
         accepts_data_loss: bool,
     ) -> Result<RecoveryOutcome> {
-        self.record_collection_call(name, Call::RecoverShard(shard_id, accepts_data_loss))
-            .await?;
+        self.record_collection_call(
+            name,
+            Call::RecoverShard(shard_id, source_node_id, accepts_data_loss),
+        )
+        .await?;
         Ok(RecoveryOutcome::default())
     }
 

@@ -4,6 +4,7 @@ mod corrupt_wal;
 mod corruption;
 mod damaged_wal;
 mod disk_waits;
+mod divergent_survivors;
 mod fences;
 mod forgotten_voters;
 mod founding;

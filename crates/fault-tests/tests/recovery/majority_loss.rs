@@ -18,7 +18,7 @@ use super::*;
 
 pub(super) async fn recover_shard(host: &Host, accepts_data_loss: bool) -> Result<RecoveryOutcome> {
     host.run_request(|node| async move {
-        node.recover_shard(NAME, ShardId(0), accepts_data_loss)
+        node.recover_shard(NAME, ShardId(0), None, accepts_data_loss)
             .await
     })
     .await
@@ -39,7 +39,7 @@ pub(super) async fn write_unrecorded_point(host: &Host, key: u64) -> Result<u64>
         .await
 }
 
-async fn count_points(cluster: &TestCluster) -> u64 {
+pub(super) async fn count_points(cluster: &TestCluster) -> u64 {
     cluster
         .retry_request(|node| async move { node.count_points(NAME, Filter::default()).await })
         .await
