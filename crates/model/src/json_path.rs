@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::{Error, JsonObject, Result, limits};
+use crate::{Error, JsonObject, Result, json_text::visit_children, limits};
 
 /// Starts with a `PathStep::Key`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -33,6 +33,13 @@ impl JsonPath {
         values
     }
 
+    /// Like `find_values`, given the JSON text of the path's top-level key. Parses no other value.
+    pub fn parse_values(&self, top_level_text: &str) -> Vec<Value> {
+        let mut values = Vec::new();
+        parse_selected_values(top_level_text, &self.steps[1..], &mut values);
+        values
+    }
+
     pub fn validate(&self) -> Result<()> {
         limits::PATH_STEP_COUNT.check_value(self.steps.len())?;
         if !matches!(self.steps[0], PathStep::Key(_)) {
@@ -56,6 +63,17 @@ fn collect_values<'a>(value: &'a Value, steps: &[PathStep], values: &mut Vec<&'a
     for child in children.unwrap_or_default() {
         collect_values(child, steps, values);
     }
+}
+
+fn parse_selected_values(text: &str, steps: &[PathStep], values: &mut Vec<Value>) {
+    let Some((step, steps)) = steps.split_first() else {
+        return values.push(text.parse().expect("a payload holds valid JSON"));
+    };
+    visit_children(text, |position, child| {
+        if position.is_selected_by(step) {
+            parse_selected_values(child, steps, values);
+        }
+    });
 }
 
 fn is_unquoted_key_character(character: char) -> bool {

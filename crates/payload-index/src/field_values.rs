@@ -78,6 +78,10 @@ pub struct FieldValues {
 }
 
 impl FieldValues {
+    pub fn get_term_count(&self) -> usize {
+        self.terms.len()
+    }
+
     /// Whether deserialized values have the properties that an index relies on.
     pub fn is_valid(&self) -> bool {
         self.terms.is_sorted_by(|left, right| left < right)
@@ -98,17 +102,29 @@ pub(crate) struct RowFlags {
 
 /// Encodes the values at `path` in `payload` for an index of type `field_type`.
 pub fn extract_values(path: &JsonPath, field_type: FieldType, payload: &JsonObject) -> FieldValues {
-    let values = path.find_values(payload);
-    let mut terms = Vec::new();
+    encode_values(field_type, &path.find_values(payload))
+}
+
+/// Encodes the `values` at a path for an index of type `field_type`.
+pub fn encode_values(field_type: FieldType, values: &[&Value]) -> FieldValues {
+    let (mut terms, mut deduplication_threshold) = (Vec::new(), 1 << 16);
     let mut flags = RowFlags {
         is_null: values.iter().any(|value| value.is_null()),
         ..RowFlags::default()
     };
-    for element in flatten_values(&values) {
+    for element in flatten_values(values) {
         flags.is_populated = true;
         flags.is_null |= element.is_null();
         if let (FieldType::Text(params), Value::String(text)) = (field_type, element) {
-            params.visit_document_tokens(text, |token| terms.push(Term::from_string(token)));
+            params.visit_document_tokens(text, |token| {
+                // A long text has far more tokens than distinct terms.
+                if terms.len() >= deduplication_threshold {
+                    terms.sort_unstable();
+                    terms.dedup();
+                    deduplication_threshold = deduplication_threshold.max(2 * terms.len());
+                }
+                terms.push(Term::from_string(token));
+            });
         } else if let Some(term) = encode_value(field_type, element) {
             terms.push(term);
             if !has_same_v1_term(field_type, element, term) {

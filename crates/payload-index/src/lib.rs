@@ -26,6 +26,6 @@ pub use compiled_filter::CompiledFilter;
 pub use facets::{TermCount, extract_facet_values};
 pub use field_index::FieldIndex;
 pub use field_order::{FieldOrder, Rank};
-pub use field_values::{FieldValues, Term, extract_values};
+pub use field_values::{FieldValues, Term, encode_values, extract_values};
 pub use row_test::{ROW_TEST_COST_NS, RowSource};
 pub use value_rules::{FieldValuesV1, ValueRules};

@@ -1,6 +1,6 @@
 //! Bounds the heap size of the indexes of a typical catalog.
 
-use liveshard_model::FieldType;
+use liveshard_model::{FieldType, TextParams, Tokenizer};
 use liveshard_payload_index::{FieldIndex, extract_values};
 use serde_json::{Value, json};
 
@@ -33,4 +33,23 @@ fn four_indexes_take_under_60_bytes_per_row() {
     ];
     println!("bytes per row: {sizes:?}");
     assert!(sizes.iter().sum::<f64>() < 60.0);
+}
+
+#[test]
+fn repeated_tokens_of_a_long_text_are_not_all_held() {
+    let field_type = FieldType::Text(TextParams {
+        tokenizer: Tokenizer::Prefix,
+        lowercase: false,
+        min_token_length: None,
+        max_token_length: None,
+    });
+    let (path, payload) = (
+        "field".parse().unwrap(),
+        json!({"field": "woolen jacket ".repeat(100_000)}),
+    );
+    let allocations = allocation_counter::measure(|| {
+        let values = extract_values(&path, field_type, payload.as_object().unwrap());
+        assert_eq!(values.get_term_count(), 12);
+    });
+    assert!(allocations.bytes_max < 4 << 20, "{allocations:?}");
 }

@@ -7,13 +7,21 @@ use liveshard_runtime::Runtime;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::{CodebookStore, StorageOptions, memtable_budget::MemtableBudget};
+use crate::{
+    CodebookStore, StorageOptions, memtable_budget::MemtableBudget, working_memory::WorkingMemory,
+};
 
 /// One per node: the codebooks, the memory budget and the limits on background work.
 pub struct StorageContext {
     pub(crate) runtime: Runtime,
     pub(crate) options: StorageOptions,
     pub(crate) memtable_budget: Arc<MemtableBudget>,
+    /// For the running steps of writes.
+    pub(crate) write_memory: WorkingMemory,
+    /// For evaluated steps that await their transaction's outcome. Nothing waits for it.
+    pub(crate) retained_step_memory: WorkingMemory,
+    /// For writing and loading files, which runs at a lower priority than the steps of writes.
+    pub(crate) file_memory: WorkingMemory,
     pub(crate) merge_permits: Semaphore,
     pub(crate) indexing_permits: Semaphore,
     pub(crate) compaction_permits: Semaphore,
@@ -30,11 +38,15 @@ pub struct SpaceClaim(Arc<()>);
 impl StorageContext {
     /// Loads the codebooks in `codebooks/`.
     pub async fn open(runtime: Runtime, options: StorageOptions) -> Result<Arc<Self>> {
+        let share_bytes = runtime.get_available_memory_bytes() / 8;
         Ok(Arc::new(Self {
             codebook_store: CodebookStore::open(&runtime, &options).await?,
             memtable_budget: Arc::new(MemtableBudget::new(
-                (options.memtable_budget_bytes).min(runtime.get_available_memory_bytes() / 8),
+                (options.memtable_budget_bytes).min(share_bytes),
             )),
+            write_memory: WorkingMemory::new(share_bytes / 4 * 3),
+            retained_step_memory: WorkingMemory::new(share_bytes / 4),
+            file_memory: WorkingMemory::new(share_bytes),
             merge_permits: Semaphore::new(options.max_background_jobs),
             indexing_permits: Semaphore::new(options.max_background_jobs),
             compaction_permits: Semaphore::new(options.max_background_jobs),

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use liveshard_model::{FieldType, JsonObject, JsonPath, PathStep, Payload};
-use liveshard_payload_index::{FieldIndex, extract_values};
+use liveshard_model::{FieldType, JsonPath, PathStep, Payload};
+use liveshard_payload_index::{FieldIndex, encode_values};
 use liveshard_rows::Row;
 
 use crate::view::FieldIndexes;
@@ -11,6 +11,8 @@ use crate::view::FieldIndexes;
 /// The approximate costs of adding or removing one posting, and of parsing one byte of a payload.
 const POSTING_COST_NS: usize = 300;
 const PAYLOAD_BYTE_COST_NS: usize = 20;
+/// The approximate highest ratio of the memory for parsing and indexing a payload to its size.
+pub(crate) const PARSED_SIZE_FACTOR: usize = 64;
 
 pub(crate) struct FieldUpdate {
     pub row: Row,
@@ -50,15 +52,14 @@ pub(crate) fn apply_field_updates(
         let texts = update.payload.find_value_texts(&keys);
         let previous_texts =
             (update.previous_payload.as_ref()).map(|payload| payload.find_value_texts(&keys));
-        for (key_index, (&key, indexes)) in indexes_by_key.iter_mut().enumerate() {
+        for (key_index, indexes) in indexes_by_key.values_mut().enumerate() {
             let text = texts[key_index];
             if (previous_texts.as_ref()).is_some_and(|texts| texts[key_index] == text) {
                 continue;
             }
-            let value = text.map(|text| text.parse().expect("a payload holds valid JSON"));
-            let object = JsonObject::from_iter(value.map(|value| (key.to_owned(), value)));
             for (path, index) in indexes {
-                let values = extract_values(path, index.get_field_type(), &object);
+                let values = text.map(|text| path.parse_values(text)).unwrap_or_default();
+                let values = encode_values(index.get_field_type(), &Vec::from_iter(&values));
                 index.set_row_values(update.row, &values);
             }
         }
@@ -94,6 +95,19 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
+
+    #[test]
+    fn values_beside_the_indexed_path_are_not_parsed() {
+        let path = Arc::new("variants[].sku".parse().unwrap());
+        let mut indexes = vec![(path, FieldIndex::new(FieldType::Integer))];
+        let variants = [1, 2].map(|sku| serde_json::json!({"sku": sku, "stock": vec![0; 100_000]}));
+        let text = serde_json::json!({"variants": variants}).to_string();
+        let update = FieldUpdate::new(0, Payload::from_stored_bytes(text.into()));
+        let allocations =
+            allocation_counter::measure(|| apply_field_updates(&mut indexes, [update]));
+        assert_eq!(indexes[0].1.get_key_count(0), 2);
+        assert!(allocations.bytes_max < 100_000, "{allocations:?}");
+    }
 
     #[test]
     fn only_changed_fields_are_indexed() {

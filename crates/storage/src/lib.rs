@@ -26,10 +26,12 @@ mod row_allocator;
 mod state;
 mod store;
 mod store_files;
+mod store_transactions;
 mod store_writes;
 mod transaction;
 mod vector_column;
 mod view;
+mod working_memory;
 mod write;
 
 pub use checkpoint::{

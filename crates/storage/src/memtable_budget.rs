@@ -5,10 +5,13 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use tokio::sync::Notify;
+
 pub(crate) struct MemtableBudget {
     limit_bytes: u64,
     used_bytes: AtomicU64,
     replica_count: AtomicU64,
+    capacity_signal: Notify,
 }
 
 impl MemtableBudget {
@@ -17,11 +20,29 @@ impl MemtableBudget {
             limit_bytes,
             used_bytes: AtomicU64::new(0),
             replica_count: AtomicU64::new(0),
+            capacity_signal: Notify::new(),
         }
     }
 
     pub fn get_used_bytes(&self) -> u64 {
         self.used_bytes.load(Relaxed)
+    }
+
+    /// A step that ends above this starts a flush, unless its replica is within its share.
+    fn get_flush_threshold_bytes(&self) -> u64 {
+        self.limit_bytes * 5 / 4
+    }
+
+    /// The shares sum to half of `limit_bytes`, so started flushes free all bytes above this.
+    fn get_hard_limit_bytes(&self) -> u64 {
+        self.get_flush_threshold_bytes() + self.limit_bytes / 2
+    }
+
+    pub async fn wait_for_capacity(&self) {
+        let signal = self.capacity_signal.notified();
+        if self.get_used_bytes() > self.get_hard_limit_bytes() {
+            signal.await;
+        }
     }
 }
 
@@ -51,8 +72,28 @@ impl MemtableUsage {
 
     pub fn set_used_bytes(&mut self, used_bytes: u64) {
         let increase_bytes = used_bytes.wrapping_sub(self.used_bytes);
-        self.budget.used_bytes.fetch_add(increase_bytes, Relaxed);
+        let old_total_bytes = self.budget.used_bytes.fetch_add(increase_bytes, Relaxed);
         self.used_bytes = used_bytes;
+        let freed_range = old_total_bytes.wrapping_add(increase_bytes)..old_total_bytes;
+        if freed_range.contains(&self.budget.get_hard_limit_bytes()) {
+            self.budget.capacity_signal.notify_waiters();
+        }
+    }
+
+    /// If not, the replica must call `MemtableBudget::wait_for_capacity`.
+    pub fn can_add_bytes(&self, byte_count: u64) -> bool {
+        self.used_bytes + byte_count <= self.get_share_bytes()
+            || self.budget.get_used_bytes() <= self.budget.get_hard_limit_bytes()
+    }
+
+    /// Whether other replicas may have to wait for the flush of this one.
+    pub fn must_flush_after_step(&self) -> bool {
+        self.used_bytes > self.get_share_bytes()
+            && self.budget.get_used_bytes() > self.budget.get_flush_threshold_bytes()
+    }
+
+    fn get_share_bytes(&self) -> u64 {
+        self.budget.limit_bytes / 2 / self.budget.replica_count.load(Relaxed)
     }
 
     /// Half of the budget is divided equally. A replica within its share has no pressure, so a
@@ -60,8 +101,7 @@ impl MemtableUsage {
     pub fn get_pressure(&self) -> MemoryPressure {
         let limit_bytes = self.budget.limit_bytes;
         let total_bytes = self.budget.used_bytes.load(Relaxed);
-        let share_bytes = limit_bytes / 2 / self.budget.replica_count.load(Relaxed);
-        if self.used_bytes <= share_bytes || total_bytes <= limit_bytes / 2 {
+        if self.used_bytes <= self.get_share_bytes() || total_bytes <= limit_bytes / 2 {
             MemoryPressure::None
         } else if total_bytes <= limit_bytes {
             MemoryPressure::Flush

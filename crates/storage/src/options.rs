@@ -12,13 +12,13 @@ pub struct StorageOptions {
     pub min_record_file_bytes: u64,
     pub max_record_file_bytes: u64,
     /// Unflushed vectors and payloads of all replicas of the node. Above half of this, replicas
-    /// flush early; above all of it, `apply` waits. The total stays under 1.5 times this value,
-    /// plus one step of a write per replica. It is reduced to an eighth of the available memory.
+    /// flush early; above all of it, `apply` waits. The total stays under 2.25 times this value,
+    /// plus the steps that hold working memory. It is reduced to an eighth of the available memory.
     pub memtable_budget_bytes: u64,
     /// The volume of writes after which a checkpoint is due. At most four times as much is
     /// replayed from the WAL after a crash, unless checkpoints lag.
     pub checkpoint_interval_bytes: u64,
-    /// The maximum number of rows in one point file or posting file.
+    /// The maximum number of rows in one file of a row table. A row with many terms counts as several.
     pub max_row_file_rows: u64,
     /// The number of vectors at which the appendable postings are merged into a segment.
     pub posting_buffer_rows: usize,

@@ -73,9 +73,17 @@ pub(crate) struct Transaction {
     /// Sorted, so that all replicas change the points in the same order.
     items: Vec<Item>,
     has_value_limit: bool,
+    pub has_filter: bool,
     log_index: u64,
     /// The ids of a `ShardWrite::ChangeVersions` that may have changed since they were read.
     pub skipped_ids: Vec<PointId>,
+}
+
+/// What is known of `Transaction::stage_point` before the stored payload is read.
+pub(crate) struct PointEstimate {
+    pub cost_ns: usize,
+    pub max_payload_bytes: usize,
+    pub writes_vectors: bool,
 }
 
 struct StagedPoint {
@@ -152,6 +160,7 @@ impl Transaction {
             id,
             position: (operation_index, index),
         }));
+        self.has_filter |= filter.is_some();
         let pass_count = 1 + filter.as_ref().map_or(0, Filter::count_terms);
         self.operations.push(Operation { write, pass_count });
     }
@@ -178,9 +187,10 @@ impl Transaction {
         }
     }
 
-    /// Estimates the duration of `stage_point` for a stored payload of `payload_bytes`.
-    pub fn estimate_cost_ns(&self, items: &[Item], mut payload_bytes: usize) -> usize {
-        items.iter().fold(0, |cost_ns, item| {
+    /// `payload_bytes` is the size of the stored payload.
+    pub fn estimate_point(&self, items: &[Item], mut payload_bytes: usize) -> PointEstimate {
+        let mut writes_vectors = false;
+        let cost_ns = items.iter().fold(0usize, |cost_ns, item| {
             let Operation { write, pass_count } = &self.operations[item.position.0];
             let mut pass_count = *pass_count;
             match write {
@@ -201,12 +211,23 @@ impl Transaction {
                 }
                 ShardWrite::Upsert(points) | ShardWrite::ConditionalUpsert { points, .. } => {
                     payload_bytes += points[item.position.1].payload.as_bytes().len();
+                    writes_vectors = true;
                 }
+                ShardWrite::UpdateVectors { .. }
+                | ShardWrite::Change {
+                    change: PointChange::DeleteVectors(_),
+                    ..
+                } => writes_vectors = true,
                 _ => {}
             }
             cost_ns
                 .saturating_add(pass_count * (ITEM_COST_NS + payload_bytes * PAYLOAD_BYTE_COST_NS))
-        })
+        });
+        PointEstimate {
+            cost_ns,
+            max_payload_bytes: payload_bytes,
+            writes_vectors,
+        }
     }
 
     /// Returns the effect of one point's `items`, if they have any. `stored` is the row from

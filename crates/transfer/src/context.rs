@@ -35,6 +35,8 @@ pub(crate) struct Context {
     pub failed_replica_ids: Mutex<BTreeSet<ReplicaId>>,
     /// Limits the installs of voters. The controller limits those of transfer targets.
     pub reinstall_permits: Semaphore,
+    /// Limits the downloads of restores, each of which buffers chunks of several files.
+    pub restore_permits: Semaphore,
     /// One permit: a codebook is buffered whole, and concurrent installs need the same one.
     pub codebook_permit: Semaphore,
 }

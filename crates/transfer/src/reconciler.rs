@@ -65,6 +65,7 @@ impl Reconciler {
             failed_replica_ids: Mutex::default(),
             stagings: Mutex::default(),
             reinstall_permits: Semaphore::new(MAX_CONCURRENT_REINSTALLS),
+            restore_permits: Semaphore::new(crate::restore::compute_max_download_count(&runtime)),
             codebook_permit: Semaphore::new(1),
         });
         start_server(&context);

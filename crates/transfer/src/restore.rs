@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use liveshard_model::{Error, ReplicaId, Result, ShardId};
 use liveshard_replica::ShardReplica;
-use liveshard_runtime::Backoff;
+use liveshard_runtime::{Backoff, Runtime};
 use liveshard_shard_map::{Restore, SnapshotCommand};
 use liveshard_storage::{Checkpoint, Manifest, ReplicaStore, StoredCodebook};
 use tokio::time::Instant;
@@ -18,6 +18,13 @@ use crate::{ShardSnapshot, codebooks::copy_codebooks, context::Context, staging:
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A restore is aborted once its source has been unavailable for this long without progress.
 const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(300);
+/// The approximate size of the buffers of one replica's download.
+const DOWNLOAD_MEMORY_BYTES: u64 = 24 << 20;
+
+/// The downloads of a node take at most an eighth of its memory.
+pub(crate) fn compute_max_download_count(runtime: &Runtime) -> usize {
+    (runtime.get_available_memory_bytes() / 8 / DOWNLOAD_MEMORY_BYTES).max(1) as usize
+}
 
 pub(crate) struct RestoreInstaller {
     pub context: Arc<Context>,
@@ -97,6 +104,7 @@ impl RestoreInstaller {
     }
 
     async fn stage_files(&self) -> Result<(Manifest, Vec<Arc<StoredCodebook>>)> {
+        let _permit = self.context.restore_permits.acquire().await;
         let sources = &self.context.snapshot_sources;
         let ShardSnapshot { manifest, source } = sources
             .open_shard(&self.restore.contents, self.shard_id)

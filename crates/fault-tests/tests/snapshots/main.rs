@@ -6,6 +6,7 @@ mod fixture;
 mod holders;
 mod invalid_content;
 mod restore_indexes;
+mod restore_memory;
 mod restore_writes;
 mod restores;
 mod seeding;

@@ -118,8 +118,8 @@ async fn find_last_row(checkpoint: &Checkpoint) -> Result<Row> {
             },
             TableKey::Field(_) => |content| {
                 // The row numbers do not depend on the field type.
-                let file = decode_field_file(&content, FieldType::Keyword)?;
-                Ok(file.iter().map(|(row, _)| *row).max())
+                decode_field_file(&content, FieldType::Keyword)?
+                    .try_fold(None, |last_row, entry| Ok(last_row.max(Some(entry?.0))))
             },
             TableKey::Postings { .. } => continue,
         };

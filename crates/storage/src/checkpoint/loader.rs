@@ -13,10 +13,10 @@ use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
 use super::{
-    Checkpoint, MANIFEST_FILE_NAME, Manifest,
+    Checkpoint, DECODED_SIZE_FACTOR, MANIFEST_FILE_NAME, Manifest,
     field_file::decode_field_file,
     manifest::{ExtentContent, LogEntry},
-    row_table::{POINT_FORMAT, PointFile, RowFile, RowTables, TableKey},
+    row_table::{POINT_FORMAT, PointFile, RowFile, RowTables, TableKey, compute_row_weight},
     validation::{check_invariant, validate_log, validate_view},
 };
 use crate::{
@@ -29,6 +29,8 @@ use crate::{
 };
 
 const PARALLEL_FOOTER_READS: usize = 16;
+/// The weight of the rows that a field index receives at once.
+const FIELD_BATCH_WEIGHT: u64 = 1 << 18;
 
 /// A table's key, its files, and the in-memory value loaded from them.
 type LoadedTable<T> = (TableKey, Vec<RowFile>, T);
@@ -83,14 +85,11 @@ pub(super) async fn load_checkpoint(
         matches!(key, TableKey::Postings { codebook_hash, .. } if checkpoint.codebooks.contains_key(codebook_hash))
     });
     let posting_tables = try_join_all(
-        posting_keys.map(|key| load_posting_table(&runtime, &checkpoint, key, policy)),
+        posting_keys.map(|key| load_posting_table(&context, &checkpoint, key, policy)),
     );
-    let field_tables = try_join_all(
-        manifest
-            .indexed_fields
-            .iter()
-            .map(|(path, field_type)| load_field_table(&checkpoint, path, *field_type, policy)),
-    );
+    let field_tables = try_join_all(manifest.indexed_fields.iter().map(|(path, field_type)| {
+        load_field_table(&context, &checkpoint, path, *field_type, policy)
+    }));
     let record_files = try_join_all(
         manifest
             .logs
@@ -98,6 +97,7 @@ pub(super) async fn load_checkpoint(
             .map(|entry| open_record_files(&checkpoint, entry)),
     );
     let point_table = load_table(
+        &context,
         &checkpoint,
         TableKey::Points,
         create_empty_view(manifest),
@@ -257,6 +257,7 @@ fn create_empty_view(manifest: &Manifest) -> View {
 
 /// `load_file` adds the rows of one file to `value`, except the obsolete ones, and returns them.
 async fn load_table<T: Send + 'static, E: ToString + 'static>(
+    context: &StorageContext,
     checkpoint: &Checkpoint,
     key: TableKey,
     mut value: T,
@@ -271,13 +272,14 @@ async fn load_table<T: Send + 'static, E: ToString + 'static>(
         .unwrap_or_default()
     {
         let row_file;
-        (value, row_file) = load_row_file(checkpoint, entry, value, load_file).await?;
+        (value, row_file) = load_row_file(context, checkpoint, entry, value, load_file).await?;
         row_files.push(row_file);
     }
     Ok((key, row_files, value))
 }
 
 async fn load_row_file<T: Send + 'static, E: ToString + 'static>(
+    context: &StorageContext,
     checkpoint: &Checkpoint,
     (hash, obsolete_rows): (ContentHash, RoaringBitmap),
     mut value: T,
@@ -290,9 +292,12 @@ async fn load_row_file<T: Send + 'static, E: ToString + 'static>(
             file,
             valid_rows: load_file(&mut value, content, &obsolete_rows)?,
             obsolete_rows,
+            mean_row_weight: 1.0,
         };
         Ok::<_, E>((value, row_file))
     };
+    let byte_count = (stored_file.get_descriptor().size_bytes).saturating_mul(DECODED_SIZE_FACTOR);
+    let _reservation = context.file_memory.reserve_bytes(byte_count).await;
     stored_file.decode_content(decode).await
 }
 
@@ -333,47 +338,74 @@ fn load_point_file(
 }
 
 async fn load_field_table(
+    context: &StorageContext,
     checkpoint: &Checkpoint,
     path: &JsonPath,
     field_type: FieldType,
     policy: IndexErrorPolicy,
 ) -> Result<Option<LoadedTable<FieldIndex>>> {
     let result = load_table(
+        context,
         checkpoint,
         TableKey::Field(path.clone()),
-        (FieldIndex::new(field_type), RoaringBitmap::new()),
+        (
+            FieldIndex::new(field_type),
+            RoaringBitmap::new(),
+            Vec::new(),
+        ),
         load_field_file,
     )
     .await;
-    policy.filter_result(result.map(|(key, files, (index, _))| (key, files, index)))
+    policy.filter_result(result.map(|(key, mut files, (index, _, weights))| {
+        for (file, weight) in files.iter_mut().zip(weights) {
+            file.mean_row_weight = weight as f64 / file.valid_rows.len().max(1) as f64;
+        }
+        (key, files, index)
+    }))
 }
 
+/// Appends the weight of the file's valid rows to `file_weights`.
 fn load_field_file(
-    (index, loaded_rows): &mut (FieldIndex, RoaringBitmap),
+    (index, loaded_rows, file_weights): &mut (FieldIndex, RoaringBitmap, Vec<u64>),
     content: Bytes,
     obsolete_rows: &RoaringBitmap,
 ) -> io::Result<RoaringBitmap> {
-    let mut file = decode_field_file(&content, index.get_field_type())?;
-    file.retain(|(row, _)| !obsolete_rows.contains(*row));
-    check_invariant(
-        file.iter()
-            .all(|(row, values)| loaded_rows.insert(*row) && values.is_valid()),
-        "distinct rows with sorted values",
-    )?;
-    index.insert_rows(&file);
-    Ok(file.iter().map(|(row, _)| *row).collect())
+    let (mut rows, mut file_weight) = (RoaringBitmap::new(), 0);
+    let (mut batch, mut batch_end_weight) = (Vec::new(), FIELD_BATCH_WEIGHT);
+    for entry in decode_field_file(&content, index.get_field_type())? {
+        let (row, values) = entry?;
+        if obsolete_rows.contains(row) {
+            continue;
+        }
+        check_invariant(
+            loaded_rows.insert(row) && values.is_valid(),
+            "distinct rows with sorted values",
+        )?;
+        rows.insert(row);
+        file_weight += compute_row_weight(values.get_term_count());
+        batch.push((row, values));
+        if file_weight >= batch_end_weight {
+            index.insert_rows(&batch);
+            batch.clear();
+            batch_end_weight = file_weight + FIELD_BATCH_WEIGHT;
+        }
+    }
+    index.insert_rows(&batch);
+    file_weights.push(file_weight);
+    Ok(rows)
 }
 
 async fn load_posting_table(
-    runtime: &Runtime,
+    context: &StorageContext,
     checkpoint: &Checkpoint,
     key: &TableKey,
     policy: IndexErrorPolicy,
 ) -> Result<LoadedTable<Vec<Arc<Segment>>>> {
     let (mut row_files, mut segments) = (Vec::new(), Vec::new());
     for entry in &checkpoint.manifest.row_tables[key] {
-        let value = (runtime.clone(), Vec::new());
-        let result = load_row_file(checkpoint, entry.clone(), value, load_posting_file).await;
+        let value = (context.runtime.clone(), Vec::new());
+        let result =
+            load_row_file(context, checkpoint, entry.clone(), value, load_posting_file).await;
         if let Some(((_, file_segments), row_file)) = policy.filter_result(result)? {
             segments.extend(file_segments);
             row_files.push(row_file);

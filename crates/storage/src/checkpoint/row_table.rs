@@ -25,6 +25,13 @@ pub(super) const POINT_FORMAT: FileFormat = FileFormat {
 
 /// Bounds the work that one checkpoint spends on mostly obsolete files of one table.
 const MAX_COLLECTED_FILES: usize = 2;
+/// A row of a field index has one unit of weight per this many terms. All other rows have one unit.
+const TERMS_PER_WEIGHT_UNIT: usize = 4;
+const MAX_ENCODED_TERM_BYTES: usize = 20;
+
+pub(super) fn compute_row_weight(term_count: usize) -> u64 {
+    term_count.div_ceil(TERMS_PER_WEIGHT_UNIT).max(1) as u64
+}
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct PointFile {
@@ -49,9 +56,14 @@ pub(super) struct RowFile {
     pub file: Arc<StoredFile>,
     pub valid_rows: RoaringBitmap,
     pub obsolete_rows: RoaringBitmap,
+    pub mean_row_weight: f64,
 }
 
 impl RowFile {
+    fn estimate_valid_weight(&self) -> u64 {
+        (self.valid_rows.len() as f64 * self.mean_row_weight) as u64
+    }
+
     /// Whether more than half of the rows are obsolete, or more than a quarter if `is_space_low`.
     pub fn is_collectible(&self, is_space_low: bool) -> bool {
         let weight = if is_space_low { 3 } else { 1 };
@@ -64,8 +76,13 @@ pub(super) type RowTables = BTreeMap<TableKey, Vec<RowFile>>;
 pub(super) struct TablePlan {
     pub key: TableKey,
     pub retained_files: Vec<RowFile>,
-    /// The rows of each file to write.
-    pub new_files: Vec<RoaringBitmap>,
+    pub new_files: Vec<PlannedFile>,
+}
+
+#[derive(Default)]
+pub(super) struct PlannedFile {
+    pub rows: RoaringBitmap,
+    pub weight: u64,
 }
 
 /// Plans the tables of `view`, which differs from `previous_tables` by `changes`.
@@ -151,7 +168,7 @@ impl TableKey {
             file.valid_rows -= changed_rows;
             !file.valid_rows.is_empty()
         });
-        files.sort_by_cached_key(|file| file.valid_rows.len());
+        files.sort_by_cached_key(RowFile::estimate_valid_weight);
 
         let mut rows: RoaringBitmap = changed_rows
             .iter()
@@ -167,15 +184,31 @@ impl TableKey {
         {
             rows |= file.valid_rows;
         }
-        let row_counts = files.iter().map(|file| file.valid_rows.len()).collect_vec();
-        for file in files.drain(..count_merged_files(&row_counts, rows.len(), max_file_rows)) {
+        let field_index = match &self {
+            Self::Field(path) => view.get_field_index(path),
+            _ => None,
+        };
+        let get_weight =
+            |row| field_index.map_or(1, |index| compute_row_weight(index.get_key_count(row)));
+        let weights = files
+            .iter()
+            .map(RowFile::estimate_valid_weight)
+            .collect_vec();
+        let new_weight = rows.iter().map(get_weight).sum();
+        for file in files.drain(..count_merged_files(&weights, new_weight, max_file_rows)) {
             rows |= file.valid_rows;
         }
-        let new_files = rows
-            .iter()
-            .chunks(max_file_rows as usize)
-            .into_iter()
-            .map(Iterator::collect)
+        let new_files = (rows.iter())
+            .batching(|rows| {
+                let mut file = PlannedFile::default();
+                while file.weight < max_file_rows
+                    && let Some(row) = rows.next()
+                {
+                    file.rows.insert(row);
+                    file.weight += get_weight(row);
+                }
+                (file.weight > 0).then_some(file)
+            })
             .collect();
         TablePlan {
             key: self,
@@ -193,6 +226,28 @@ impl TableKey {
             } => iterate_groups(view, column_index, codebook_hash)
                 .any(|group| group.rows.contains(row)),
         }
+    }
+
+    /// Estimates the peak memory of encoding and writing a file of `weight`.
+    pub fn estimate_encoding_bytes(&self, view: &View, weight: u64) -> u64 {
+        let unit_bytes = match *self {
+            Self::Points => {
+                size_of::<(Row, PointId, u64, u64)>() + view.columns.len() * size_of::<(Row, u64)>()
+            }
+            Self::Field(_) => TERMS_PER_WEIGHT_UNIT * MAX_ENCODED_TERM_BYTES,
+            Self::Postings {
+                column_index,
+                codebook_hash,
+            } => {
+                let segments = iterate_groups(view, column_index, codebook_hash)
+                    .flat_map(|group| group.segments.iter());
+                let largest = segments.max_by_key(|segment| segment.rows.len());
+                largest.map_or(0, |segment| {
+                    segment.get_postings().as_bytes().len() / segment.rows.len().max(1) as usize
+                })
+            }
+        };
+        2 * weight * unit_bytes as u64
     }
 
     pub fn encode_file(

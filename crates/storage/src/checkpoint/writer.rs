@@ -10,7 +10,7 @@ use super::{
     Checkpoint, MANIFEST_FILE_NAME, Manifest,
     manifest::{ExtentContent, LogEntry},
     queue::{CheckpointRequest, RowChanges},
-    row_table::{RowFile, RowTables, TableKey, plan_tables},
+    row_table::{PlannedFile, RowFile, RowTables, TableKey, plan_tables},
 };
 use crate::{
     maintenance::wait_before_retry,
@@ -146,12 +146,14 @@ async fn write_row_tables(
     let mut row_tables = RowTables::new();
     for plan in replica.run_in_background(job).await {
         let mut files = plan.retained_files;
-        for rows in plan.new_files {
+        for PlannedFile { rows, weight } in plan.new_files {
             if let (TableKey::Postings { .. }, Some(deferred)) = (&plan.key, &mut *deferred_changes)
             {
                 deferred.vector_rows |= rows;
                 continue;
             }
+            let byte_count = plan.key.estimate_encoding_bytes(&view, weight);
+            let _reservation = replica.context.file_memory.reserve_bytes(byte_count).await;
             let (key, view) = (plan.key.clone(), view.clone());
             let (content, valid_rows) = replica
                 .run_in_background(move || (key.encode_file(&view, &rows, cluster_version), rows))
@@ -165,6 +167,7 @@ async fn write_row_tables(
             let file = replica.directory.write_file(content).await?;
             files.push(RowFile {
                 file,
+                mean_row_weight: weight as f64 / valid_rows.len() as f64,
                 valid_rows,
                 obsolete_rows: RoaringBitmap::new(),
             });

@@ -18,6 +18,8 @@ use crate::{
 const MAX_TAIL_FILES: usize = 8;
 /// Compaction is not urgent, and a later start often finds more garbage in the same extent.
 const COMPACTION_STAGGER_FACTOR: u32 = 25;
+/// A flush holds up to two copies of this many bytes: a batch of records, and the write buffers.
+const MAX_FLUSH_BATCH_BYTES: u64 = 8 << 20;
 
 /// Flushes the sealed buffers of each log in order.
 pub(super) async fn flush_buffers(replica: &Arc<Replica>) -> Result<()> {
@@ -44,6 +46,19 @@ async fn flush_oldest_buffer(replica: &Arc<Replica>, log_number: usize) -> Resul
     replica.get_runtime().pass_failpoint("storage.flush").await;
     let mut file = None;
     if !sealed.flushed_sequences.is_empty() {
+        // The file can also have records that were flushed earlier.
+        let mut batch_bytes = 0;
+        for sequence in sealed.flushed_sequences.iter() {
+            batch_bytes += log.get_record_len(sequence) as u64;
+            if batch_bytes >= MAX_FLUSH_BATCH_BYTES {
+                break;
+            }
+        }
+        let _reservation = replica
+            .context
+            .file_memory
+            .reserve_bytes(2 * batch_bytes)
+            .await;
         file =
             Some(write_records(replica, &log, &sealed.flushed_sequences, BulkClass::Flush).await?);
     }

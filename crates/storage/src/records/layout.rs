@@ -18,7 +18,7 @@ use crate::StorageOptions;
 const FILE_SIZE_DIVISOR: u64 = 16;
 /// An extent is collected when more than one in this many of its records is dead.
 const GARBAGE_DIVISOR: u64 = 4;
-/// Buffered records share allocations of this size. Separate ones would lie between the long-lived
+/// Buffered records share allocations of up to this size. Separate ones would lie between the long-lived
 /// tree nodes, and leave unusable gaps after each flush; see `journal/memory.md`.
 const BUFFER_BLOCK_BYTES: usize = 128 << 10;
 
@@ -100,7 +100,8 @@ impl Layout {
         options: &StorageOptions,
     ) -> bool {
         self.snapshot.tail_bytes += record.len() as u64;
-        let sequence = log.append_record(row, self.copy_record(record));
+        let record = self.copy_record(record, log.active_buffer.size_bytes);
+        let sequence = log.append_record(row, record);
         let tail_position = self.snapshot.extents.len();
         self.live_sequences[tail_position].insert(sequence);
         self.live_count += 1;
@@ -121,13 +122,15 @@ impl Layout {
         is_complete
     }
 
-    fn copy_record(&mut self, record: &[u8]) -> Bytes {
+    fn copy_record(&mut self, record: &[u8], buffered_bytes: u64) -> Bytes {
         if self.buffer_block.capacity() < record.len() {
+            // Blocks grow with the buffer, because no budget counts their unused parts.
+            let block_bytes = BUFFER_BLOCK_BYTES.min(buffered_bytes as usize / 2);
             // Large records get their own allocation, so at most 1/8 of a block stays unused.
-            if record.len() > BUFFER_BLOCK_BYTES / 8 {
+            if record.len() > block_bytes / 8 {
                 return Bytes::copy_from_slice(record);
             }
-            self.buffer_block = BytesMut::with_capacity(BUFFER_BLOCK_BYTES);
+            self.buffer_block = BytesMut::with_capacity(block_bytes);
         }
         self.buffer_block.extend_from_slice(record);
         self.buffer_block.split().freeze()

@@ -6,6 +6,7 @@ mod harness;
 mod increments;
 mod large_writes;
 mod maintenance;
+mod memory;
 mod recovery;
 mod reference;
 mod workload;

@@ -1,0 +1,41 @@
+//! The memory of a restore does not grow with the number of shards per node.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use liveshard_fault_tests::{RECOVERY_TIMEOUT, Workload};
+use liveshard_model::*;
+use liveshard_simulator::{run_simulation, wait_until};
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+#[test]
+fn node_with_little_memory_downloads_few_shards_at_a_time() {
+    run_simulation(1, async |simulation| {
+        let fixture = Fixture::start(&simulation, 1, 0).await;
+        let host = fixture.cluster.get_host(0);
+        let deletion = host.run_request(async |node| node.delete_collection(SOURCE, false).await);
+        deletion.await.unwrap();
+        let workload = Workload::create_collection(&fixture.cluster, SOURCE, 16, 1).await;
+        workload.load_static_points(400).await;
+        let expected_points = fixture.read_points(SOURCE).await;
+        let backup = create_backup(host.clone()).await.unwrap();
+        host.machine.set_available_memory_bytes(512 << 20);
+        host.restart_process();
+        wait_until(RECOVERY_TIMEOUT, || host.is_ready()).await;
+
+        let failpoints = fixture.hold_failpoints("transfer.write_chunk");
+        let location = RestoreInput::Location(format!("{STORE_URL}/{}", backup.name));
+        begin_restore(&host, location).await;
+        sleep(Duration::from_secs(5)).await;
+        let paths = host.machine.get_disk().list_files("staging");
+        let directories = BTreeSet::from_iter(paths.iter().map(|path| path.parent()));
+        assert_eq!(directories.len(), 2);
+        drop(failpoints);
+        wait_until(RECOVERY_TIMEOUT, || {
+            fixture.cluster.load_latest_map().restores.is_empty()
+        })
+        .await;
+        assert_eq!(fixture.read_points(TARGET).await, expected_points);
+    });
+}

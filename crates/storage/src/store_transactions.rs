@@ -1,0 +1,237 @@
+//! Evaluates a write that depends on stored points, in steps whose memory is reserved beforehand.
+
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use futures::future::try_join_all;
+use liveshard_model::{Payload, Result, limits};
+use liveshard_rows::Row;
+use liveshard_runtime::Backoff;
+
+use crate::{
+    ReplicaStore, ShardWrite, VectorWrite, View, WriteOutcome,
+    store_writes::StepSize,
+    transaction::{Failure, Mutation, StagedMutation, Transaction},
+    working_memory::Reservation,
+};
+
+/// The part of a transaction's result beyond the size of this many steps is evaluated twice: first
+/// only to find a failure, and then to apply it.
+const MAX_RETAINED_STEP_COUNT: usize = 8;
+const SORT_COST_NS_PER_POINT: usize = 200;
+
+/// The points of one step.
+struct StepPlan {
+    transaction: Arc<Transaction>,
+    item_indexes: Range<usize>,
+    /// The stored row on which each point depends.
+    rows: Vec<Option<Row>>,
+    /// An upper bound.
+    size: StepSize,
+    cost_ns: usize,
+}
+
+#[derive(Default)]
+struct Step {
+    mutations: Vec<StagedMutation>,
+    size: StepSize,
+    failures: Vec<Failure>,
+}
+
+impl StepPlan {
+    /// `payloads` are those of the stored `rows`.
+    fn stage_points(&self, view: &View, payloads: Vec<Payload>) -> Step {
+        let (mut step, mut payloads) = (Step::default(), payloads.into_iter());
+        let points = self.transaction.iterate_points(self.item_indexes.start);
+        for (row, items) in self.rows.iter().zip(points) {
+            let stored = row.and_then(|row| Some((row, payloads.next()?)));
+            match self.transaction.stage_point(view, items, stored) {
+                Ok(None) => {}
+                Ok(Some(staged)) => {
+                    step.size.add_mutation(&staged.mutation);
+                    step.size.record_bytes += staged.missing_bytes;
+                    step.mutations.push(staged);
+                }
+                Err(failure) => step.failures.push(failure),
+            }
+        }
+        step
+    }
+}
+
+impl ReplicaStore {
+    pub(crate) async fn apply_transaction(
+        &self,
+        log_index: u64,
+        write: ShardWrite,
+    ) -> Result<WriteOutcome> {
+        let (context, view) = (&self.replica.context, self.get_applied_view());
+        let cost_ns = write.count_points() * SORT_COST_NS_PER_POINT;
+        let adds_records = !write.is_deletion();
+        let job = move || Arc::new(Transaction::new(&view, log_index, write));
+        let transaction = context.runtime.run_apply_job(cost_ns, job).await;
+
+        let max_retained_bytes = MAX_RETAINED_STEP_COUNT * context.options.write_step_bytes;
+        let (mut retained_steps, mut retained_item_count, mut retained_bytes) = (Vec::new(), 0, 0);
+        let (mut item_index, mut rewritten_bytes, mut first_failure) = (0, 0, None);
+        while let Some(plan) = self.plan_step(&transaction, item_index) {
+            let (mut step, _) = self.stage_step(&plan, false).await?;
+            let failures = first_failure.into_iter().chain(step.failures.drain(..));
+            first_failure = failures.min_by_key(|(item, _)| item.position);
+            let missing_sizes = step.mutations.iter().map(|staged| staged.missing_bytes);
+            rewritten_bytes += missing_sizes.sum::<usize>();
+            let step_bytes = step.size.record_bytes + size_of_val(&step.mutations[..]);
+            retained_bytes += step_bytes;
+            if retained_item_count == item_index
+                && retained_bytes <= max_retained_bytes
+                && let Some(reservation) = context
+                    .retained_step_memory
+                    .try_reserve_bytes(step_bytes as u64)
+            {
+                retained_steps.push((step, reservation));
+                retained_item_count = plan.item_indexes.end;
+            }
+            item_index = plan.item_indexes.end;
+        }
+        if let Some((_, outcome)) = first_failure {
+            return Ok(outcome);
+        }
+        if let Err(error) = limits::REWRITTEN_VECTOR_BYTE_COUNT.check_value(rewritten_bytes) {
+            return Ok(WriteOutcome::Rejected(error));
+        }
+
+        for (step, _retention) in retained_steps {
+            let reservation = self
+                .reserve_step(step.size, step.size.record_bytes > 0)
+                .await?;
+            self.apply_staged_step(step, reservation, log_index).await?;
+        }
+        item_index = retained_item_count;
+        while let Some(plan) = self.plan_step(&transaction, item_index) {
+            let (step, reservation) = self.stage_step(&plan, adds_records).await?;
+            self.apply_staged_step(step, reservation, log_index).await?;
+            item_index = plan.item_indexes.end;
+        }
+        Ok(match transaction.skipped_ids.is_empty() {
+            true => WriteOutcome::Applied,
+            false => WriteOutcome::Skipped(transaction.skipped_ids.clone()),
+        })
+    }
+
+    /// Returns `None` at the end of the transaction.
+    fn plan_step(
+        &self,
+        transaction: &Arc<Transaction>,
+        item_index: usize,
+    ) -> Option<Arc<StepPlan>> {
+        if item_index == transaction.get_item_count() {
+            return None;
+        }
+        let view = self.get_applied_view();
+        let mut plan = StepPlan {
+            transaction: transaction.clone(),
+            item_indexes: item_index..item_index,
+            rows: Vec::new(),
+            size: StepSize {
+                has_filter: transaction.has_filter,
+                ..StepSize::default()
+            },
+            cost_ns: 0,
+        };
+        for items in transaction.iterate_points(item_index) {
+            if self.is_step_full(plan.rows.len(), plan.size) {
+                break;
+            }
+            let row = transaction.find_input_row(&view, items);
+            let stored_bytes = row.map_or(0, |row| view.get_payload_len(row));
+            let estimate = transaction.estimate_point(items, stored_bytes);
+            plan.size.record_bytes += stored_bytes + estimate.max_payload_bytes;
+            if estimate.writes_vectors {
+                let dimensions = view
+                    .iterate_vector_columns()
+                    .map(|column| column.get_params().dimension);
+                plan.size.record_bytes += dimensions.sum::<usize>() * size_of::<f32>();
+            }
+            plan.size.max_payload_bytes =
+                plan.size.max_payload_bytes.max(estimate.max_payload_bytes);
+            plan.cost_ns = plan.cost_ns.saturating_add(estimate.cost_ns);
+            plan.item_indexes.end += items.len();
+            plan.rows.push(row);
+        }
+        Some(Arc::new(plan))
+    }
+
+    /// Earlier steps change only other points, so it is irrelevant whether they have been applied.
+    async fn stage_step(
+        &self,
+        plan: &Arc<StepPlan>,
+        adds_records: bool,
+    ) -> Result<(Step, Reservation<'_>)> {
+        let stored_rows: Vec<_> = plan.rows.iter().flatten().copied().collect();
+        let mut backoff = Backoff::for_background();
+        self.write_progress.fetch_add(1, Relaxed);
+        loop {
+            let reservation = self.reserve_step(plan.size, adds_records).await?;
+            let view = self.get_applied_view();
+            if let Ok(payloads) = view.read_payloads(&stored_rows).await {
+                let (cost_ns, plan) = (plan.cost_ns, plan.clone());
+                let job = move || plan.stage_points(&view, payloads);
+                let step = self.replica.get_runtime().run_apply_job(cost_ns, job).await;
+                return Ok((step, reservation));
+            }
+            drop((reservation, view));
+            self.wait_for_repair(&mut backoff).await?;
+        }
+    }
+
+    async fn apply_staged_step<'a>(
+        &'a self,
+        mut step: Step,
+        mut reservation: Reservation<'a>,
+        log_index: u64,
+    ) -> Result<()> {
+        let mut backoff = Backoff::for_background();
+        loop {
+            let mut copies = Vec::new();
+            for staged in &mut step.mutations {
+                if !staged.missing_vectors.is_empty() {
+                    copies.push(self.copy_vectors(staged));
+                }
+            }
+            if try_join_all(copies).await.is_ok() {
+                break;
+            }
+            drop(reservation);
+            self.wait_for_repair(&mut backoff).await?;
+            reservation = self.reserve_step(step.size, true).await?;
+        }
+        let mutations = step.mutations.into_iter().map(|staged| staged.mutation);
+        self.apply_step(mutations.collect(), reservation, log_index)
+            .await;
+        Ok(())
+    }
+
+    /// The copies have no encoding, so background work indexes them again.
+    async fn copy_vectors(&self, staged: &mut StagedMutation) -> Result<()> {
+        let view = self.get_applied_view();
+        let Mutation::Upsert(point) = &mut staged.mutation else {
+            unreachable!("only an upsert lacks vectors");
+        };
+        for &(column_index, row) in &staged.missing_vectors {
+            let column = &view.columns[column_index];
+            let write = VectorWrite {
+                vector: column.read_vectors(&[row]).await?[0][..].into(),
+                encoding: None,
+            };
+            point.vectors.insert(column.get_name().into(), write);
+        }
+        Ok(())
+    }
+
+    /// A failed read makes its file a suspect, which the store's owner reports and repairs.
+    async fn wait_for_repair(&self, backoff: &mut Backoff) -> Result<()> {
+        self.run_until_closed(backoff.wait_for_retry()).await
+    }
+}
