@@ -30,6 +30,15 @@ impl BackupPlan {
         self.files[&hash].1 == self.name
     }
 
+    /// Returns the timestamp in the name of the oldest backup that uploaded one of `files`. It sorts
+    /// by time, and never decreases from a parent to its increment.
+    pub(crate) fn get_oldest_upload_time(&self) -> Option<String> {
+        const TIMESTAMP_LENGTH: usize = "YYYY-MM-DD-hh-mm-ss".len();
+        let timestamps =
+            (self.files.values()).filter_map(|(_, uploader)| uploader.get(..TIMESTAMP_LENGTH));
+        timestamps.min().map(str::to_owned)
+    }
+
     pub fn to_contents(&self) -> SnapshotContents {
         SnapshotContents {
             index: self.index.to_bytes(),

@@ -87,6 +87,9 @@ impl BackupStore {
 
     /// Returns the latest complete backup of a collection. If `cluster_id` has made none, that of
     /// another cluster serves, because the collection may have been restored from it.
+    ///
+    /// A full backup takes precedence over an increment that began while it ran, so no later backup
+    /// shares the objects that it has replaced.
     pub async fn find_latest_plan(
         &self,
         cluster_id: ClusterId,
@@ -96,9 +99,12 @@ impl BackupStore {
         let plans = plans.filter(|(plan, is_complete)| {
             *is_complete && plan.index.collection_name == collection_name
         });
-        Ok(plans
-            .map(|(plan, _)| plan)
-            .max_by_key(|plan| plan.index.cluster_id == cluster_id))
+        Ok(plans.map(|(plan, _)| plan).max_by_key(|plan| {
+            (
+                plan.index.cluster_id == cluster_id,
+                plan.get_oldest_upload_time(),
+            )
+        }))
     }
 
     pub async fn read_complete_plan(&self, name: &str) -> Result<BackupPlan> {

@@ -156,3 +156,33 @@ fn backup_fails_if_a_shared_object_proves_damaged_while_it_runs() {
         });
     }
 }
+
+#[test]
+fn full_backup_ends_a_chain_although_an_increment_overlaps_it() {
+    run_simulation(5, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 300).await;
+        let [host, coordinator] = [0, 1].map(|index| fixture.cluster.get_host(index));
+        let (_, object) = create_incremental_backup(&fixture).await;
+        corrupt_object(&fixture, &object).await;
+        sleep(Duration::from_secs(2)).await;
+
+        let failpoints = [coordinator
+            .machine
+            .get_failpoints()
+            .hold_failpoint("backup.write_plan")];
+        let full_backup = fixture.cluster.spawn_task(async move {
+            coordinator
+                .run_request(async |node| node.create_backup(SOURCE, true, false).await)
+                .await
+        });
+        wait_for_hit(&failpoints).await;
+        create_backup(host.clone()).await.unwrap();
+        drop(failpoints);
+        full_backup.await.unwrap();
+
+        for _ in 0..2 {
+            let backup = create_backup(host.clone()).await.unwrap();
+            assert_eq!(verify_backup(&host, &backup).await, Ok(Vec::new()));
+        }
+    });
+}
