@@ -11,6 +11,10 @@ it, so the point is reported by its id. Payloads are forwarded as text.
 Keeping the payload as a `RawValue` was not enough: `serde_json` refuses that key inside one, which failed the whole page
 without naming the point.
 
-**Test.** `reserved_key_is_incompatible_and_the_same_text_as_a_value_is_not`.
+The REST server had the same mistake: it acknowledged that payload and stored `{"a": [1]}`. It now searches the text of
+a body for the key before it parses. That search misses a key that is spelled with `\u` escapes.
 
-**Cost.** One copy of each response.
+**Tests.** `reserved_key_is_incompatible_and_the_same_text_as_a_value_is_not` and
+`payloads_that_json_cannot_restore_are_rejected`.
+
+**Cost.** One copy of each response in the commands, and one substring search of each request body in the server.

@@ -21,6 +21,17 @@ fn reject_reserved_key(text: &str) -> Result<()> {
     Ok(())
 }
 
+/// Call it before parsing the JSON `text`, which replaces an object that starts with the key.
+pub fn check_unparsed_keys(text: &str) -> Result<()> {
+    for offset in memchr::memmem::find_iter(text.as_bytes(), RESERVED_KEY) {
+        let rest = text[offset + RESERVED_KEY.len()..].strip_prefix('"');
+        if rest.is_some_and(|rest| rest.trim_start().starts_with(':')) {
+            return reject_reserved_key(RESERVED_KEY);
+        }
+    }
+    Ok(())
+}
+
 fn check_object_keys(object: &JsonObject) -> Result<()> {
     object.iter().try_for_each(|(key, value)| {
         reject_reserved_key(key)?;

@@ -15,8 +15,10 @@ use serde_path_to_error::Segment;
 
 use super::parsed_size::estimate_parsed_bytes;
 use crate::{
-    BYTE_ORDER_MARK, admin::json_form::JsonForm, errors::build_parse_error,
-    requests::run_conversion,
+    BYTE_ORDER_MARK,
+    admin::json_form::JsonForm,
+    errors::build_parse_error,
+    requests::{check_unparsed_keys, run_conversion},
 };
 
 /// Applies after decompression.
@@ -138,6 +140,7 @@ pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     let text = str::from_utf8(body)
         .map_err(|error| Error::InvalidInput(format!("invalid JSON body: {error}")))?;
     let text = text.trim_start_matches(BYTE_ORDER_MARK);
+    check_unparsed_keys(text)?;
     serde_json::from_str(text).map_err(|error| {
         // Path tracking costs time per vector component, so only a failed parse uses it.
         let tracked =

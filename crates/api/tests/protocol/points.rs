@@ -465,6 +465,7 @@ async fn payloads_that_json_cannot_restore_are_rejected() {
     }
     for body in [
         json!({"points": [1], "payload": {"a": {"b": 1, reserved_key: 1}}}),
+        json!({"points": [1], "payload": {"a": {reserved_key: "[1]"}}}),
         json!({"points": [1], "payload": {"b": 1}, "key": format!("a.\"{reserved_key}\"")}),
     ] {
         harness
