@@ -15,6 +15,8 @@ fails, and such a point is incompatible.
 | Detecting the extra id by a short page with `consistency=all` | It misses an id after the last common one, and other shards fill the page. |
 | Deriving the REST addresses from the peer addresses | It would send the key to a guessed port. |
 
-**Tests.** `migration/source_peers.rs`.
+**Tests.** `migration/source_peers.rs`. In one trial with three Qdrant 1.18.3 peers, two replicas were rolled back by one
+point. Release 0.2.0 reported "equal"; the new code failed with and without the URLs, and passed after the repair. Two integers
+that were exact on only one peer arrived exact.
 
 **Cost.** A source with three replicas cannot be verified unless each peer is reachable.

@@ -21,7 +21,8 @@ The first version also refused to finish a first copy whose state file was lost,
 copy, and one with a state file of format version 1, may now add points but change none. It can therefore restore a point that
 another client deleted from the unfinished copy. A write between the read and the write of one range is not detected either.
 
-**Tests.** `migration/foreign_writes.rs` and `copy_does_not_resume_in_a_recreated_target`.
+**Tests.** `migration/foreign_writes.rs` and `copy_does_not_resume_in_a_recreated_target`. In one trial with Qdrant 1.18.3,
+26 passes were killed at random times, with changes of the source between them. None was wrongly refused, and the copy was equal at the end.
 
 **Cost.** An update reads the ranges that differ twice, and parses every vector of the target; that was not measured.
 The state file has format version 2, and is synced twice per range. The target gains one metadata key. A target that an

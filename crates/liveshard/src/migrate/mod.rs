@@ -97,8 +97,9 @@ pub fn run_migration(options: MigrateOptions) -> Result<()> {
             Source::inspect_collection(collection, source.source_peer_url, pass.batch_size)
                 .await
                 .context(SOURCE_FAILURE)?;
+        let uncounted_reason = source.describe_uncounted_replicas();
         // The operator must learn this before the application's writes are paused.
-        if let Some(reason) = source.describe_uncounted_replicas() {
+        if let Some(reason) = &uncounted_reason {
             eprintln!("--verify will fail, because {reason}.");
         }
         let migration = Migration {
@@ -107,7 +108,10 @@ pub fn run_migration(options: MigrateOptions) -> Result<()> {
             options: pass,
         };
         let summary = migration.run_pass().await?;
-        output.print_result(&summary, summary.format_report(is_read_only))?;
+        output.print_result(
+            &summary,
+            summary.format_report(is_read_only, uncounted_reason.is_some()),
+        )?;
         summary.check_completeness()?;
         ensure!(
             !is_verification || !summary.has_differences(),

@@ -76,8 +76,11 @@ impl Summary {
         Ok(())
     }
 
-    pub fn format_report(&self, is_read_only: bool) -> String {
+    pub fn format_report(&self, is_read_only: bool, has_uncounted_replicas: bool) -> String {
         let conclusion = match (self.check_completeness().is_ok(), is_read_only) {
+            (true, _) if !self.has_differences() && has_uncounted_replicas => {
+                "The target equals the replicas of the source that were read."
+            }
             (true, _) if !self.has_differences() => "The collections are equal.",
             (_, true) => "Nothing was changed.",
             (true, false) => {

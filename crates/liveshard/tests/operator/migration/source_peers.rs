@@ -40,6 +40,8 @@ async fn verification_fails_for_a_point_on_a_minority_of_the_replicas() {
         .await;
 
     let (command, complete_command) = start_peers(MockQdrant::new(&[20, 20, 21]).replicas).await;
+    let report = harness.run_command(&format!("{command} --update")).await;
+    assert!(!report.contains("are equal"), "{report}");
     harness
         .assert_command_fails(
             &format!("{command} --verify"),
