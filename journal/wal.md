@@ -42,8 +42,8 @@ constant salt passed every test, so a test with an imitated batch header was add
 
 ## Limits
 
-- Damage to the last batch, after a crash within 1 s of its commit, is treated as a torn tail. So is
-  the loss of the newest files. Only the WAL sequence that peers remember can reveal either.
+- Damage to the last batch, after a power loss within 1 s of its commit, is treated as a torn tail.
+  See `damaged-wal-end.md`.
 - Releasing files needs a commit. If the disk is full and the preallocated space is used up, space
   must be freed outside the log.
 

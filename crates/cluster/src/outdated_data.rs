@@ -19,7 +19,15 @@ use crate::{
 const DIRECTORY: &str = "outdated";
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The entries of the data directory that belong to one incarnation.
-const INCARNATION_PATHS: [&str; 5] = ["metadata", "replicas", "staging", "wal", "wal-stamps"];
+const INCARNATION_PATHS: [&str; 7] = [
+    "metadata",
+    "replicas",
+    "staging",
+    "wal",
+    "wal-stamps",
+    "wal-summary",
+    "wal-truncated",
+];
 
 /// Durably moves the predecessor's files to `outdated/<predecessor_id>/`. Idempotent.
 pub(crate) async fn quarantine_files(runtime: &Runtime, predecessor_id: NodeId) -> io::Result<()> {

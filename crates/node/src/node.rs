@@ -116,9 +116,11 @@ impl Node {
     pub async fn finish_shutdown(&self) {
         const STOP_RECORD_TIMEOUT: Duration = Duration::from_secs(2);
         if let Some(context) = self.context.get() {
-            let _ =
-                tokio::time::timeout(STOP_RECORD_TIMEOUT, context.cluster.record_orderly_stop())
-                    .await;
+            let record_stop = async {
+                context.cluster.record_orderly_stop().await;
+                context.replication.write_wal_summary().await;
+            };
+            let _ = tokio::time::timeout(STOP_RECORD_TIMEOUT, record_stop).await;
         }
     }
 

@@ -2,7 +2,8 @@
 //! (G8). See `journal/old-disks.md`.
 //!
 //! Layout of the volatile file: the durable WAL sequence (u64), the length of the encoded `Content`
-//! (u32), and that content. Integers are little-endian.
+//! (u32), and that content. Integers are little-endian. A second volatile file has the process id
+//! (u64) and the last sequence on which a sole voter has relied (u64).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,6 +16,8 @@ use liveshard_runtime::{FileFormat, Runtime, VolatileFile};
 use liveshard_wal::{Wal, WalSequence};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use crate::stamps::read_process_ids;
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"LVSBOOTR",
@@ -45,6 +48,7 @@ pub(crate) struct BootRecord {
     runtime: Runtime,
     wal: Wal,
     file: Arc<dyn VolatileFile>,
+    sole_voter_file: Arc<dyn VolatileFile>,
     content: Mutex<Content>,
     /// The replicas that are intact once the WAL is durable through the given sequence.
     pending_sequences: Mutex<BTreeMap<ReplicaId, WalSequence>>,
@@ -53,8 +57,7 @@ pub(crate) struct BootRecord {
 impl BootRecord {
     /// Takes over the record of the previous process. No replica may run yet.
     pub fn open(runtime: &Runtime, wal: &Wal, ids: StartIds) -> io::Result<Self> {
-        let file =
-            runtime.open_volatile_file(&format!("liveshard-{:016x}", ids.first_process_id))?;
+        let [file, sole_voter_file] = open_files(runtime, ids.first_process_id)?;
         let start_sequence = wal.get_durable_sequence();
         let previous = read_record(&*file).ok();
         let last_peer_id = previous
@@ -73,10 +76,12 @@ impl BootRecord {
         // The sequence may decrease only after the previous content is gone.
         write_content(&*file, &content)?;
         file.write_at(0, &start_sequence.to_le_bytes())?;
+        write_sole_voter_sequence(&*sole_voter_file, ids.process_id, start_sequence)?;
         Ok(Self {
             runtime: runtime.clone(),
             wal: wal.clone(),
             file,
+            sole_voter_file,
             content: Mutex::new(content),
             pending_sequences: Mutex::default(),
         })
@@ -85,6 +90,17 @@ impl BootRecord {
     /// Must precede every vote and acknowledgement that relies on `durable_sequence`.
     pub fn record_sequence(&self, durable_sequence: WalSequence) {
         if let Err(error) = self.file.write_at(0, &durable_sequence.to_le_bytes()) {
+            self.runtime
+                .stop_node(format!("cannot update the boot record: {error}"));
+        }
+    }
+
+    /// Must precede every commit of a sole voter that relies on `durable_sequence`.
+    pub fn record_sole_voter_sequence(&self, durable_sequence: WalSequence) {
+        let process_id = self.content.lock().process_id;
+        if let Err(error) =
+            write_sole_voter_sequence(&*self.sole_voter_file, process_id, durable_sequence)
+        {
             self.runtime
                 .stop_node(format!("cannot update the boot record: {error}"));
         }
@@ -129,6 +145,48 @@ impl BootRecord {
             tracing::warn!(%error, "cannot add replicas to the boot record");
         }
     }
+}
+
+/// Zero stands for an unknown sequence.
+#[derive(Default)]
+pub(crate) struct PreviousSequences {
+    pub durable_sequence: WalSequence,
+    pub sole_voter_sequence: WalSequence,
+}
+
+/// Returns the sequences of the process that last used this data directory, unless the machine has
+/// rebooted since. Call it before this process stores its id.
+pub(crate) async fn read_previous_sequences(runtime: &Runtime) -> Option<PreviousSequences> {
+    let (first_process_id, last_process_id) = read_process_ids(runtime).await?;
+    let [file, sole_voter_file] = open_files(runtime, first_process_id).ok()?;
+    let (durable_sequence, content) = read_record(&*file).ok()?;
+    let mut fields = [[0; 8]; 2];
+    let is_read = sole_voter_file
+        .read_at(0, fields.as_flattened_mut())
+        .is_ok();
+    let [process_id, sequence] = fields.map(u64::from_le_bytes);
+    let is_current = is_read && process_id == last_process_id;
+    (content.process_id == last_process_id).then_some(PreviousSequences {
+        durable_sequence,
+        sole_voter_sequence: if is_current { sequence } else { 0 },
+    })
+}
+
+fn open_files(runtime: &Runtime, first_process_id: u64) -> io::Result<[Arc<dyn VolatileFile>; 2]> {
+    let open_file =
+        |suffix| runtime.open_volatile_file(&format!("liveshard-{first_process_id:016x}{suffix}"));
+    Ok([open_file("")?, open_file("-sole")?])
+}
+
+fn write_sole_voter_sequence(
+    file: &dyn VolatileFile,
+    process_id: u64,
+    sequence: WalSequence,
+) -> io::Result<()> {
+    file.write_at(
+        0,
+        [process_id, sequence].map(u64::to_le_bytes).as_flattened(),
+    )
 }
 
 fn read_record(file: &dyn VolatileFile) -> io::Result<(WalSequence, Content)> {

@@ -1,6 +1,6 @@
 //! Collects the evidence by which restarted replicas continue without a voter's report (G8).
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::atomic::Ordering};
 
 use liveshard_model::{ClusterVersion, NodeId, ReplicaId};
 use liveshard_raft::{Absence, Body, Configuration, Evidence, Member, Message, list_waived_voters};
@@ -94,7 +94,8 @@ impl Replication {
     fn classify_absence(&self, group: &Group, voter: Member) -> Option<Absence> {
         let (context, member) = (&self.0.context, group.0.member);
         if voter == member {
-            return Some(Absence::SoleVoter);
+            return (!context.is_wal_truncated.load(Ordering::SeqCst))
+                .then_some(Absence::SoleVoter);
         }
         let is_down = context.transport.get_peer_status(voter.node_id).is_down;
         if is_down && self.is_node_removed(member, voter.node_id) {

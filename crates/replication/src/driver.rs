@@ -207,6 +207,12 @@ impl Group {
                 .unsynced_writes
                 .partition_point(|sequence| *sequence <= durable_sequence);
             driver.unsynced_writes.drain(..write_count);
+            if write_count > 0
+                && (driver.raft.get_configuration()).is_quorum(|voter| voter == self.0.member)
+                && let Some(record) = &self.0.context.stamps.boot_record
+            {
+                record.record_sole_voter_sequence(durable_sequence);
+            }
             driver.raft.confirm_writes(write_count);
             if !driver.unsynced_writes.is_empty() {
                 self.subscribe_to_sync();

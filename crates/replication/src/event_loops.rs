@@ -43,6 +43,11 @@ impl Replication {
         runtime
             .spawn_task(self.clone().stop_groups_when_behind())
             .detach();
+        if context.is_wal_truncated.load(Ordering::SeqCst) {
+            runtime
+                .spawn_task(self.clone().resolve_truncation())
+                .detach();
+        }
         let send_batches = async move {
             context
                 .outbox
@@ -94,7 +99,7 @@ impl Replication {
         (self.list_groups().iter()).any(|group| group.0.driver.lock().raft.is_required_voter())
     }
 
-    fn has_repaired_logs(&self) -> bool {
+    pub(crate) fn has_repaired_logs(&self) -> bool {
         (self.list_stored_groups().into_iter()).all(|id| self.find_group(id).is_some())
             && self.list_groups().iter().all(has_repaired_log)
     }

@@ -24,6 +24,7 @@ mod stamps;
 mod state_machine;
 mod status;
 mod stored_log;
+mod truncation;
 mod unapplied_commands;
 
 pub use checkpoint::InitialState;

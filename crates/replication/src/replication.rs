@@ -32,6 +32,7 @@ use crate::{
     group::{HANDOVER_TIMEOUT, POLL_INTERVAL},
     outbox::Outbox,
     stamps::Stamps,
+    truncation::detect_truncation,
 };
 
 /// All groups of one node. Clones share them.
@@ -73,8 +74,9 @@ impl Replication {
         runtime: Runtime,
         transport: Transport,
         wal: Wal,
-        options: ReplicationOptions,
+        mut options: ReplicationOptions,
     ) -> io::Result<Self> {
+        let is_wal_truncated = detect_truncation(&runtime, &wal, &mut options).await?;
         let stamps = Stamps::start(&runtime, &transport, &wal, &options).await?;
         let replication = Self(Arc::new(Registry {
             vote_floors: Mutex::new(wal.list_groups().into_iter().map(|id| (id, None)).collect()),
@@ -86,6 +88,7 @@ impl Replication {
                 options,
                 outbox: Outbox::default(),
                 stamps,
+                is_wal_truncated: is_wal_truncated.into(),
                 maintenance_node_ids: Mutex::default(),
                 unsynced_replicas: Mutex::default(),
             }),

@@ -30,6 +30,11 @@ impl Replication {
             tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
         }
     }
+
+    /// See [`liveshard_wal::Wal::write_summary`].
+    pub async fn write_wal_summary(&self) {
+        self.0.context.wal.write_summary().await;
+    }
 }
 
 impl Group {

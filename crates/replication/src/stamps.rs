@@ -380,6 +380,15 @@ impl Stamps {
     }
 }
 
+/// Returns the ids of the first and the last process that have used this data directory.
+pub(crate) async fn read_process_ids(runtime: &Runtime) -> Option<(u64, u64)> {
+    let file: StampFile = FILE_FORMAT
+        .read_file(runtime, Path::new(FILE_NAME))
+        .await
+        .ok()??;
+    Some((file.first_process_id?, file.process_id))
+}
+
 /// The clock covers an old or full disk, and the counter covers a clock that was set back. If both
 /// happen, the random bits keep peers from mistaking this process for an earlier one.
 fn generate_process_id(runtime: &Runtime, previous_id: u64) -> u64 {

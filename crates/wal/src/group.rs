@@ -54,6 +54,22 @@ impl Group {
         stored_term.or_else(|| self.get_pending_entry(index).map(|entry| entry.term))
     }
 
+    /// Returns the last retained position of each term. Relies on terms that do not decrease.
+    pub fn list_term_ends(&self) -> Vec<LogPosition> {
+        let (mut ends, mut entry_count) = (Vec::new(), 0);
+        while let Some(&StoredEntry { term, .. }) = self.stored.get(entry_count) {
+            entry_count =
+                (self.stored.partition_point(|entry| entry.term <= term)).max(entry_count + 1);
+            let index = self.base_index + entry_count as u64;
+            ends.push(LogPosition { index, term });
+        }
+        for &(_, Entry { index, term, .. }) in &self.pending {
+            ends.pop_if(|end| end.term == term);
+            ends.push(LogPosition { index, term });
+        }
+        ends
+    }
+
     pub fn get_first_file_number(&self) -> Option<u64> {
         Some(self.stored.front()?.location.file_number)
     }

@@ -13,6 +13,7 @@ mod maintenance;
 mod reader;
 mod recovery;
 mod state;
+mod summary;
 mod writer;
 
 use std::io;

@@ -16,6 +16,7 @@ use crate::{
     reader::ReadPlan,
     recovery::recover_log,
     state::Shared,
+    summary::{is_summary_enabled, run_summary_loop},
     writer::Writer,
 };
 
@@ -25,7 +26,7 @@ const MAX_PENDING_BYTES: usize = 64 << 20;
 #[derive(Clone)]
 pub struct Wal {
     shared: Arc<Shared>,
-    _tasks: Arc<[Task<()>; 2]>,
+    _tasks: Arc<[Task<()>; 3]>,
 }
 
 impl Wal {
@@ -44,6 +45,8 @@ impl Wal {
             state: Mutex::new(log.state),
             writer_wakeup: Notify::new(),
             maintenance_wakeup: Notify::new(),
+            summarized_sequence: watch::Sender::default(),
+            summary_wakeup: Notify::new(),
         });
         let mut maintenance = Maintenance::new(shared.clone(), log.free_paths);
         if is_new {
@@ -57,6 +60,7 @@ impl Wal {
         let tasks = [
             runtime.spawn_task(writer.run_commit_loop()),
             runtime.spawn_task(maintenance.run_maintenance_loop()),
+            runtime.spawn_task(run_summary_loop(shared.clone())),
         ];
         Ok(Self {
             shared,
@@ -160,6 +164,21 @@ impl Wal {
 
     pub async fn wait_until_durable(&self, sequence: WalSequence) {
         self.shared.wait_until_durable(sequence).await;
+    }
+
+    /// Waits until a recovery would detect the loss of any record that has been submitted so far.
+    /// Does not return while the disk is stalled or full.
+    pub async fn write_summary(&self) {
+        if is_summary_enabled(&self.shared.runtime) {
+            let sequence = self.get_submitted_sequence();
+            let mut sequences = self.shared.summarized_sequence.subscribe();
+            self.shared.summary_wakeup.notify_one();
+            drop(
+                sequences
+                    .wait_for(|summarized| *summarized >= sequence)
+                    .await,
+            );
+        }
     }
 
     /// Returns the approximate size of the records that are submitted and not yet durable.

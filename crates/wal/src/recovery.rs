@@ -12,13 +12,15 @@ use crate::{
     WalError,
     format::{
         Batch, BatchHeader, DIRECTORY, FIRST_BATCH_OFFSET, FIRST_FILE_NUMBER, FileHeader,
-        parse_log_name,
+        format_log_path, parse_log_name,
     },
     state::{BULK_PRIORITY, LogFile, State, open_direct_file},
+    summary::{SUMMARY_PATH, Summary},
 };
 
 /// A file that is unreadable for this long, as with a bad sector, counts as corrupt.
-const READ_BACKOFF: Backoff = Backoff::for_bulk_io().with_timeout(Duration::from_secs(10));
+pub(crate) const READ_BACKOFF: Backoff =
+    Backoff::for_bulk_io().with_timeout(Duration::from_secs(10));
 
 pub(crate) struct RecoveredLog {
     pub state: State,
@@ -26,6 +28,9 @@ pub(crate) struct RecoveredLog {
     /// The end of the last valid batch in the active file.
     pub tail_offset: u64,
     pub next_batch_number: u64,
+    summary: Option<Summary>,
+    /// Describes the first skipped batch, until the summary proves that none is needed.
+    damage: Option<String>,
 }
 
 /// Replays all files and makes what it found durable.
@@ -43,6 +48,8 @@ pub(crate) async fn recover_log(runtime: &Runtime) -> Result<RecoveredLog, WalEr
         free_paths: Vec::new(),
         tail_offset: FIRST_BATCH_OFFSET,
         next_batch_number: 0,
+        summary: Summary::read_file(runtime).await,
+        damage: None,
     };
     for entry in disk.list_directory(directory).await? {
         let path = directory.join(&entry.name);
@@ -94,49 +101,103 @@ impl RecoveredLog {
             return Err(format!("file {} is missing", file_number - 1));
         }
         // The first batch of the oldest file may have any number.
-        let mut is_first_batch = previous_number.is_none();
-        let parse_header =
-            |offset: usize| BatchHeader::from_content(content.get(offset..)?, file_header.salt);
-
         let mut offset = FIRST_BATCH_OFFSET as usize;
-        while let Some(header) = parse_header(offset)
-            && (is_first_batch || header.batch_number == self.next_batch_number)
-            && header.is_checksum_valid(&content[offset..])
-        {
-            let (batch, extents) = Batch::decode_content(&header, &content.slice(offset..))
-                .map_err(|error| format!("batch at offset {offset} is malformed: {error}"))?;
-            if !batch.is_valid() {
-                return Err(format!(
-                    "batch at offset {offset} has an invalid index or sequence"
-                ));
+        let first_batch_offset = previous_number.is_none().then_some(offset);
+        let mut expected_offset = offset;
+        while offset < content.len() {
+            let Some(header) = BatchHeader::from_content(&content[offset..], file_header.salt)
+            else {
+                offset += BLOCK_BYTES;
+                continue;
+            };
+            let is_valid = header.is_checksum_valid(&content[offset..]);
+            let is_next = (offset == expected_offset
+                && header.batch_number == self.next_batch_number)
+                || (is_valid && Some(offset) == first_batch_offset);
+            // A later batch was started only after the expected one was durable.
+            let follows_gap = !is_next && header.batch_number > self.next_batch_number;
+            if follows_gap {
+                self.state.damaged_file_number = Some(file_number);
+                self.damage.get_or_insert_with(|| {
+                    format!(
+                        "{}: a damaged or missing batch precedes batch {}; replay stopped at offset {expected_offset}",
+                        format_log_path(file_number).display(),
+                        header.batch_number
+                    )
+                });
             }
-            self.state.active_file_number = file_number;
-            self.state.submitted_sequence = batch.first_sequence - 1;
-            for record in &batch.records {
-                self.state.apply_record(record);
+            if is_valid && (is_next || follows_gap) {
+                self.replay_batch(file_number, &header, content, offset)?;
+                offset = self.tail_offset as usize;
+                expected_offset = offset;
+            } else {
+                if is_next {
+                    tracing::warn!(
+                        file_number,
+                        offset,
+                        "a WAL batch is damaged, or a crash has interrupted its write"
+                    );
+                }
+                offset += BLOCK_BYTES;
             }
-            self.state.store_batch(&batch, offset as u64, extents);
-            offset += header.get_batch_bytes().next_multiple_of(BLOCK_BYTES);
-            self.tail_offset = offset as u64;
-            self.next_batch_number = batch.batch_number + 1;
-            is_first_batch = false;
         }
+        Ok(file_header)
+    }
 
-        // A later batch was started only after the expected one was durable.
-        let expected_number = self.next_batch_number;
-        let mut remaining_headers = (offset..content.len())
-            .step_by(BLOCK_BYTES)
-            .filter_map(parse_header);
-        match remaining_headers.find(|header| header.batch_number > expected_number) {
-            Some(header) => Err(format!(
-                "a damaged or missing batch precedes batch {}; replay stopped at offset {offset}",
-                header.batch_number
-            )),
-            None => Ok(file_header),
+    fn replay_batch(
+        &mut self,
+        file_number: u64,
+        header: &BatchHeader,
+        content: &Bytes,
+        offset: usize,
+    ) -> Result<(), String> {
+        let (batch, extents) = Batch::decode_content(header, &content.slice(offset..))
+            .map_err(|error| format!("batch at offset {offset} is malformed: {error}"))?;
+        if !batch.is_valid() {
+            return Err(format!(
+                "batch at offset {offset} has an invalid index or sequence"
+            ));
+        }
+        self.state.active_file_number = file_number;
+        self.state.submitted_sequence = batch.first_sequence - 1;
+        self.repair_damage();
+        for record in &batch.records {
+            self.state.apply_record(record);
+            self.repair_damage();
+        }
+        self.state.store_batch(&batch, offset as u64, extents);
+        self.tail_offset = (offset + header.get_batch_bytes().next_multiple_of(BLOCK_BYTES)) as u64;
+        self.next_batch_number = batch.batch_number + 1;
+        Ok(())
+    }
+
+    /// Does nothing unless the replay is at the sequence of the summary.
+    fn repair_damage(&mut self) {
+        if let (Some(damage), Some(summary)) = (&self.damage, &self.summary)
+            && self.state.submitted_sequence == summary.sequence
+            && summary.repair_state(&mut self.state)
+        {
+            tracing::warn!(
+                damage,
+                "skipping a damaged part of the WAL that holds no retained entry"
+            );
+            self.damage = None;
         }
     }
 
     fn check_completeness(&self) -> Result<(), String> {
+        if let Some(damage) = &self.damage {
+            return Err(damage.clone());
+        }
+        if let Some(summary) = &self.summary
+            && self.state.submitted_sequence < summary.sequence
+        {
+            return Err(format!(
+                "it ends at record {}, but was durable through record {} (to start without the missing \
+                 records, and lose the writes that only they hold, delete the file {SUMMARY_PATH})",
+                self.state.submitted_sequence, summary.sequence
+            ));
+        }
         let required_number = self.state.first_required_file_number;
         if !self.state.files.is_empty() && !self.state.files.contains_key(&required_number) {
             return Err(format!("file {required_number} is missing"));

@@ -25,6 +25,9 @@ pub(crate) struct Shared {
     pub durable_sequence: watch::Sender<WalSequence>,
     pub writer_wakeup: Notify,
     pub maintenance_wakeup: Notify,
+    /// The sequence of the last summary that this process has written.
+    pub summarized_sequence: watch::Sender<WalSequence>,
+    pub summary_wakeup: Notify,
 }
 
 impl Shared {

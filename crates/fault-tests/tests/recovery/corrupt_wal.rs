@@ -26,7 +26,7 @@ fn corrupt_wal(host: &Host) {
     }
 }
 
-async fn assert_start_is_refused(host: &Host, expected_text: &str) {
+pub(super) async fn assert_start_is_refused(host: &Host, expected_text: &str) {
     let disk = host.machine.get_disk();
     let read_state = || (disk.get_file_content("node"), disk.list_files("replicas"));
     let original_state = read_state();

@@ -14,6 +14,7 @@ mod old_disk;
 mod operations;
 mod readiness;
 mod replica_health;
+mod truncated_wal;
 mod unstored_maps;
 
 use std::ops::Range;

@@ -12,6 +12,7 @@ fn simulate_power_loss(node: &mut LocalNode) -> Result<()> {
     let process_id = node.get_process().unwrap().get_pid();
     let record_path = fs::read_dir(format!("/proc/{process_id}/fd"))?
         .filter_map(|entry| fs::read_link(entry.ok()?.path()).ok())
+        .filter(|path| !path.to_string_lossy().ends_with("-sole"))
         .find(|path| path.parent() == Some("/dev/shm".as_ref()));
     node.kill_process();
     Ok(fs::remove_file(record_path.unwrap())?)

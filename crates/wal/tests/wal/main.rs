@@ -2,6 +2,7 @@
 
 mod crashes;
 mod scenarios;
+mod summary;
 
 use liveshard_simulator::SimulatedNode;
 use liveshard_wal::{Wal, WalError, WalOptions};

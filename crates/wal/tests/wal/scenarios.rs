@@ -9,11 +9,11 @@ use tokio::time::{sleep, timeout};
 
 use crate::open_wal;
 
-const GROUP: ReplicaId = ReplicaId(1);
-const OTHER_GROUP: ReplicaId = ReplicaId(2);
-const TIMEOUT: Duration = Duration::from_secs(10);
+pub const GROUP: ReplicaId = ReplicaId(1);
+pub const OTHER_GROUP: ReplicaId = ReplicaId(2);
+pub const TIMEOUT: Duration = Duration::from_secs(10);
 
-fn run_scenario(scenario: impl AsyncFnOnce(SimulatedNode, Wal)) {
+pub fn run_scenario(scenario: impl AsyncFnOnce(SimulatedNode, Wal)) {
     run_simulation(0, async |simulation| {
         let node = simulation.add_node("a");
         let wal = open_wal(&node).await.unwrap();
@@ -22,7 +22,7 @@ fn run_scenario(scenario: impl AsyncFnOnce(SimulatedNode, Wal)) {
     });
 }
 
-fn create_entry(index: u64, data_bytes: usize) -> Entry {
+pub fn create_entry(index: u64, data_bytes: usize) -> Entry {
     Entry {
         index,
         term: 1,
@@ -35,14 +35,14 @@ fn append_entry(wal: &Wal, index: u64, data_bytes: usize) -> WalSequence {
 }
 
 /// Commits each entry in its own one-block batch.
-async fn commit_entries(wal: &Wal, indexes: RangeInclusive<u64>) {
+pub async fn commit_entries(wal: &Wal, indexes: RangeInclusive<u64>) {
     for index in indexes {
         wal.wait_until_durable(append_entry(wal, index, 100)).await;
         sleep(Duration::from_millis(10)).await;
     }
 }
 
-fn list_log_files(node: &SimulatedNode) -> Vec<PathBuf> {
+pub fn list_log_files(node: &SimulatedNode) -> Vec<PathBuf> {
     let mut paths = node.get_disk().list_files("wal");
     paths.retain(|path| path.extension().unwrap() == "log");
     paths

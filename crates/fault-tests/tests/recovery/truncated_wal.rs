@@ -1,0 +1,133 @@
+//! The node with the only replica of a shard starts with an incomplete WAL.
+
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT, create_point};
+use liveshard_model::{Filter, Payload, Service, WriteRequest};
+use liveshard_simulator::wait_until;
+use serde_json::json;
+use tokio::time::sleep;
+
+use super::{corrupt_wal::assert_start_is_refused, majority_loss::count_points, *};
+
+const MARKER: &str = "marker_of_the_last_write";
+
+/// Returns as soon as the host has acknowledged a write that contains `MARKER`.
+async fn write_marked_point(
+    simulation: &Simulation,
+    host_count: usize,
+    replication_factor: u32,
+) -> (TestCluster, Host) {
+    let cluster = TestCluster::start_with_options(simulation, host_count, |options| {
+        options.wal = Default::default();
+        options.storage = Default::default();
+    })
+    .await;
+    load_collection(&cluster, replication_factor).await;
+    sleep(2 * GUARANTEE_TIMEOUT).await;
+    let (host, mut point) = (
+        cluster.list_first_shard_hosts(NAME).remove(0),
+        create_point(0, 1),
+    );
+    point.payload = Payload::from_object(json!({"text": MARKER}).as_object().unwrap());
+    let request = WriteRequest::Upsert(vec![point]);
+    let write = host.run_request(async |node| node.write_points(NAME, request).await);
+    write.await.unwrap();
+    (cluster, host)
+}
+
+fn damage_marked_batch(host: &Host) {
+    let disk = host.machine.get_disk();
+    let location = disk.list_files("wal").into_iter().find_map(|path| {
+        let content = disk.get_file_content(&path)?;
+        let offset = content
+            .windows(MARKER.len())
+            .position(|window| window == MARKER.as_bytes())?;
+        Some((path, offset as u64))
+    });
+    let (path, offset) = location.unwrap();
+    assert_eq!(path.extension().unwrap(), "log");
+    disk.flip_bit(path, offset);
+}
+
+#[test]
+fn damaged_last_batch_is_refused_until_the_operator_accepts_the_loss() {
+    for (host_count, assumes_current_disk) in [(1, false), (1, true), (3, false)] {
+        run_seeds(async |simulation| {
+            let (cluster, host) = write_marked_point(&simulation, host_count, 1).await;
+            host.update_options(|options| {
+                options.replication.assumes_current_disk = assumes_current_disk
+            });
+            // No peer remembers the last stamp.
+            cluster
+                .list_hosts()
+                .iter()
+                .for_each(|host| host.machine.kill_process());
+            damage_marked_batch(&host);
+            cluster.list_hosts().iter().for_each(Host::restart_process);
+            for _ in 0..2 {
+                sleep(10 * GUARANTEE_TIMEOUT).await;
+                let count =
+                    host.run_request(async |node| node.count_points(NAME, Filter::default()).await);
+                count.await.unwrap_err();
+                host.machine.cut_power();
+                host.restart_process();
+            }
+            sleep(GUARANTEE_TIMEOUT).await;
+            let runtime = host.machine.get_runtime();
+            runtime
+                .get_disk()
+                .remove_file("wal-truncated".as_ref())
+                .await
+                .unwrap();
+            assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
+        });
+    }
+}
+
+#[test]
+fn truncation_is_forgotten_once_all_replicas_have_caught_up() {
+    run_seeds(async |simulation| {
+        let (cluster, host) = write_marked_point(&simulation, 3, 3).await;
+        let runtime = host.machine.restart_process();
+        let write = runtime
+            .get_disk()
+            .write_atomically("wal-truncated".as_ref(), Default::default());
+        write.await.unwrap();
+        host.restart_process();
+        let has_marker = || {
+            host.machine
+                .get_disk()
+                .get_file_content("wal-truncated")
+                .is_some()
+        };
+        wait_until(RECOVERY_TIMEOUT, || !has_marker()).await;
+        cluster.wait_for_equal_replicas().await;
+        assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT + 1);
+    });
+}
+
+#[test]
+fn missing_files_are_refused_after_a_reboot() {
+    run_seeds(async |simulation| {
+        let (_, host) = write_marked_point(&simulation, 1, 1).await;
+        host.machine.cut_power();
+        let runtime = host.machine.restart_process();
+        for path in host.machine.get_disk().list_files("wal") {
+            runtime.get_disk().remove_file(&path).await.unwrap();
+        }
+        assert_start_is_refused(&host, "it ends at record 0").await;
+    });
+}
+
+#[test]
+fn damage_to_a_checkpointed_batch_loses_nothing() {
+    run_seeds(async |simulation| {
+        let (cluster, host) = write_marked_point(&simulation, 1, 1).await;
+        host.shut_down_node().await.unwrap();
+        host.machine.cut_power();
+        damage_marked_batch(&host);
+        for _ in 0..2 {
+            host.restart_process();
+            assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT + 1);
+        }
+    });
+}
