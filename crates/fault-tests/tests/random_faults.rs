@@ -38,3 +38,8 @@ fn same_seed_gives_same_trace() {
     assert_eq!(summaries, run_seeds());
     assert_ne!(summaries[0].trace_hash, summaries[1].trace_hash);
 }
+
+#[test]
+fn guarantees_hold_during_index_changes_and_restores() {
+    run_seed_batch(40);
+}

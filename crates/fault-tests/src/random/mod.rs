@@ -3,11 +3,13 @@
 
 mod disk_loss;
 mod faults;
+mod index_changes;
 mod lasting_faults;
 mod names;
 mod operator;
 mod partitions;
 mod reboots;
+mod restore_writes;
 mod snapshots;
 mod stalls;
 mod supervisor;
@@ -33,6 +35,8 @@ use crate::{
 const COLLECTION_NAME: &str = "products";
 /// Above the size at which a collection gets a codebook.
 const TRAINED_POINT_COUNT: u64 = 2048;
+/// Lower seeds belong to fixed tests, which keep their workload.
+const FIRST_FENCE_CHECK_SEED: u64 = 1000;
 /// The steps of a transfer that can take minutes.
 const SLOW_TRANSFER_FAILPOINTS: [&str; 6] = [
     "transfer.create_checkpoint",
@@ -73,6 +77,8 @@ struct Scenario {
     recreates_collection: bool,
     restores_snapshots: bool,
     trains_codebook: bool,
+    changes_indexes: bool,
+    writes_during_restores: bool,
 }
 
 impl Scenario {
@@ -97,6 +103,8 @@ impl Scenario {
             recreates_collection: simulation.generate_bool(0.25),
             restores_snapshots: simulation.generate_bool(0.25),
             trains_codebook: simulation.generate_bool(0.05),
+            changes_indexes: seed >= FIRST_FENCE_CHECK_SEED && seed % 5 == 1,
+            writes_during_restores: seed >= FIRST_FENCE_CHECK_SEED && seed % 5 == 2,
         }
     }
 }
@@ -232,6 +240,8 @@ impl Run {
             self.check_alias_swaps(),
             self.check_recreated_collection(),
             self.check_snapshots(),
+            self.check_index_changes(),
+            self.check_restore_writes(),
             load_training_points,
         );
         drop(relay_checks);

@@ -88,7 +88,7 @@ impl Run {
             .await
     }
 
-    async fn create_missing_collection(&self, name: String) -> Result<()> {
+    pub(super) async fn create_missing_collection(&self, name: String) -> Result<()> {
         let request = create_collection_request(self.simulation.generate_in_range(1..=2), 3);
         match self
             .send_request(|node| async move { node.create_collection(&name, request).await })

@@ -12,7 +12,7 @@ use super::{COLLECTION_NAME, Run};
 use crate::points::UPSERT_ID_FIELD;
 
 const MAX_REQUEST_GAP_MS: u64 = 1500;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, VariantArray)]
 pub(super) enum Operation {
