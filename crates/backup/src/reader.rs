@@ -70,7 +70,7 @@ impl SnapshotReader {
         stream_chunks(&self.runtime, &self.sources[&shard_id], file, 0).boxed()
     }
 
-    pub(crate) async fn read_manifest(&self, shard_id: ShardId) -> Result<Manifest> {
+    pub async fn read_manifest(&self, shard_id: ShardId) -> Result<Manifest> {
         let file = self.index.manifests.get(&shard_id);
         let file =
             file.ok_or_else(|| Error::NotFound(format!("The snapshot has no shard {shard_id}")))?;

@@ -16,7 +16,7 @@ use liveshard_transport::{Rpc, Transport};
 use crate::{
     codebook::MeasuredRecalls,
     read::{DelegatePermits, ReadQueue, ReadRouter, RemoteParts, SearchCoalescer, SearchLoad},
-    snapshot::LeasedNames,
+    snapshot::{LeasedNames, ServedRestores},
     transfer_pacing::ReadLatencies,
     write::LeaderHints,
 };
@@ -30,6 +30,7 @@ pub(crate) struct Context {
     pub reconciler: Reconciler,
     pub repository: Repository,
     pub leased_snapshot_names: LeasedNames,
+    pub served_restores: ServedRestores,
     pub read_router: ReadRouter,
     pub read_queue: ReadQueue,
     pub remote_parts: RemoteParts,

@@ -126,6 +126,7 @@ pub(crate) async fn start_components(
         measured_recalls: Default::default(),
         leader_hints: write::LeaderHints::default(),
         read_latencies: ReadLatencies::default(),
+        served_restores: snapshot::ServedRestores::from_map(&cluster.load_map()),
         runtime,
         transport,
         replication,

@@ -1,6 +1,7 @@
 //! A running shard replica joins a store to a Raft group. A node publishes its replicas as an
 //! immutable [`ShardTable`]; see `journal/publishing-shard-tables.md`.
 
+mod checkpoint_state;
 mod command;
 mod restore_state;
 mod shard_replica;

@@ -10,16 +10,23 @@ use std::{
 
 use bytes::Bytes;
 use liveshard_model::{Error, MapVersion, RestoreId, Result, ShardKey, VectorSchema};
-use liveshard_replication::{Group, InitialState, Member, ProposeError, Replication, RequestId};
+use liveshard_replication::{
+    Group, InitialState, Member, ProposeError, Replication, RequestId, list_checkpoint_members,
+};
+use liveshard_runtime::Pool;
 use liveshard_shard_map::{Collection, Replica, Shard};
 use liveshard_storage::{IndexTargets, Manifest, ReplicaStore, StorageContext};
 use parking_lot::Mutex;
 
 use crate::{
     ShardResponse,
+    checkpoint_state::CheckpointState,
     restore_state::RestoreState,
-    state_machine::{CHECKPOINT_STATE_FORMAT, CheckpointState, ShardState, ShardStateMachine},
+    state_machine::{ShardState, ShardStateMachine},
 };
+
+/// Keeps the versions of a forged snapshot from overflowing.
+const MAX_VERSION_OFFSET: u64 = 1 << 62;
 
 pub struct ShardReplica {
     key: ShardKey,
@@ -38,6 +45,21 @@ pub fn to_member(replica: Replica) -> Member {
     }
 }
 
+async fn find_max_version(store: &ReplicaStore) -> u64 {
+    let view = store.load_view();
+    let scan_rows = move || {
+        view.get_live_rows()
+            .iter()
+            .map(|row| view.get_version(row))
+            .max()
+    };
+    (store
+        .get_runtime()
+        .run_blocking(Pool::Query, scan_rows)
+        .await)
+        .unwrap_or(0)
+}
+
 impl ShardReplica {
     /// Creates the empty store of one of a shard's founding replicas.
     pub async fn create_founding_store(
@@ -45,17 +67,33 @@ impl ShardReplica {
         directory: &Path,
         schema: &VectorSchema,
     ) -> Result<ReplicaStore> {
-        let state = CHECKPOINT_STATE_FORMAT.encode_value(&CheckpointState::default());
+        let state = CheckpointState::default().to_bytes();
         ReplicaStore::create(storage, directory, schema, state).await
     }
 
     /// Converts the manifest of a snapshot into the first checkpoint of a restored founder.
-    pub fn to_founding_manifest(manifest: Manifest) -> Manifest {
+    pub fn to_founding_manifest(manifest: Manifest, continues_versions: bool) -> Manifest {
         let state = CheckpointState {
             restore_state: RestoreState::Written,
+            version_offset: continues_versions.then_some(0),
             ..CheckpointState::default()
         };
-        manifest.into_initial_state(CHECKPOINT_STATE_FORMAT.encode_value(&state))
+        manifest.into_initial_state(state.to_bytes())
+    }
+
+    /// Whether `manifest` is a checkpoint of a group that `shard` had before a recovery or a restore
+    /// replaced it. Replica ids only rise, so all its members are then older than the founders.
+    pub fn is_from_replaced_group(manifest: &Manifest, shard: &Shard) -> Result<bool> {
+        let Some(state) = CheckpointState::from_manifest(manifest)?.replication_state else {
+            // Only the founder of a restored group starts with points.
+            return Ok(manifest.get_point_count() > 0 && shard.restored_version.is_none());
+        };
+        let members = list_checkpoint_members(&state)?;
+        Ok((shard.founding_replicas.iter()).all(|founder| {
+            members
+                .iter()
+                .all(|member| member.replica_id < founder.replica_id)
+        }))
     }
 
     /// Starts the Raft group of `replica` from the checkpoint of `store`.
@@ -65,12 +103,14 @@ impl ShardReplica {
         replica: Replica,
         store: ReplicaStore,
     ) -> Result<Self> {
-        let checkpoint_state: CheckpointState = CHECKPOINT_STATE_FORMAT.decode_value(
-            store
-                .get_checkpoint()
-                .get_manifest()
-                .get_replication_state(),
-        )?;
+        let checkpoint_state =
+            CheckpointState::from_manifest(store.get_checkpoint().get_manifest())?;
+        let version_offset = match checkpoint_state.version_offset {
+            Some(_) if checkpoint_state.replication_state.is_none() => {
+                Some(find_max_version(&store).await.min(MAX_VERSION_OFFSET))
+            }
+            offset => offset,
+        };
         let initial_state = match checkpoint_state.replication_state {
             Some(replication_state) => InitialState::Checkpoint { replication_state },
             None => InitialState::Founding {
@@ -90,6 +130,7 @@ impl ShardReplica {
             store,
             minimum_map_version: minimum_version.0.into(),
             restore_state: checkpoint_state.restore_state.into(),
+            version_offset,
         });
         let group = replication
             .start_group(
@@ -141,7 +182,7 @@ impl ShardReplica {
         }
     }
 
-    /// Proposes a serialized `ShardCommand`, and returns its log index and its response.
+    /// Proposes a serialized `ShardCommand`, and returns its point version and its response.
     pub async fn propose_command(
         &self,
         request_id: RequestId,
@@ -158,7 +199,7 @@ impl ShardReplica {
         };
         let response = postcard::from_bytes(&applied.response)
             .expect("the state machine serialized the response");
-        Ok((applied.index, response))
+        Ok((self.state.to_point_version(applied.index), response))
     }
 
     /// Makes the store build the indexes that `collection` has in `map_version`, unless a newer

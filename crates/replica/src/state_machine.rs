@@ -13,38 +13,29 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use liveshard_model::{Error, MapVersion};
 use liveshard_replication::StateMachine;
-use liveshard_runtime::FileFormat;
 use liveshard_storage::{ReplicaStore, WriteOutcome};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
-use crate::{ShardCommand, ShardResponse, restore_state::RestoreState};
-
-pub(crate) const CHECKPOINT_STATE_FORMAT: FileFormat = FileFormat {
-    magic: *b"LSSHARDS",
-    version: 1,
+use crate::{
+    ShardCommand, ShardResponse, checkpoint_state::CheckpointState, restore_state::RestoreState,
 };
 
 /// Vectors take less, and filters more.
 const DECODING_COST_NS_PER_BYTE: usize = 1;
-
-/// The replicated state other than points. The store keeps it in its manifest.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct CheckpointState {
-    pub minimum_map_version: MapVersion,
-    pub restore_state: RestoreState,
-    /// `None` until the first checkpoint of a founding replica.
-    pub replication_state: Option<Bytes>,
-}
 
 /// What the apply task changes and readers observe.
 pub(crate) struct ShardState {
     pub store: ReplicaStore,
     pub minimum_map_version: AtomicU64,
     pub restore_state: Mutex<RestoreState>,
+    pub version_offset: Option<u64>,
 }
 
 impl ShardState {
+    pub(crate) fn to_point_version(&self, log_index: u64) -> u64 {
+        log_index + self.version_offset.unwrap_or(0)
+    }
+
     pub(crate) fn get_minimum_map_version(&self) -> MapVersion {
         MapVersion(self.minimum_map_version.load(SeqCst))
     }
@@ -71,7 +62,11 @@ impl StateMachine for ShardStateMachine {
                 ))
             }
             ShardCommand::Write { write, .. } => {
-                let outcome = self.0.store.apply_write(index, write).await;
+                let outcome = self
+                    .0
+                    .store
+                    .apply_write(self.0.to_point_version(index), write)
+                    .await;
                 match outcome.map_err(io::Error::other)? {
                     WriteOutcome::Applied => ShardResponse::Applied,
                     WriteOutcome::PointNotFound(id) => ShardResponse::PointNotFound(id),
@@ -116,12 +111,13 @@ impl StateMachine for ShardStateMachine {
         index: u64,
         replication_state: Bytes,
     ) -> BoxFuture<'static, io::Result<()>> {
-        let state = CHECKPOINT_STATE_FORMAT.encode_value(&CheckpointState {
+        let state = CheckpointState {
             minimum_map_version: self.0.get_minimum_map_version(),
             restore_state: *self.0.restore_state.lock(),
             replication_state: Some(replication_state),
-        });
-        let checkpoint = self.0.store.start_checkpoint(index, state);
+            version_offset: self.0.version_offset,
+        };
+        let checkpoint = self.0.store.start_checkpoint(index, state.to_bytes());
         checkpoint
             .map(|result| result.map(drop).map_err(io::Error::other))
             .boxed()

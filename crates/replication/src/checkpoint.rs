@@ -61,6 +61,12 @@ pub(crate) struct ReplicationState {
     pub deduplication: DeduplicationTable,
 }
 
+/// Returns the members of the group that wrote the `replication_state` of a checkpoint.
+pub fn list_checkpoint_members(replication_state: &[u8]) -> io::Result<Vec<Member>> {
+    let state: ReplicationState = REPLICATION_STATE_FORMAT.decode_value(replication_state)?;
+    Ok(state.configuration.configuration.list_members().collect())
+}
+
 /// Everything durable of one replica.
 pub(crate) struct StoredReplica {
     pub state: ReplicationState,

@@ -70,6 +70,8 @@ pub struct MapAdditions {
 pub struct MapAdditionsV3 {
     /// See `ShardMap::get_minimum_map_version`.
     pub(crate) minimum_map_versions: OrdMap<CollectionId, MapVersion>,
+    /// The first restore that began in cluster version 3 or later.
+    pub(crate) first_restore_id: Option<RestoreId>,
 }
 
 /// The highest allocated id of each kind. Ids start at 1.
@@ -255,11 +257,22 @@ impl ShardMap {
         votes.sum::<i64>() > 0
     }
 
-    /// The number of shard members on each node, including the nodes that have none.
+    /// The number of shard members on each node, including the nodes that have none. The founders
+    /// of a running restore count even if the empty replicas have been moved.
     pub fn count_node_members(&self) -> BTreeMap<NodeId, usize> {
         let mut counts: BTreeMap<_, _> = self.nodes.keys().map(|&id| (id, 0)).collect();
         for member in self.iter_shards().flat_map(|shard| shard.iter_members()) {
             *counts.entry(member.node_id).or_default() += 1;
+        }
+        for (&node_id, count) in &mut counts {
+            let founders =
+                self.iter_restoring_replicas(node_id)
+                    .filter(|(restore, shard_id, _)| {
+                        let shard =
+                            &self.collections[&restore.collection_id].shards[shard_id.0 as usize];
+                        shard.find_member(node_id).is_none()
+                    });
+            *count += founders.count();
         }
         counts
     }

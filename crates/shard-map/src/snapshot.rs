@@ -137,6 +137,25 @@ impl ShardMap {
         })
     }
 
+    /// Fails if `node_id` has a founder of a running restore, which a drain cannot move.
+    pub fn check_founder_removal(&self, node_id: NodeId) -> Result<()> {
+        match self.iter_restoring_replicas(node_id).next() {
+            Some((restore, ..)) if self.nodes.contains_key(&node_id) => {
+                Err(Error::InvalidInput(format!(
+                    "Cannot remove peer {node_id}: restore {} is installing replicas on it. Wait for the restore, or abort it",
+                    restore.id
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the groups of restore `id` assign higher versions than the restored ones. All their
+    /// founders get the same result, even if the cluster version rises during the restore.
+    pub fn continues_point_versions(&self, id: RestoreId) -> bool {
+        (self.additions_v3.first_restore_id).is_some_and(|first_id| first_id <= id)
+    }
+
     /// Returns a running restore that reads the files of `snapshot_id`.
     pub fn find_snapshot_reader(&self, snapshot_id: SnapshotId) -> Option<RestoreId> {
         let mut restores = self.restores.values();

@@ -97,9 +97,13 @@ impl RestoreInstaller {
             }
             result = self.stage_files() => result?,
         };
-        self.staging
-            .commit_manifest(ShardReplica::to_founding_manifest(manifest).to_bytes())
-            .await?;
+        let continues_versions = self
+            .context
+            .cluster
+            .load_map()
+            .continues_point_versions(self.restore.id);
+        let manifest = ShardReplica::to_founding_manifest(manifest, continues_versions);
+        self.staging.commit_manifest(manifest.to_bytes()).await?;
         self.verify_install().await
     }
 

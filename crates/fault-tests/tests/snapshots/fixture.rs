@@ -27,8 +27,18 @@ pub struct Fixture {
 
 impl Fixture {
     pub async fn start(simulation: &Simulation, host_count: usize, point_count: u64) -> Self {
+        Self::start_with_version(simulation, host_count, point_count, ClusterVersion::LATEST).await
+    }
+
+    pub async fn start_with_version(
+        simulation: &Simulation,
+        host_count: usize,
+        point_count: u64,
+        cluster_version: ClusterVersion,
+    ) -> Self {
         let objects = Arc::new(InMemory::new());
         let cluster = TestCluster::start_with_options(simulation, host_count, |options| {
+            options.cluster.max_cluster_version = cluster_version;
             let store = Some(BackupStore::new(objects.clone(), STORE_URL));
             options.backup = BackupOptions {
                 store,

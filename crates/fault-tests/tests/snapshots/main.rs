@@ -7,6 +7,7 @@ mod holders;
 mod invalid_content;
 mod restore_indexes;
 mod restore_memory;
+mod restore_outcomes;
 mod restore_writes;
 mod restores;
 mod seeding;

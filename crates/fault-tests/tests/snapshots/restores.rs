@@ -387,7 +387,8 @@ fn replaced_group_with_a_stale_map_serves_no_read() {
 fn deletion_by_filter_keeps_a_point_that_changes_to_its_restored_version() {
     const KEY: u64 = 1;
     run_simulation(1, async |simulation| {
-        let fixture = Fixture::start(&simulation, 3, 0).await;
+        // In later cluster versions, a point cannot get its restored version again.
+        let fixture = Fixture::start_with_version(&simulation, 3, 0, ClusterVersion::V2).await;
         let (host, mut restored_version) = (fixture.cluster.get_host(0), 0);
         while restored_version < 10 {
             restored_version = upsert_points(&host, SOURCE, [KEY]).await.unwrap();

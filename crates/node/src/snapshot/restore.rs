@@ -1,13 +1,15 @@
 //! Validates a restore request and begins it. From then on, `restore_driver` needs only the map.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use liveshard_backup::{ArchiveReader, SnapshotIndex};
 use liveshard_model::{
     ClusterVersion, CollectionId, Error, MapVersion, NodeId, PayloadSchema, RestoreId,
     RestoreInput, RestoreOptions, Result, ShardId, ShardKey, SnapshotScope, validate_name,
 };
+use liveshard_replica::ShardReplica;
 use liveshard_shard_map::{Collection, Command, SnapshotCommand, SnapshotContents};
+use tokio::time::timeout;
 
 use super::{
     catalog::resolve_scope,
@@ -26,6 +28,8 @@ use crate::{
     read::{CollectStatistics, read_shards},
     target::Target,
 };
+
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 enum Destination {
     /// The command is submitted only after the input has proved valid.
@@ -77,8 +81,12 @@ pub(super) async fn restore_snapshot(
         )));
     }
 
+    let destination = match destination {
+        Destination::LiveShard(key) => plan_own_shard(&context, &scope, key, &contents).await?,
+        destination => destination,
+    };
     context.runtime.pass_failpoint("restore.begin").await;
-    let (collection_id, id) = match destination {
+    let id = match destination {
         Destination::LiveShard(shard_key) => {
             seed_local_replica(context, shard_key, contents, lease, options.is_asynchronous)
                 .await?;
@@ -104,7 +112,7 @@ pub(super) async fn restore_snapshot(
     drop(lease);
     match options.is_asynchronous {
         true => wait_for_seals(&context, id).await?,
-        false => wait_for_restore(&context, id, collection_id).await?,
+        false => wait_for_restore(&context, id).await?,
     }
     Ok(Some(id))
 }
@@ -168,16 +176,7 @@ async fn plan_destination(
             [(shard_id, vec![context.cluster.get_node_id()])].into(),
         ));
     }
-    // The seals decide. This check spares a live target, whose writes fail until they have.
-    let (target, operation) = (
-        Target::from_collection(collection.clone()),
-        CollectStatistics(Vec::new()),
-    );
-    if (read_shards(context, &target, &shard_ids, operation).await)
-        .is_ok_and(|outputs| outputs.iter().any(|statistics| statistics.point_count > 0))
-    {
-        return Err(Error::from_written_target(scope));
-    }
+    check_emptiness(context, scope, &collection, &shard_ids).await?;
     // The collection's own index changes since the snapshot remain in effect.
     let missing_indexes = match is_own_snapshot {
         true => PayloadSchema::new(),
@@ -193,6 +192,62 @@ async fn plan_destination(
         },
         placement.collect(),
     ))
+}
+
+/// A snapshot can seed only a replica of its own group. If the shard has been recreated since, no
+/// other replica has its points, so the shard must take the contents.
+async fn plan_own_shard(
+    context: &Context,
+    scope: &SnapshotScope,
+    key: ShardKey,
+    contents: &SnapshotContents,
+) -> Result<Destination> {
+    let collection = context
+        .cluster
+        .load_map()
+        .collections
+        .get(&key.collection_id)
+        .cloned();
+    let collection = collection.ok_or_else(create_deletion_error)?;
+    let shard = &collection.shards[key.shard_id.0 as usize];
+    // A recovery creates a group with one founder.
+    if shard.founding_replicas.len() > 1 && shard.restored_version.is_none() {
+        return Ok(Destination::LiveShard(key));
+    }
+    let read_manifest = async {
+        let reader = context.repository.open_contents(contents).await?;
+        reader.read_manifest(key.shard_id).await
+    };
+    let manifest = timeout(MANIFEST_TIMEOUT, read_manifest)
+        .await
+        .map_err(|_| {
+            Error::Unavailable(format!(
+                "Cannot read the snapshot of {scope} within {MANIFEST_TIMEOUT:?}"
+            ))
+        })??;
+    if !ShardReplica::is_from_replaced_group(&manifest, shard)? {
+        return Ok(Destination::LiveShard(key));
+    }
+    check_emptiness(context, scope, &collection, &[key.shard_id]).await?;
+    Ok(Destination::UnwrittenCollection {
+        collection,
+        missing_indexes: PayloadSchema::new(),
+    })
+}
+
+/// The seals decide. This check spares a live target, whose writes fail until they have.
+async fn check_emptiness(
+    context: &Context,
+    scope: &SnapshotScope,
+    collection: &Arc<Collection>,
+    shard_ids: &[ShardId],
+) -> Result<()> {
+    let target = Target::from_collection(collection.clone());
+    let outputs = read_shards(context, &target, shard_ids, CollectStatistics(Vec::new())).await;
+    match (outputs.iter().flatten()).any(|statistics| statistics.point_count > 0) {
+        true => Err(Error::from_written_target(scope)),
+        false => Ok(()),
+    }
 }
 
 fn select_holders(context: &Context, placement: Placement) -> BTreeMap<ShardId, NodeId> {
@@ -219,21 +274,20 @@ async fn begin_restore(
     collection_id: CollectionId,
     shard_id: Option<ShardId>,
     contents: SnapshotContents,
-) -> Result<(CollectionId, RestoreId)> {
+) -> Result<RestoreId> {
     let command = SnapshotCommand::BeginRestore {
         collection_id,
         shard_id,
         contents,
     };
-    let id = context.cluster.submit_command(command.into()).await?;
-    Ok((collection_id, id))
+    context.cluster.submit_command(command.into()).await
 }
 
 async fn begin_restore_into_new_collection(
     context: &Context,
     creation: Command,
     contents: SnapshotContents,
-) -> Result<(CollectionId, RestoreId)> {
+) -> Result<RestoreId> {
     match creation {
         Command::CreateCollection {
             name,
@@ -246,8 +300,7 @@ async fn begin_restore_into_new_collection(
                 placement,
                 contents,
             };
-            let id = context.cluster.submit_command(command.into()).await?;
-            Ok((find_created_collection(context, id)?, id))
+            context.cluster.submit_command(command.into()).await
         }
         creation => {
             let version = context.cluster.submit_command(creation).await?;
@@ -267,6 +320,9 @@ fn find_created_collection(context: &Context, version: MapVersion) -> Result<Col
     let collection =
         (map.collections.values()).find(|collection| collection.created_version == version);
     let collection_id = collection.map(|collection| collection.id);
-    collection_id
-        .ok_or_else(|| Error::NotFound("The collection was deleted during the restore".into()))
+    collection_id.ok_or_else(create_deletion_error)
+}
+
+fn create_deletion_error() -> Error {
+    Error::NotFound("The collection was deleted during the restore".into())
 }

@@ -179,7 +179,7 @@ pub(super) async fn wait_for_seals(context: &Context, id: RestoreId) -> Result<(
             }
         }
     }
-    wait_for_decision(context, id).await.map(drop)
+    wait_for_decision(context, id).await
 }
 
 async fn propose_to_old_groups(

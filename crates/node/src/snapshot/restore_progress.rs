@@ -6,12 +6,13 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use liveshard_model::{
-    CollectionId, Error, NodeId, ReplicaId, RestoreId, RestoreInfo, Result, SnapshotScope,
-    TransferProgress,
+    CollectionId, Error, NodeId, ReplicaId, RestoreId, RestoreInfo, Result, TransferProgress,
 };
-use liveshard_shard_map::Replica;
+use liveshard_shard_map::{Replica, ShardMap};
 use liveshard_transport::{Rpc, TrafficClass};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -82,8 +83,8 @@ pub(super) fn is_silent(
         || !status.is_healthy() && status.get_downtime().unwrap_or(start_time.elapsed()) >= duration
 }
 
-/// Waits until the map has completed or aborted the restore. Returns the scope that it restored.
-pub(super) async fn wait_for_decision(context: &Context, id: RestoreId) -> Result<SnapshotScope> {
+/// Waits until the map has completed or aborted the restore.
+pub(super) async fn wait_for_decision(context: &Context, id: RestoreId) -> Result<()> {
     let cluster = &context.cluster;
     let finished = cluster
         .wait_for_map(|map| !map.restores.contains_key(&id))
@@ -94,40 +95,65 @@ pub(super) async fn wait_for_decision(context: &Context, id: RestoreId) -> Resul
     let finished = finished.ok_or_else(|| {
         Error::UnknownOutcome(format!("The outcome of restore {id} is no longer recorded"))
     })?;
-    finished.outcome.map(|()| finished.scope)
+    finished.outcome
+}
+
+/// The completed restores that this node reports as such, whatever later happens to their replicas.
+pub(crate) struct ServedRestores {
+    start_time: Instant,
+    ids: Mutex<BTreeSet<RestoreId>>,
+}
+
+impl ServedRestores {
+    /// Includes the restores that ended before this process started.
+    pub(crate) fn from_map(map: &ShardMap) -> Self {
+        Self {
+            start_time: Instant::now(),
+            ids: Mutex::new(map.finished_restores.keys().copied().collect()),
+        }
+    }
+}
+
+/// Returns the replicas that the completed restore `id` has founded, unless they have been retired.
+fn find_founders(map: &ShardMap, id: RestoreId) -> Option<(CollectionId, Vec<Replica>)> {
+    let restore = (map.finished_restores.get(&id)).filter(|restore| restore.outcome.is_ok())?;
+    let collection = (map.resolve_name(&restore.scope.collection_name))
+        .filter(|collection| collection.created_version <= id)?;
+    let founders = (collection.shards.iter())
+        .filter(|shard| (restore.scope.shard_id).is_none_or(|id| id == shard.key.shard_id))
+        .flat_map(|shard| {
+            (shard.founding_replicas.iter()).filter(|founder| shard.replicas.contains(founder))
+        });
+    Some((collection.id, founders.copied().collect()))
+}
+
+/// Whether all live founders of the decided restore `id` have caught up.
+async fn is_restore_served(context: &Context, id: RestoreId) -> bool {
+    let ServedRestores { start_time, ids } = &context.served_restores;
+    if ids.lock().contains(&id) {
+        return true;
+    }
+    let Some((collection_id, mut replicas)) = find_founders(&context.cluster.load_map(), id) else {
+        return true;
+    };
+    replicas.retain(|replica| !is_silent(context, replica.node_id, *start_time, SILENCE_TIMEOUT));
+    let report = collect_report(context, collection_id, &replicas).await;
+    let is_served =
+        (replicas.iter()).all(|replica| report.serving_ids.contains(&replica.replica_id));
+    if is_served {
+        let (map, mut ids) = (context.cluster.load_map(), ids.lock());
+        ids.retain(|id| map.finished_restores.contains_key(id));
+        ids.insert(id);
+    }
+    is_served
 }
 
 /// Waits for the outcome of the restore, and then until all its live replicas serve.
-pub(super) async fn wait_for_restore(
-    context: &Context,
-    id: RestoreId,
-    collection_id: CollectionId,
-) -> Result<()> {
-    let (cluster, scope) = (&context.cluster, wait_for_decision(context, id).await?);
+pub(super) async fn wait_for_restore(context: &Context, id: RestoreId) -> Result<()> {
+    wait_for_decision(context, id).await?;
     let start_time = Instant::now();
     while start_time.elapsed() < STARTUP_TIMEOUT {
-        let mut replicas = Vec::<Replica>::new();
-        for shard in cluster
-            .load_map()
-            .collections
-            .get(&collection_id)
-            .iter()
-            .flat_map(|collection| &collection.shards)
-        {
-            if scope
-                .shard_id
-                .is_none_or(|shard_id| shard_id == shard.key.shard_id)
-            {
-                replicas.extend(&shard.replicas);
-            }
-        }
-        replicas
-            .retain(|replica| !is_silent(context, replica.node_id, start_time, SILENCE_TIMEOUT));
-        let report = collect_report(context, collection_id, &replicas).await;
-        if replicas
-            .iter()
-            .all(|replica| report.serving_ids.contains(&replica.replica_id))
-        {
+        if is_restore_served(context, id).await {
             return Ok(());
         }
         sleep(POLL_INTERVAL).await;
@@ -139,16 +165,18 @@ pub(super) async fn wait_for_restore(
 
 pub(super) async fn list_restores(context: &Context) -> Result<Vec<RestoreInfo>> {
     let map = context.read_recent_map().await?;
-    let mut infos = Vec::new();
-    for (&id, finished) in &map.finished_restores {
-        let outcome = Some(finished.outcome.clone());
-        infos.push(RestoreInfo {
-            id,
-            scope: finished.scope.clone(),
-            outcome,
-            progress: TransferProgress::default(),
+    let finished_infos = map
+        .finished_restores
+        .iter()
+        .map(|(&id, finished)| async move {
+            RestoreInfo {
+                id,
+                scope: finished.scope.clone(),
+                outcome: (is_restore_served(context, id).await).then(|| finished.outcome.clone()),
+                progress: TransferProgress::default(),
+            }
         });
-    }
+    let mut infos = join_all(finished_infos).await;
     for (&id, restore) in &map.restores {
         let replicas: Vec<_> = restore.iter_replicas().collect();
         let report = collect_report(context, restore.collection_id, &replicas).await;

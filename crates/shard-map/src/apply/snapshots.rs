@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_model::{
-    CollectionId, Error, RestoreId, Result, ShardId, ShardKey, SnapshotId, SnapshotScope,
+    ClusterVersion, CollectionId, Error, RestoreId, Result, ShardId, ShardKey, SnapshotId,
+    SnapshotScope,
 };
 
 use super::{collections::create_collection, edit_collection, edit_shard, remove_entries};
@@ -154,6 +155,9 @@ fn begin_restore(
         "The restore was superseded by restore {id} of {scope}"
     ));
     abort_restores(map, is_superseded, error)?;
+    if map.cluster_version >= ClusterVersion::V3 {
+        map.additions_v3.first_restore_id.get_or_insert(id);
+    }
     map.restores.insert(
         id,
         Arc::new(Restore {

@@ -1,0 +1,142 @@
+//! What holds once a restore reports success, and what must not end it before.
+
+use std::time::Duration;
+
+use liveshard_fault_tests::{Host, RECOVERY_TIMEOUT, assert_error_contains};
+use liveshard_model::*;
+use liveshard_simulator::{run_simulation, wait_until};
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+#[test]
+fn versions_keep_rising_after_a_restore() {
+    run_simulation(1, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 0).await;
+        let (host, mut version) = (fixture.cluster.get_host(0), 0);
+        while version < 50 {
+            version = upsert_points(&host, SOURCE, [1]).await.unwrap();
+        }
+        let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+        restore_target(host.clone(), snapshot.to_location())
+            .await
+            .unwrap();
+        // The first restart replays the log, and the second one loads a checkpoint.
+        for (host_index, is_orderly) in [(1, false), (2, true), (0, true)] {
+            let operation_id = upsert_points(&host, TARGET, [1]).await.unwrap();
+            assert!(operation_id > version, "{operation_id} follows {version}");
+            version = fixture.read_points(TARGET).await[0].version;
+            assert_eq!(version, operation_id);
+            let restarted_host = fixture.cluster.get_host(host_index);
+            if is_orderly {
+                restarted_host.shut_down_node().await.unwrap();
+            }
+            restarted_host.restart_process();
+            wait_until(RECOVERY_TIMEOUT, || restarted_host.is_ready()).await;
+            fixture.cluster.wait_for_convergence().await;
+            fixture.cluster.wait_for_equal_replicas().await;
+        }
+    });
+}
+
+async fn read_outcome(host: &Host) -> Option<Result<()>> {
+    let infos = host.run_request(async |node| node.list_restores().await);
+    infos.await.unwrap().remove(0).outcome
+}
+
+#[test]
+fn restore_is_listed_as_complete_only_once_its_replicas_serve() {
+    run_simulation(2, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 50).await;
+        let (cluster, host) = (&fixture.cluster, fixture.cluster.get_host(0));
+        let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+        let decisions = fixture.hold_failpoints("restore.decide");
+        begin_restore(&host, snapshot.to_location()).await;
+        wait_for_hit(&decisions).await;
+        let publications = fixture.hold_failpoints("transfer.publish");
+        drop(decisions);
+        wait_for_hit(&publications).await;
+        assert!(cluster.load_latest_map().restores.is_empty());
+        assert_eq!(read_outcome(&host).await, None);
+        drop(publications);
+        cluster.wait_for_convergence().await;
+        assert_eq!(read_outcome(&host).await, Some(Ok(())));
+
+        let publications = fixture.hold_failpoints("transfer.publish");
+        cluster.get_host(1).restart_process();
+        wait_for_hit(&publications).await;
+        assert_eq!(read_outcome(&host).await, Some(Ok(())));
+    });
+}
+
+#[test]
+fn shard_that_was_recreated_empty_takes_the_contents_of_its_backup() {
+    for is_written in [false, true] {
+        run_simulation(3, async move |simulation| {
+            let fixture = Fixture::start(&simulation, 3, 50).await;
+            let cluster = &fixture.cluster;
+            cluster.set_replication_factor(SOURCE, 1).await;
+            cluster.wait_for_convergence().await;
+            let expected_points = fixture.read_points(SOURCE).await;
+            let lost_host = cluster.list_first_shard_hosts(SOURCE).remove(0);
+            let host = cluster.get_host((lost_host.index + 1) % 3);
+            let name = create_backup(host.clone()).await.unwrap().name;
+            lost_host.machine.kill_process();
+            sleep(Duration::from_secs(20)).await;
+
+            let mut lost_shards = cluster.get_collection(SOURCE).shards.clone();
+            lost_shards.retain(|shard| shard.find_replica(lost_host.get_node_id()).is_some());
+            let shard_ids = lost_shards.iter().map(|shard| shard.key.shard_id);
+            for id in shard_ids.clone() {
+                cluster
+                    .retry_request(|node| async move {
+                        node.recover_shard(SOURCE, id, None, true).await
+                    })
+                    .await;
+            }
+            if is_written {
+                upsert_points(&host, SOURCE, 0..16).await.unwrap();
+            }
+            for id in shard_ids {
+                let input = RestoreInput::Backup { name: name.clone() };
+                let scope = create_scope(SOURCE, Some(id.0));
+                let result = restore_scope(&host, scope, input, RestoreOptions::default()).await;
+                match is_written {
+                    true => assert_invalid_input(result, "never rolls back"),
+                    false => assert!(result.is_ok(), "{result:?}"),
+                }
+            }
+            if !is_written {
+                assert_eq!(fixture.read_points(SOURCE).await, expected_points);
+            }
+        });
+    }
+}
+
+#[test]
+fn drained_node_is_not_removed_while_a_restore_needs_it() {
+    run_simulation(4, async |simulation| {
+        let fixture = Fixture::start(&simulation, 4, 50).await;
+        let (cluster, host) = (&fixture.cluster, fixture.cluster.get_host(0));
+        let name = create_backup(host.clone()).await.unwrap().name;
+        let decisions = fixture.hold_failpoints("restore.decide");
+        begin_restore(&host, RestoreInput::Backup { name }).await;
+        let node_ids = cluster.get_collection(TARGET).shards[0].list_node_ids();
+        let node_id = node_ids.into_iter().max().unwrap();
+        cluster
+            .retry_request(|node| async move { node.set_node_draining(node_id, true).await })
+            .await;
+        let is_drained = || cluster.load_latest_map().iter_node_members(node_id).count() == 0;
+        wait_until(RECOVERY_TIMEOUT, is_drained).await;
+
+        let count_replicas = || cluster.load_latest_map().count_node_members()[&node_id];
+        let remove_node =
+            || host.run_request(async move |node| node.remove_node(node_id, false).await);
+        assert_error_contains(remove_node().await, "restore");
+        assert!(count_replicas() > 0);
+        drop(decisions);
+        wait_until(RECOVERY_TIMEOUT, || count_replicas() == 0).await;
+        remove_node().await.unwrap();
+        assert_eq!(fixture.read_points(TARGET).await.len(), 50);
+    });
+}
