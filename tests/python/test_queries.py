@@ -36,6 +36,16 @@ def test_examples_and_mmr_match_reference(client: QdrantClient, name: str, using
     collection.assert_query_equal(query=7, using=using, lookup_from=lookup)
 
 
+def test_lookup_through_an_alias_excludes_its_example(client: QdrantClient, name: str) -> None:
+    MirroredCollection(client, name)
+    alias = models.CreateAlias(collection_name=name, alias_name=f"{name}_alias")
+    client.update_collection_aliases([models.CreateAliasOperation(create_alias=alias)])
+    lookup = models.LookupLocation(collection=name, vector="Cosine")
+    result = client.query_points(alias.alias_name, query=7, using="Cosine", lookup_from=lookup)
+    assert result.points
+    assert 7 not in [point.id for point in result.points]
+
+
 def test_order_by_matches_reference(client: QdrantClient, name: str) -> None:
     collection = MirroredCollection(client, name)
     with expect_error(400, "payload index of `price`"):

@@ -3,15 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liveshard_model::{
-    Error, GroupRequest, JsonPath, MatchValue, OrderBy, PointGroup, PointId, Projection,
-    QueryRequest, QueryTarget, Record, Result, ScoredRecord, ScrollPage, ScrollRequest, Service,
-    VectorName, limits,
+    Error, GroupRequest, JsonPath, MatchValue, NameBinding, OrderBy, PointGroup, PointId,
+    Projection, QueryRequest, QueryTarget, Record, Result, ScoredRecord, ScrollPage, ScrollRequest,
+    Service, VectorName, limits,
 };
-use liveshard_runtime::request_scope::charge_memory;
+use liveshard_runtime::request_scope::{charge_memory, get_reserved_bytes, release_memory};
 use serde::Deserialize;
 
 use crate::requests::parse_uuid;
 
+const MAX_ATTEMPT_COUNT: usize = 16;
+
+type NameBindings = BTreeMap<String, NameBinding>;
+
+#[derive(Clone)]
 pub struct Query {
     /// Its `prefetches` are empty until their inputs have been looked up.
     pub request: QueryRequest,
@@ -19,8 +24,21 @@ pub struct Query {
     pub lookup_from: Option<InputLookup>,
 }
 
+impl Query {
+    fn collect_lookup_names(&self, names: &mut BTreeSet<String>) {
+        names.extend(
+            self.lookup_from
+                .iter()
+                .map(|lookup| lookup.collection.clone()),
+        );
+        for prefetch in &self.prefetches {
+            prefetch.collect_lookup_names(names);
+        }
+    }
+}
+
 /// Where the point ids among the inputs of a query are stored.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct InputLookup {
     pub collection: String,
     /// Defaults to the searched vector name.
@@ -33,11 +51,44 @@ pub struct GroupLookup {
     pub projection: Projection,
 }
 
+/// Runs `read`, whose calls each resolve `name` or one of `lookup_names`, again until none of them
+/// was rebound meanwhile. Without `lookup_names`, it must make only one call.
+async fn run_with_stable_names<I: Clone, T, F: Future<Output = Result<T>>>(
+    service: &dyn Service,
+    name: &str,
+    lookup_names: BTreeSet<String>,
+    input: I,
+    read: impl Fn(I, NameBindings) -> F,
+) -> Result<T> {
+    if lookup_names.is_empty() {
+        return read(input, NameBindings::new()).await;
+    }
+    let mut names = lookup_names;
+    names.insert(name.to_owned());
+    let initial_bytes = get_reserved_bytes();
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let bindings = service.get_name_bindings(&names);
+        let result = read(input.clone(), bindings.clone()).await;
+        if service.get_name_bindings(&names) == bindings {
+            return result;
+        }
+        release_memory(get_reserved_bytes().saturating_sub(initial_bytes));
+    }
+    Err(Error::Unavailable(format!(
+        "The binding of `{name}` or of a lookup's collection changed during each of {MAX_ATTEMPT_COUNT} attempts"
+    )))
+}
+
 /// Resolves the inputs that have a `lookup_from`, and excludes those that are points of the
 /// searched collection `name`.
-async fn look_up_inputs(service: &dyn Service, name: &str, query: Query) -> Result<QueryRequest> {
+async fn look_up_inputs(
+    service: &dyn Service,
+    name: &str,
+    bindings: &NameBindings,
+    query: Query,
+) -> Result<QueryRequest> {
     let mut excluded_ids = BTreeSet::new();
-    let mut request = look_up_stage(service, name, query, &mut excluded_ids).await?;
+    let mut request = look_up_stage(service, name, bindings, query, &mut excluded_ids).await?;
     request.filter.exclude_ids(excluded_ids);
     Ok(request)
 }
@@ -45,6 +96,7 @@ async fn look_up_inputs(service: &dyn Service, name: &str, query: Query) -> Resu
 async fn look_up_stage(
     service: &dyn Service,
     name: &str,
+    bindings: &NameBindings,
     query: Query,
     excluded_ids: &mut BTreeSet<PointId>,
 ) -> Result<QueryRequest> {
@@ -53,13 +105,20 @@ async fn look_up_stage(
     let mut request = query.request;
     limits::PREFETCH_COUNT.check_value(query.prefetches.len())?;
     for prefetch in query.prefetches {
-        let lookup = Box::pin(look_up_stage(service, name, prefetch, excluded_ids));
+        let lookup = Box::pin(look_up_stage(
+            service,
+            name,
+            bindings,
+            prefetch,
+            excluded_ids,
+        ));
         request.prefetches.push(lookup.await?);
     }
     if let Some(lookup) = query.lookup_from {
         let ids = request.target.list_input_ids();
         limits::EXAMPLE_COUNT.check_value(ids.len())?;
-        if lookup.collection == name {
+        let get_id = |name| bindings.get(name).map(|binding| binding.collection_id);
+        if get_id(name) == get_id(&lookup.collection) {
             excluded_ids.extend(&ids);
         }
         let vector_name = lookup.vector.as_ref().unwrap_or(&request.vector_name);
@@ -78,11 +137,18 @@ pub async fn run_queries(
     queries: Vec<Query>,
 ) -> Result<Vec<Vec<ScoredRecord>>> {
     limits::BATCH_QUERY_COUNT.check_value(queries.len())?;
-    let mut requests = Vec::with_capacity(queries.len());
-    for query in queries {
-        requests.push(look_up_inputs(service, name, query).await?);
+    let mut lookup_names = BTreeSet::new();
+    for query in &queries {
+        query.collect_lookup_names(&mut lookup_names);
     }
-    service.query_points(name, requests).await
+    let read = |queries: Vec<Query>, bindings| async move {
+        let mut requests = Vec::with_capacity(queries.len());
+        for query in queries {
+            requests.push(look_up_inputs(service, name, &bindings, query).await?);
+        }
+        service.query_points(name, requests).await
+    };
+    run_with_stable_names(service, name, lookup_names, queries, read).await
 }
 
 pub async fn run_single_query(
@@ -105,22 +171,37 @@ pub async fn run_grouped_query(
     group_size: usize,
     lookup: Option<GroupLookup>,
 ) -> Result<Vec<(PointGroup, Option<Record>)>> {
-    let query = look_up_inputs(service, name, query).await?;
-    let groups = service
-        .query_groups(
-            name,
-            GroupRequest {
-                query,
-                key,
-                group_size,
-            },
-        )
-        .await?;
+    let mut lookup_names =
+        BTreeSet::from_iter(lookup.iter().map(|lookup| lookup.collection.clone()));
+    query.collect_lookup_names(&mut lookup_names);
+    let lookup = lookup.as_ref();
+    let read = |(query, key), bindings| async move {
+        let query = look_up_inputs(service, name, &bindings, query).await?;
+        let groups = service
+            .query_groups(
+                name,
+                GroupRequest {
+                    query,
+                    key,
+                    group_size,
+                },
+            )
+            .await?;
+        look_up_groups(service, groups, lookup).await
+    };
+    run_with_stable_names(service, name, lookup_names, (query, key), read).await
+}
+
+async fn look_up_groups(
+    service: &dyn Service,
+    groups: Vec<PointGroup>,
+    lookup: Option<&GroupLookup>,
+) -> Result<Vec<(PointGroup, Option<Record>)>> {
     let mut records = BTreeMap::new();
     if let Some(lookup) = lookup {
         let ids = groups.iter().filter_map(parse_group_id).collect();
         let found = service
-            .retrieve_points(&lookup.collection, ids, lookup.projection)
+            .retrieve_points(&lookup.collection, ids, lookup.projection.clone())
             .await?;
         records.extend(found.into_iter().map(|record| (record.id, record)));
     }

@@ -1,8 +1,19 @@
 //! The interface between the protocol servers and a node.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use async_trait::async_trait;
 
 use crate::*;
+
+/// If a name has equal bindings at two times, it resolved to the same collection in between.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NameBinding {
+    pub collection_id: CollectionId,
+    pub minimum_map_version: MapVersion,
+    /// Present if the name could be unbound without a change of `minimum_map_version`.
+    pub map_version: Option<MapVersion>,
+}
 
 /// Every operation that a client can request. `name` is a collection name or an alias.
 ///
@@ -33,6 +44,8 @@ pub trait Service: OperatorService + SnapshotService + Send + Sync + 'static {
     ) -> Result<()>;
 
     async fn list_aliases(&self) -> Result<Vec<Alias>>;
+    /// Resolves `names` in the node's own map, which may be stale, and omits unknown ones.
+    fn get_name_bindings(&self, names: &BTreeSet<String>) -> BTreeMap<String, NameBinding>;
     /// Applies all `operations` or none. Without `force`, each shard of a collection that loses an
     /// alias needs a quorum.
     async fn update_aliases(&self, operations: Vec<AliasOperation>, force: bool) -> Result<()>;

@@ -1,5 +1,7 @@
 //! Admits client requests and dispatches them.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use async_trait::async_trait;
 use liveshard_model::*;
 
@@ -23,7 +25,8 @@ impl Service for Node {
     async fn list_collections(&self) -> Result<Vec<String>> {
         let (context, _permit) = self.admit_request()?;
         Ok(context
-            .read_recent_map()
+            .cluster
+            .read_linearizable_map()
             .await?
             .collection_names
             .keys()
@@ -53,11 +56,12 @@ impl Service for Node {
 
     async fn get_collection_config(&self, name: &str) -> Result<CollectionConfig> {
         let (context, _permit) = self.admit_request()?;
-        Ok(
-            require_collection(&*context.read_recent_map().await?, name)?
-                .config
-                .clone(),
-        )
+        Ok(context
+            .resolve_confirmed_target(name)
+            .await?
+            .collection
+            .config
+            .clone())
     }
 
     async fn get_collection_info(&self, name: &str) -> Result<CollectionInfo> {
@@ -80,7 +84,20 @@ impl Service for Node {
 
     async fn list_aliases(&self) -> Result<Vec<Alias>> {
         let (context, _permit) = self.admit_request()?;
-        Ok(context.read_recent_map().await?.list_aliases())
+        Ok(context
+            .cluster
+            .read_linearizable_map()
+            .await?
+            .list_aliases())
+    }
+
+    fn get_name_bindings(&self, names: &BTreeSet<String>) -> BTreeMap<String, NameBinding> {
+        let Some(map) = self.get_cluster().map(|cluster| cluster.load_map()) else {
+            return BTreeMap::new();
+        };
+        (names.iter())
+            .filter_map(|name| Some((name.clone(), map.find_name_binding(name)?)))
+            .collect()
     }
 
     async fn update_aliases(&self, operations: Vec<AliasOperation>, force: bool) -> Result<()> {
@@ -196,7 +213,9 @@ impl Service for Node {
     ) -> Result<RecoveryOutcome> {
         let name = name.to_owned();
         self.run_to_completion(|context| async move {
-            let collection_id = require_collection(&*context.read_recent_map().await?, &name)?.id;
+            let collection_id = context
+                .find_in_recent_map(|map| Ok(require_collection(map, &name)?.id))
+                .await?;
             let shard_key = ShardKey {
                 collection_id,
                 shard_id,

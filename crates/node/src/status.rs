@@ -109,8 +109,8 @@ pub(crate) async fn read_statistics(
 }
 
 pub(crate) async fn get_collection_info(context: &Context, name: &str) -> Result<CollectionInfo> {
-    let map = context.read_recent_map().await?;
-    let collection = require_collection(&map, name)?;
+    let target = context.resolve_confirmed_target(name).await?;
+    let collection = &target.collection;
     let node_ids = collection
         .shards
         .iter()
@@ -121,7 +121,7 @@ pub(crate) async fn get_collection_info(context: &Context, name: &str) -> Result
         node_ids,
         IsIndexing {
             collection_id: collection.id,
-            map_version: map.version,
+            map_version: target.map_version,
         },
     );
     let (indexing_reports, estimated_recalls) = futures::join!(
@@ -158,7 +158,9 @@ pub(crate) async fn get_collection_cluster_info(
     context: &Context,
     name: &str,
 ) -> Result<CollectionClusterInfo> {
-    let map = context.read_recent_map().await?;
+    let map = context
+        .find_in_recent_map(|map| require_collection(map, name).map(|_| map.clone()))
+        .await?;
     let collection = require_collection(&map, name)?;
     let mut info = context
         .cluster

@@ -2,14 +2,17 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::{FutureExt, future::select_ok};
 use liveshard_model::{Error, MapVersion, Result};
 use liveshard_replica::ShardReplica;
 use liveshard_shard_map::{Collection, ShardMap};
 use tokio::time::timeout;
 
-use crate::context::Context;
+use crate::{context::Context, read::check_map_version};
 
 const MAP_DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this, a request that can do without the metadata group tries to.
+const MAP_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The collection that a name was bound to in `map_version`.
 #[derive(Clone)]
@@ -55,16 +58,16 @@ impl Context {
     /// Uses the local map where shards can detect that it is stale, and the metadata group
     /// otherwise: for an unknown name, and during a rebind.
     pub(crate) async fn resolve_target(&self, name: &str) -> Result<Target> {
-        let local_target = {
-            let map = self.cluster.load_map();
-            Target::from_name(&map, name)
-                .ok()
-                .filter(|target| !map.is_rebind_pending(target.collection.id))
-        };
-        match local_target {
+        match self.find_local_target(name) {
             Some(target) => Ok(target),
             None => self.resolve_current_target(name).await,
         }
+    }
+
+    fn find_local_target(&self, name: &str) -> Option<Target> {
+        let map = self.cluster.load_map();
+        (Target::from_name(&map, name).ok())
+            .filter(|target| !map.is_rebind_pending(target.collection.id))
     }
 
     pub(crate) async fn resolve_current_target(&self, name: &str) -> Result<Target> {
@@ -87,7 +90,7 @@ impl Context {
             }
             // Validation reaches no shard, so it may have used a former binding or payload schema.
             TargetError::Failed(error @ Error::InvalidInput(_)) => {
-                let current = Target::from_name(&*self.read_recent_map().await?, name)?;
+                let current = self.resolve_confirmed_target(name).await?;
                 if current.collection.id == target.collection.id
                     && current.collection.config.payload_schema
                         == target.collection.config.payload_schema
@@ -127,11 +130,51 @@ impl Context {
         })
     }
 
-    /// Returns the current map, or the local one if the metadata group has no quorum. Clients read
-    /// a collection's description before they search it, and the data path must outlive that group.
-    pub(crate) async fn read_recent_map(&self) -> Result<Arc<ShardMap>> {
-        const READ_TIMEOUT: Duration = Duration::from_secs(2);
-        match timeout(READ_TIMEOUT, self.cluster.read_linearizable_map()).await {
+    /// Like `resolve_current_target`, but without a metadata quorum any shard can confirm the local
+    /// map. Clients read a collection's description before they search it, and the data path must
+    /// outlive that group.
+    pub(crate) async fn resolve_confirmed_target(&self, name: &str) -> Result<Target> {
+        let mut current_map = Box::pin(self.cluster.read_linearizable_map());
+        let early_result = timeout(MAP_READ_TIMEOUT, &mut current_map).await;
+        if let Ok(Ok(map)) = &early_result {
+            return Target::from_name(map, name);
+        }
+        if let Some(target) = Box::pin(self.confirm_local_target(name)).await {
+            return Ok(target);
+        }
+        let map = match early_result {
+            Ok(result) => result?,
+            Err(_) => current_map.await?,
+        };
+        Target::from_name(&map, name)
+    }
+
+    /// An acknowledged change of a name or an index has fenced all shards, so one that accepts the
+    /// local map proves that there has been none.
+    async fn confirm_local_target(&self, name: &str) -> Option<Target> {
+        let target =
+            (self.find_local_target(name)).filter(|_| !self.cluster.may_have_rolled_back_map())?;
+        let reads = (target.collection.shards.iter())
+            .map(|shard| check_map_version(self, &target, shard.key.shard_id).boxed());
+        select_ok(reads).await.ok()?;
+        Some(target)
+    }
+
+    /// Looks up something that operators need even without a metadata quorum. Only the current map
+    /// can make `find_item` fail.
+    pub(crate) async fn find_in_recent_map<T>(
+        &self,
+        find_item: impl Fn(&Arc<ShardMap>) -> Result<T>,
+    ) -> Result<T> {
+        match find_item(&self.read_recent_map().await?) {
+            Ok(item) => Ok(item),
+            Err(_) => find_item(&self.cluster.read_linearizable_map().await?),
+        }
+    }
+
+    /// Returns the current map, or the local one if the metadata group has no quorum.
+    async fn read_recent_map(&self) -> Result<Arc<ShardMap>> {
+        match timeout(MAP_READ_TIMEOUT, self.cluster.read_linearizable_map()).await {
             Ok(Ok(map)) => Ok(map),
             _ if self.cluster.may_have_rolled_back_map() => Err(Error::Unavailable(format!(
                 "Peer {} has not read the current shard map since its start",

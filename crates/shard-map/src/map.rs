@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc};
 
 use imbl::{OrdMap, Vector};
 use liveshard_model::{
-    Alias, AliasOperation, ClusterId, ClusterVersion, CollectionId, Error, MapVersion, NodeId,
-    ReplicaId, RestoreId, Result, ShardKey, SnapshotId, TransferId,
+    Alias, AliasOperation, ClusterId, ClusterVersion, CollectionId, Error, MapVersion, NameBinding,
+    NodeId, ReplicaId, RestoreId, Result, ShardKey, SnapshotId, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -139,6 +139,18 @@ impl ShardMap {
     pub fn get_minimum_map_version(&self, collection_id: CollectionId) -> MapVersion {
         let versions = &self.additions_v3.minimum_map_versions;
         versions.get(&collection_id).copied().unwrap_or_default()
+    }
+
+    pub fn find_name_binding(&self, name: &str) -> Option<NameBinding> {
+        let collection_id = self.resolve_name(name)?.id;
+        // Only an alias can return to a collection.
+        let needs_map_version = self.aliases.contains_key(name)
+            && (self.cluster_version < ClusterVersion::V3 || self.is_rebind_pending(collection_id));
+        Some(NameBinding {
+            collection_id,
+            minimum_map_version: self.get_minimum_map_version(collection_id),
+            map_version: needs_map_version.then_some(self.version),
+        })
     }
 
     pub fn list_aliases(&self) -> Vec<Alias> {

@@ -7,6 +7,7 @@ mod filters;
 mod harness;
 mod introspection;
 mod limits;
+mod lookups;
 mod monitoring;
 mod points;
 mod recording_service;

@@ -1,5 +1,7 @@
 //! A service that records its calls, stores one collection configuration and returns fixed points.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use async_trait::async_trait;
 use liveshard_model::*;
 use parking_lot::Mutex;
@@ -38,6 +40,8 @@ pub struct RecordingService {
     pub call_started: Notify,
     /// A write guard holds every call after it has been recorded.
     pub failpoint: RwLock<()>,
+    /// The number of calls after which the binding of every name changes.
+    pub rebind_call_count: Mutex<Option<usize>>,
     config: Mutex<Option<CollectionConfig>>,
 }
 
@@ -172,6 +176,17 @@ impl Service for RecordingService {
         }
         self.record_collection_call(name, Call::SetIndex(key, schema))
             .await
+    }
+
+    fn get_name_bindings(&self, names: &BTreeSet<String>) -> BTreeMap<String, NameBinding> {
+        let is_rebound =
+            (self.rebind_call_count.lock()).is_some_and(|count| self.calls.lock().len() >= count);
+        let binding = NameBinding {
+            collection_id: CollectionId(is_rebound.into()),
+            minimum_map_version: MapVersion::default(),
+            map_version: None,
+        };
+        names.iter().map(|name| (name.clone(), binding)).collect()
     }
 
     async fn list_aliases(&self) -> Result<Vec<Alias>> {

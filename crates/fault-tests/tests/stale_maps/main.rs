@@ -1,4 +1,5 @@
 //! Changes of indexes and names, beside coordinators that have not received them.
 
+mod descriptions;
 mod forced_rebinds;
 mod index_changes;

@@ -25,7 +25,9 @@ pub(crate) use groups::query_groups;
 pub(crate) use operations::{CollectStatistics, FindIds, FindVersions, ReadOperation};
 pub(crate) use queries::{query_points, release_memory_above};
 pub(crate) use remote_part::{RemoteParts, register_operation};
-pub(crate) use requests::{count_facets, count_points, retrieve_points, scroll_points};
+pub(crate) use requests::{
+    check_map_version, count_facets, count_points, retrieve_points, scroll_points,
+};
 pub(crate) use router::ReadRouter;
 pub(crate) use serving::ReadQueue;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use liveshard_model::{
-    FacetHit, FacetRequest, Filter, PointId, Projection, Record, ScrollPage, ScrollRequest,
+    FacetHit, FacetRequest, Filter, PointId, Projection, Record, ScrollPage, ScrollRequest, ShardId,
 };
 use liveshard_query::{merge_facet_counts, merge_retrieved_records, merge_scroll_pages};
 use liveshard_runtime::Pool;
@@ -37,6 +37,21 @@ pub(crate) async fn retrieve_points(
     };
     let outputs = read_shards(context, &target, &Vec::from_iter(shard_ids), operation).await?;
     Ok(merge_retrieved_records(outputs, ids))
+}
+
+/// Succeeds if the shard serves reads, and accepts the map version of `target`.
+pub(crate) async fn check_map_version(
+    context: &Context,
+    target: &Target,
+    shard_id: ShardId,
+) -> TargetResult<()> {
+    let operation = Retrieve {
+        ids: Vec::new(),
+        projection: Projection::default(),
+    };
+    read_shards(context, target, &[shard_id], operation)
+        .await
+        .map(drop)
 }
 
 pub(crate) async fn scroll_points(

@@ -85,25 +85,31 @@ async fn publish_snapshot(
     )))
 }
 
-/// The snapshots of a deleted collection remain under its name, even if that becomes an alias.
 pub(super) async fn list_snapshots(
     context: &Context,
     scope: SnapshotScope,
 ) -> Result<Vec<(SnapshotId, SnapshotPublication)>> {
-    let map = context.read_recent_map().await?;
+    select_snapshots(&*context.cluster.read_linearizable_map().await?, &scope)
+}
+
+/// The snapshots of a deleted collection remain under its name, even if that becomes an alias.
+fn select_snapshots(
+    map: &ShardMap,
+    scope: &SnapshotScope,
+) -> Result<Vec<(SnapshotId, SnapshotPublication)>> {
     let mut resolved_scope = scope.clone();
     if let Some(collection) = map.resolve_name(&scope.collection_name) {
         resolved_scope.collection_name.clone_from(&collection.name);
     }
     let snapshots = map.snapshots.iter().filter_map(|(&id, snapshot)| {
         let publication = snapshot.publication.as_ref()?;
-        [&scope, &resolved_scope]
+        [scope, &resolved_scope]
             .contains(&&publication.scope)
             .then(|| (id, publication.clone()))
     });
     let snapshots: Vec<_> = snapshots.collect();
     if snapshots.is_empty() {
-        resolve_scope(&map, &scope)?;
+        resolve_scope(map, scope)?;
     }
     Ok(snapshots)
 }
@@ -114,7 +120,13 @@ pub(super) async fn find_snapshot(
     scope: SnapshotScope,
     name: &str,
 ) -> Result<(SnapshotId, SnapshotPublication)> {
-    let mut snapshots = list_snapshots(context, scope.clone()).await?.into_iter();
-    let snapshot = snapshots.find(|(_, publication)| publication.info.name == name);
-    snapshot.ok_or_else(|| Error::NotFound(format!("Snapshot `{name}` of {scope} does not exist")))
+    context
+        .find_in_recent_map(|map| {
+            let mut snapshots = select_snapshots(map, &scope)?.into_iter();
+            let snapshot = snapshots.find(|(_, publication)| publication.info.name == name);
+            snapshot.ok_or_else(|| {
+                Error::NotFound(format!("Snapshot `{name}` of {scope} does not exist"))
+            })
+        })
+        .await
 }

@@ -185,3 +185,15 @@ fn only_one_of_two_concurrent_codebooks_is_set() {
     });
     assert!(matches!(results, [Ok(_), Err(Error::AlreadyExists(_))]));
 }
+
+#[test]
+fn alias_that_returns_to_its_collection_has_another_binding() {
+    let mut fixture = create_aliased_fixture();
+    let mut bindings = vec![fixture.map.find_name_binding("live")];
+    let rebind_version = begin_rebind(&mut fixture);
+    bindings.push(fixture.map.find_name_binding("live"));
+    fixture.run_command(bind_alias("next", Some(rebind_version)));
+    let rebind_version = begin_rebind(&mut fixture);
+    fixture.run_command(bind_alias("products", Some(rebind_version)));
+    assert!(!bindings.contains(&fixture.map.find_name_binding("live")));
+}

@@ -1,0 +1,62 @@
+use std::time::Duration;
+
+use liveshard_fault_tests::{Host, TestCluster, Workload};
+use liveshard_model::*;
+use liveshard_simulator::run_simulation;
+use tokio::time::sleep;
+
+async fn describe_collection(host: &Host, name: &'static str) -> Vec<Result<()>> {
+    let requests = host.run_request(async move |node| {
+        Ok(vec![
+            node.get_collection_config(name).await.map(drop),
+            node.get_collection_info(name).await.map(drop),
+        ])
+    });
+    requests.await.unwrap()
+}
+
+#[test]
+fn isolated_node_describes_only_a_collection_that_a_shard_confirms() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        Workload::create_collection(&cluster, "local", 1, 1).await;
+        Workload::create_collection(&cluster, "deleted", 1, 3).await;
+        let host = cluster.list_first_shard_hosts("local").remove(0);
+        cluster.wait_for_convergence().await;
+        simulation.get_network().isolate_nodes([&host.machine]);
+        sleep(Duration::from_secs(3)).await;
+        cluster
+            .retry_request(|node| async move { node.delete_collection("deleted", false).await })
+            .await;
+
+        let requests = host.run_request(async |node| {
+            let scope = SnapshotScope::from_collection("local");
+            let facets = FacetRequest {
+                key: "unindexed".parse().unwrap(),
+                filter: Filter::default(),
+                limit: 1,
+            };
+            Ok(vec![
+                node.list_collections().await.map(drop),
+                node.list_aliases().await.map(drop),
+                node.list_restores().await.map(drop),
+                node.list_snapshots(scope.clone()).await.map(drop),
+                node.download_snapshot(scope, "unknown").await.map(drop),
+                node.get_collection_cluster_info("unknown").await.map(drop),
+                node.count_facets("deleted", facets).await.map(drop),
+            ])
+        });
+        let results = [
+            requests.await.unwrap(),
+            describe_collection(&host, "deleted").await,
+            describe_collection(&host, "unknown").await,
+        ];
+        for (index, result) in results.concat().into_iter().enumerate() {
+            assert!(
+                matches!(result, Err(Error::Unavailable(_))),
+                "{index}: {result:?}"
+            );
+        }
+        assert_eq!(describe_collection(&host, "local").await, [Ok(()), Ok(())]);
+    });
+}
