@@ -25,8 +25,7 @@ impl Service for Node {
     async fn list_collections(&self) -> Result<Vec<String>> {
         let (context, _permit) = self.admit_request()?;
         Ok(context
-            .cluster
-            .read_linearizable_map()
+            .read_current_map()
             .await?
             .collection_names
             .keys()
@@ -84,11 +83,7 @@ impl Service for Node {
 
     async fn list_aliases(&self) -> Result<Vec<Alias>> {
         let (context, _permit) = self.admit_request()?;
-        Ok(context
-            .cluster
-            .read_linearizable_map()
-            .await?
-            .list_aliases())
+        Ok(context.read_current_map().await?.list_aliases())
     }
 
     fn get_name_bindings(&self, names: &BTreeSet<String>) -> BTreeMap<String, NameBinding> {
@@ -235,6 +230,13 @@ impl Service for Node {
 
     async fn remove_node(&self, node_id: NodeId, force: bool) -> Result<()> {
         let (context, _permit) = self.admit_request()?;
+        // From version 3, the command itself has this condition.
+        if !force && context.runtime.get_cluster_version() < ClusterVersion::V3 {
+            context
+                .read_current_map()
+                .await?
+                .check_founder_removal(node_id)?;
+        }
         context.cluster.remove_node(node_id, force).await
     }
 }

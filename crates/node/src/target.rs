@@ -176,12 +176,26 @@ impl Context {
     async fn read_recent_map(&self) -> Result<Arc<ShardMap>> {
         match timeout(MAP_READ_TIMEOUT, self.cluster.read_linearizable_map()).await {
             Ok(Ok(map)) => Ok(map),
-            _ if self.cluster.may_have_rolled_back_map() => Err(Error::Unavailable(format!(
-                "Peer {} has not read the current shard map since its start",
-                self.cluster.get_node_id()
-            ))),
+            _ if self.cluster.may_have_rolled_back_map() => Err(self.create_unread_map_error()),
             _ => Ok(self.cluster.load_map()),
         }
+    }
+
+    /// A linearizable map read, whose error tells if the node's disk may be old.
+    pub(crate) async fn read_current_map(&self) -> Result<Arc<ShardMap>> {
+        match self.cluster.read_linearizable_map().await {
+            Err(_) if self.cluster.may_have_rolled_back_map() => {
+                Err(self.create_unread_map_error())
+            }
+            result => result,
+        }
+    }
+
+    fn create_unread_map_error(&self) -> Error {
+        Error::Unavailable(format!(
+            "Peer {} has not read the current shard map since its start",
+            self.cluster.get_node_id()
+        ))
     }
 
     /// A sealed group keeps running on nodes with a stale map after a restore has replaced it. So

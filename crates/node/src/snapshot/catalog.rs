@@ -89,7 +89,7 @@ pub(super) async fn list_snapshots(
     context: &Context,
     scope: SnapshotScope,
 ) -> Result<Vec<(SnapshotId, SnapshotPublication)>> {
-    select_snapshots(&*context.cluster.read_linearizable_map().await?, &scope)
+    select_snapshots(&*context.read_current_map().await?, &scope)
 }
 
 /// The snapshots of a deleted collection remain under its name, even if that becomes an alias.

@@ -164,7 +164,7 @@ pub(super) async fn wait_for_restore(context: &Context, id: RestoreId) -> Result
 }
 
 pub(super) async fn list_restores(context: &Context) -> Result<Vec<RestoreInfo>> {
-    let map = context.cluster.read_linearizable_map().await?;
+    let map = context.read_current_map().await?;
     let finished_infos = map
         .finished_restores
         .iter()

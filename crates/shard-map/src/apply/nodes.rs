@@ -1,6 +1,6 @@
 //! Commands that change the members of the cluster and of the metadata group.
 
-use liveshard_model::{Error, NodeId, Result, ShardKey, TransferId};
+use liveshard_model::{ClusterVersion, Error, NodeId, Result, ShardKey, TransferId};
 
 use super::{edit_node, upgrade::check_join_follows_upgrade};
 use crate::{
@@ -133,6 +133,9 @@ pub fn remove_node(map: &mut ShardMap, node_id: NodeId, force: bool) -> Result<(
             "Cannot remove peer {node_id}: it holds {replica_count} shard replicas. \
              Drain the peer, move its shards, or set `force`"
         )));
+    }
+    if !force && map.cluster_version >= ClusterVersion::V3 {
+        map.check_founder_removal(node_id)?;
     }
     edit_node(map, node_id)?.state = NodeState::Leaving;
     remove_leaving_nodes(map);
