@@ -32,6 +32,8 @@ pub(crate) struct Supervisor {
     staging: Arc<Staging>,
     installer: Installer,
     running_replica: Option<Arc<ShardReplica>>,
+    /// The term of the running replica at the start of its latest checkpoint copy.
+    staging_term: u64,
 }
 
 impl Supervisor {
@@ -54,6 +56,7 @@ impl Supervisor {
             member,
             staging,
             running_replica: None,
+            staging_term: 0,
         }
     }
 
@@ -223,6 +226,9 @@ impl Supervisor {
             manifest = self.stage_replacement(replica.get_group(), needs_checkpoint.subscribe()) => manifest,
         };
         self.stop_replica().await;
+        if replica.get_group().get_status().term != self.staging_term {
+            return Ok(());
+        }
         let Some(manifest) = manifest else {
             // The purged entries committed without this replica, so a majority has all its writes (G1).
             tracing::warn!(
@@ -254,6 +260,18 @@ impl Supervisor {
         Ok(())
     }
 
+    /// A later term may follow a recovery, which abandons the history of the source. The copy is
+    /// then repeated from the current replicas, and reuses the staged files.
+    async fn stage_within_term(&mut self, group: &Group, min_log_index: u64) -> Result<Manifest> {
+        loop {
+            self.staging_term = group.get_status().term;
+            let manifest = self.installer.stage_checkpoint(min_log_index).await?;
+            if group.get_status().term == self.staging_term {
+                return Ok(manifest);
+            }
+        }
+    }
+
     async fn stage_replacement(
         &mut self,
         group: &Group,
@@ -266,7 +284,7 @@ impl Supervisor {
                 manifest = self.stage_when_behind(group) => return manifest,
             }
             let result = tokio::select! {
-                result = self.installer.stage_checkpoint(group.get_progress().applied_index) => result,
+                result = self.stage_within_term(group, group.get_progress().applied_index) => result,
                 _ = corruption.wait_for(|is_corrupt| !is_corrupt) => continue,
             };
             match result {
@@ -297,7 +315,7 @@ impl Supervisor {
             };
             may_have_staged_files = true;
             let result = tokio::select! {
-                result = self.installer.stage_checkpoint(min_log_index) => result,
+                result = self.stage_within_term(group, min_log_index) => result,
                 _ = statuses.wait_for(|status| {
                     status.required_checkpoint_index.is_none() && status.has_caught_up
                 }) => continue,

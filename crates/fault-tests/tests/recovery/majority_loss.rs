@@ -400,3 +400,56 @@ fn metadata_recovery_adopts_a_decision_that_only_a_shard_has_logged() {
         });
     }
 }
+
+#[test]
+fn survivor_abandons_the_checkpoint_of_a_lost_leader() {
+    for is_apply_delayed in [false, true] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, 3).await;
+            load_collection(&cluster, 3).await;
+            let mut hosts = cluster.list_first_shard_hosts(NAME);
+            let survivor = hosts.pop().unwrap();
+            sleep(GUARANTEE_TIMEOUT).await;
+            survivor.machine.kill_process();
+            for key in 100..400 {
+                write_unrecorded_point(&hosts[0], key).await.unwrap();
+            }
+            let failpoints = survivor.machine.get_failpoints();
+            let copy = failpoints.hold_failpoint("transfer.sync");
+            survivor.restart_process();
+            copy.wait_for_hits(1).await;
+            stop_hosts(&hosts).await;
+            recover_metadata(&survivor, true).await.unwrap();
+            // A replica that has not caught up does not cancel its copy.
+            let apply = is_apply_delayed.then(|| {
+                let group = survivor
+                    .find_replica(get_shard_key(&cluster))
+                    .unwrap()
+                    .get_group()
+                    .clone();
+                let host = survivor.clone();
+                cluster.spawn_task(async move {
+                    drop(
+                        group
+                            .subscribe_status()
+                            .wait_for(|status| status.is_leader)
+                            .await,
+                    );
+                    host.machine
+                        .get_failpoints()
+                        .hold_failpoint("replication.apply_batch")
+                })
+            });
+            recover_shard(&survivor, true).await.unwrap();
+            if !is_apply_delayed {
+                assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
+            }
+            drop(copy);
+            sleep(GUARANTEE_TIMEOUT).await;
+            drop(apply);
+            write_unrecorded_point(&survivor, 1).await.unwrap();
+            survivor.restart_process();
+            assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT + 1);
+        });
+    }
+}

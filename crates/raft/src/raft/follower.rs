@@ -48,7 +48,7 @@ impl Raft {
         self.following.silent_audit_count = 0;
         self.replicated_index = append.replicated_index;
         if append.commit_id.term == self.get_term() {
-            self.catch_up_index.get_or_insert(append.commit_id.index);
+            self.lower_catch_up_index(append.commit_id.index);
         }
 
         // Committed entries match without a comparison, which matters once they are purged.

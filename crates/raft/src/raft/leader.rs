@@ -202,7 +202,7 @@ impl Raft {
             && self.log.get_id(quorum_index).term == self.get_term()
         {
             self.log.advance_commit_index(quorum_index);
-            self.catch_up_index.get_or_insert(quorum_index);
+            self.lower_catch_up_index(quorum_index);
         }
     }
 

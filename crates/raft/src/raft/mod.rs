@@ -213,9 +213,14 @@ impl Raft {
         self.replicated_index
     }
 
-    /// Returns the first complete commit index that a leader has reported since this start.
+    /// Returns the lowest complete commit index that a leader has reported since this start.
     pub fn get_catch_up_index(&self) -> Option<u64> {
         self.catch_up_index
+    }
+
+    /// A later `commit_index` is lower only after the recovery from a lost majority.
+    fn lower_catch_up_index(&mut self, commit_index: u64) {
+        self.catch_up_index = Some(commit_index.min(self.catch_up_index.unwrap_or(u64::MAX)));
     }
 
     pub fn has_live_quorum(&self) -> bool {
