@@ -389,7 +389,7 @@ components:
       required: [transfer_id, stage, is_cancellable, staged_bytes]
       properties:
         transfer_id: { type: integer }
-        stage: { enum: [queued, running, suspended, finishing, aborting] }
+        stage: { enum: [queued, running, suspended, blocked, finishing, aborting] }
         is_cancellable: { type: boolean }
         staged_bytes: { type: integer }
     PlacementProblem:

@@ -1,16 +1,23 @@
 //! The controller loop on the metadata leader. It gathers observations, and proposes the commands
 //! that `Planner` derives from them. A new leader starts it with no state.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
-use liveshard_model::{MapVersion, NodeId, ShardKey};
+use liveshard_model::{MapVersion, NodeId, ShardHealth, ShardKey, TransferId};
 use liveshard_runtime::Pool;
 use liveshard_shard_map::{Command, NodeState, Observations, Planner, ShardMap};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Membership, map_store::wait_for_map, metadata::Voter, reports::collect_reports};
+use crate::{
+    Membership, crash_loops::CrashLoopDetector, map_store::wait_for_map, metadata::Voter,
+    reports::collect_reports,
+};
 
 const PLAN_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
@@ -20,6 +27,8 @@ const STARTING_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const RECONNECT_GRACE_PERIOD: Duration = Duration::from_millis(1500);
 /// A rebind that is pending for this long is assumed to have lost its initiator.
 const REBIND_TIMEOUT: Duration = Duration::from_secs(30);
+/// A transfer is blocked once its shard has been unavailable for this long. It exceeds the age of a report.
+const BLOCKED_TRANSFER_DELAY: Duration = Duration::from_secs(5);
 const MIN_RACK_REPAIR_INTERVAL: Duration = Duration::from_secs(1);
 const INITIAL_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_BACKOFF_EXPONENT: u32 = 6;
@@ -93,6 +102,9 @@ struct Controller<'a> {
     /// The time of the latest change of `racks` or plan of a rack repair.
     rack_check_time: Instant,
     failures: BTreeMap<(ShardKey, NodeId), TargetFailures>,
+    crash_loops: CrashLoopDetector,
+    /// Since when the shard of each running transfer has been unavailable.
+    outage_times: BTreeMap<TransferId, Instant>,
 }
 
 impl<'a> Controller<'a> {
@@ -106,6 +118,8 @@ impl<'a> Controller<'a> {
             racks: BTreeMap::new(),
             rack_check_time: Instant::now(),
             failures: BTreeMap::new(),
+            crash_loops: CrashLoopDetector::new(membership.options.policy.rebuild_delay),
+            outage_times: BTreeMap::new(),
         }
     }
 
@@ -121,7 +135,8 @@ impl<'a> Controller<'a> {
         update_first_seen_times(&mut self.node_times, map.nodes.keys());
         update_first_seen_times(&mut self.rebind_times, map.pending_rebinds.keys());
         self.record_failures(&map);
-        observations.unreachable_durations = self.measure_downtimes();
+        observations.unreachable_durations = self.measure_downtimes(&map, &observations);
+        observations.blocked_transfer_ids = self.list_blocked_transfers(&map, &observations);
         observations.time_since_last_join =
             (self.node_times.values().max()).map_or(Duration::ZERO, Instant::elapsed);
         observations.backoff_failure_counts = (self.failures.iter())
@@ -184,8 +199,13 @@ impl<'a> Controller<'a> {
     }
 
     /// Downtime runs from the last heartbeat, so a change of the leader does not reset it.
-    fn measure_downtimes(&self) -> BTreeMap<NodeId, Duration> {
+    fn measure_downtimes(
+        &mut self,
+        map: &ShardMap,
+        reports: &Observations,
+    ) -> BTreeMap<NodeId, Duration> {
         let is_grace_period = self.majority_time.elapsed() < RECONNECT_GRACE_PERIOD;
+        (self.crash_loops).retain_nodes(|id| !is_grace_period && map.nodes.contains_key(id));
         let downtimes = self
             .node_times
             .iter()
@@ -194,11 +214,41 @@ impl<'a> Controller<'a> {
                 let downtime = if is_grace_period {
                     Duration::ZERO
                 } else {
-                    status.get_downtime().unwrap_or(first_seen_time.elapsed())
+                    let is_loading = || reports.is_node_loading(map, node_id);
+                    self.crash_loops.record_status(node_id, &status, is_loading);
+                    (self.crash_loops.find_downtime(node_id))
+                        .max(status.get_downtime())
+                        .unwrap_or(first_seen_time.elapsed())
                 };
                 (!status.is_healthy()).then_some((node_id, downtime))
             });
         downtimes.collect()
+    }
+
+    fn list_blocked_transfers(
+        &mut self,
+        map: &ShardMap,
+        observations: &Observations,
+    ) -> BTreeSet<TransferId> {
+        let planner = Planner {
+            map,
+            observations,
+            policy: self.membership.options.policy,
+        };
+        let mut transfers = Vec::from_iter(map.iter_shards().filter_map(|shard| {
+            shard.transfer.as_ref().filter(|transfer| {
+                transfer.is_running() && planner.get_shard_health(shard) == ShardHealth::Unavailable
+            })
+        }));
+        update_first_seen_times(
+            &mut self.outage_times,
+            transfers.iter().map(|transfer| &transfer.id),
+        );
+        transfers.retain(|transfer| {
+            map.is_transfer_blocked(transfer)
+                || self.outage_times[&transfer.id].elapsed() >= BLOCKED_TRANSFER_DELAY
+        });
+        transfers.iter().map(|transfer| transfer.id).collect()
     }
 
     /// Counts the transfers that have been retired without their target since the previous plan.

@@ -11,6 +11,7 @@ mod cluster;
 mod conflicts;
 mod controller;
 mod corrupt_wal;
+mod crash_loops;
 mod descriptions;
 mod discovery;
 mod distribution;

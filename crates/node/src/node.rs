@@ -134,6 +134,15 @@ impl Node {
         Some(&self.context.get()?.reconciler)
     }
 
+    /// Whether a rebuild delays the writes of the collection `name`.
+    pub(crate) fn has_write_limit(&self, name: &str) -> bool {
+        self.context.get().is_some_and(|context| {
+            let limits = context.reconciler.get_write_limits();
+            (context.cluster.load_map().resolve_name(name))
+                .is_some_and(|collection| limits.is_collection_limited(collection.id))
+        })
+    }
+
     /// Tells the other nodes which fraction of its cores this process has recently used.
     pub fn report_cpu_utilization(&self, utilization: f32) {
         if let Some(context) = self.context.get() {

@@ -103,10 +103,15 @@ impl Service for Node {
     }
 
     async fn write_points(&self, name: &str, request: WriteRequest) -> Result<u64> {
+        let is_delayed = self.has_write_limit(name);
         let name = name.to_owned();
         let write = self.run_to_completion(|context| async move {
             write::write_points(&context, &name, request).await
         });
+        if is_delayed {
+            // The admission would take the intended latency for an overload, and refuse writes.
+            return write.await;
+        }
         self.write_admission.run_request(write).await
     }
 

@@ -3,15 +3,24 @@
 //! They use [`IoPriority::Bulk`], so the disk splits them into small requests and paces them behind
 //! foreground I/O. See `journal/bulk-io-pacing.md`.
 
-use std::{io, mem, num::NonZeroU64, ops::Range, path::Path, sync::Arc, time::Duration};
+use std::{
+    io, mem,
+    num::NonZeroU64,
+    ops::Range,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use tokio::{sync::watch, time::Instant};
+use tokio::time::Instant;
 
 use crate::{
     AlignedBuffer, BLOCK_BYTES, BulkClass, Disk, Executor, File, IoPriority, OpenMode, OpenOptions,
-    Platform, Task,
+    Platform, RateLimiter, Task,
 };
 
 /// A writer fills one buffer of this size while the previous one is written.
@@ -22,8 +31,6 @@ const SYNC_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Sockets may exceed the adaptive limit by this factor, so that no backlog forms behind the disk.
 const SOCKET_RATE_FACTOR: f64 = 1.25;
-/// Shorter delays accumulate, because a timer would round each up.
-const MIN_PACING_DELAY: Duration = Duration::from_millis(2);
 
 /// Whether a written file is left in the page cache. Neither policy accumulates dirty pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,39 +44,16 @@ pub enum CachePolicy {
 pub struct BulkIo {
     platform: Arc<dyn Platform>,
     disk: Arc<dyn Disk>,
-    transfer_limit: Arc<Mutex<Option<RateLimit>>>,
-    adaptive_limit: Arc<Mutex<AdaptiveLimit>>,
+    limits: Arc<TransferLimits>,
 }
 
-/// A second limit on transfers, which changes often and therefore releases no waiting request.
 #[derive(Default)]
-struct AdaptiveLimit {
-    bytes_per_second: Option<f64>,
-    disk_schedule: Schedule,
-    socket_schedule: Schedule,
-    unreported_byte_count: u64,
-}
-
-/// The time until which earlier requests have used up a rate.
-#[derive(Default)]
-struct Schedule(Option<Instant>);
-
-impl Schedule {
-    /// Returns the time at which the request may start.
-    fn reserve_bytes(&mut self, byte_count: usize, bytes_per_second: f64) -> Instant {
-        let start_time = self
-            .0
-            .map_or_else(Instant::now, |time| time.max(Instant::now()));
-        self.0 = Some(start_time + Duration::from_secs_f64(byte_count as f64 / bytes_per_second));
-        start_time
-    }
-}
-
-struct RateLimit {
-    bytes_per_second: NonZeroU64,
-    schedule: Schedule,
-    /// Dropped with the limit, which releases the requests that wait under it.
-    release_sender: watch::Sender<()>,
+struct TransferLimits {
+    configured: RateLimiter,
+    /// A second limit, which changes often and therefore releases no waiting request.
+    adaptive: RateLimiter,
+    socket: RateLimiter,
+    unreported_byte_count: AtomicU64,
 }
 
 impl BulkIo {
@@ -77,8 +61,7 @@ impl BulkIo {
         Self {
             platform,
             disk,
-            transfer_limit: Arc::default(),
-            adaptive_limit: Arc::default(),
+            limits: Arc::default(),
         }
     }
 
@@ -177,45 +160,29 @@ impl BulkIo {
 
     /// Caps the sum of reads and writes of [`BulkClass::Transfer`].
     pub fn set_transfer_limit(&self, bytes_per_second: Option<NonZeroU64>) {
-        *self.transfer_limit.lock() = bytes_per_second.map(|bytes_per_second| RateLimit {
-            bytes_per_second,
-            schedule: Schedule::default(),
-            release_sender: watch::Sender::new(()),
-        });
+        (self.limits.configured).reset_rate(bytes_per_second.map(|rate| rate.get() as f64));
     }
 
     /// Applies in addition to [`Self::set_transfer_limit`].
     pub fn set_adaptive_transfer_limit(&self, bytes_per_second: Option<f64>) {
-        self.adaptive_limit.lock().bytes_per_second = bytes_per_second;
+        self.limits.adaptive.set_rate(bytes_per_second);
+        (self.limits.socket).set_rate(bytes_per_second.map(|rate| SOCKET_RATE_FACTOR * rate));
+    }
+
+    /// Whether [`RateLimiter::has_backlog`] holds for a limit on [`BulkClass::Transfer`].
+    pub fn has_transfer_backlog(&self) -> bool {
+        self.limits.configured.has_backlog() || self.limits.adaptive.has_backlog()
     }
 
     /// Delays `byte_count` bytes of a chunk under the adaptive limit. A chunk that is sent at once
     /// would fill the network's queues.
     pub async fn pace_socket_write(&self, byte_count: usize) {
-        self.wait_for_adaptive_limit(|limit, rate| {
-            (limit.socket_schedule).reserve_bytes(byte_count, SOCKET_RATE_FACTOR * rate)
-        })
-        .await;
-    }
-
-    async fn wait_for_adaptive_limit(
-        &self,
-        reserve: impl FnOnce(&mut AdaptiveLimit, f64) -> Instant,
-    ) {
-        let start_time = {
-            let limit = &mut *self.adaptive_limit.lock();
-            limit.bytes_per_second.map(|rate| reserve(limit, rate))
-        };
-        if let Some(start_time) =
-            start_time.filter(|&time| time > Instant::now() + MIN_PACING_DELAY)
-        {
-            tokio::time::sleep_until(start_time - MIN_PACING_DELAY).await;
-        }
+        self.limits.socket.acquire_bytes(byte_count).await;
     }
 
     /// Returns the size of the requests of [`BulkClass::Transfer`] since the previous call.
     pub fn take_transfer_byte_count(&self) -> u64 {
-        mem::take(&mut self.adaptive_limit.lock().unreported_byte_count)
+        self.limits.unreported_byte_count.swap(0, Relaxed)
     }
 
     async fn open_file(
@@ -257,20 +224,10 @@ impl BulkFile {
         if self.class != BulkClass::Transfer {
             return;
         }
-        let reservation = self.bulk_io.transfer_limit.lock().as_mut().map(|limit| {
-            let rate = limit.bytes_per_second.get() as f64;
-            let start_time = limit.schedule.reserve_bytes(byte_count, rate);
-            (start_time, limit.release_sender.subscribe())
-        });
-        if let Some((start_time, mut release)) = reservation {
-            let _ = tokio::time::timeout_at(start_time, release.changed()).await;
-        }
-        self.bulk_io
-            .wait_for_adaptive_limit(|limit, rate| {
-                limit.disk_schedule.reserve_bytes(byte_count, rate)
-            })
-            .await;
-        self.bulk_io.adaptive_limit.lock().unreported_byte_count += byte_count as u64;
+        let limits = &self.bulk_io.limits;
+        limits.configured.acquire_bytes(byte_count).await;
+        limits.adaptive.acquire_bytes(byte_count).await;
+        (limits.unreported_byte_count).fetch_add(byte_count as u64, Relaxed);
     }
 }
 

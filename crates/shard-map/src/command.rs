@@ -174,6 +174,8 @@ pub enum OperationCommand {
         shard_key: ShardKey,
         transfer_id: TransferId,
     },
+    /// Replaces the set of `ShardMap::is_transfer_blocked`. Requires cluster version 3.
+    SetBlockedTransfers(BTreeSet<TransferId>),
 }
 
 impl Command {

@@ -1,6 +1,10 @@
 //! The shard map and its lookups.
 
-use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU64,
+    sync::Arc,
+};
 
 use imbl::{OrdMap, Vector};
 use liveshard_model::{
@@ -72,6 +76,8 @@ pub struct MapAdditionsV3 {
     pub(crate) minimum_map_versions: OrdMap<CollectionId, MapVersion>,
     /// The first restore that began in cluster version 3 or later.
     pub(crate) first_restore_id: Option<RestoreId>,
+    /// May include ended transfers, which `ShardMap::is_transfer_blocked` ignores.
+    pub(crate) blocked_transfer_ids: BTreeSet<TransferId>,
 }
 
 /// The highest allocated id of each kind. Ids start at 1.

@@ -30,6 +30,16 @@ impl ShardMap {
             .filter_map(|&key| self.find_requeued_transfer(key))
     }
 
+    /// Whether `transfer` cannot finish, because its shard is unavailable. It keeps its files, but
+    /// occupies no transfer slot and suspends no other transfer.
+    pub fn is_transfer_blocked(&self, transfer: &Transfer) -> bool {
+        transfer.is_running()
+            && self
+                .additions_v3
+                .blocked_transfer_ids
+                .contains(&transfer.id)
+    }
+
     /// Whether `transfer` must copy no files, because a rebuild has the same target or source.
     pub fn is_transfer_suspended(&self, transfer: &Transfer) -> bool {
         let get_endpoints = |transfer: &Transfer| {
@@ -40,6 +50,7 @@ impl ShardMap {
             && get_endpoints(transfer).is_some_and(|(source_id, target_id)| {
                 (self.iter_transfers())
                     .filter(|other| other.cause == TransferCause::Rebuild)
+                    .filter(|other| !self.is_transfer_blocked(other))
                     .filter_map(get_endpoints)
                     .any(|other_ids| other_ids.0 == source_id || other_ids.1 == target_id)
             })
@@ -47,9 +58,12 @@ impl ShardMap {
 
     /// The stage of `transfer` that operators see.
     pub fn get_stage_name(&self, transfer: &Transfer) -> &'static str {
-        match self.is_transfer_suspended(transfer) {
-            true => "suspended",
-            false => transfer.stage.get_name(),
+        if self.is_transfer_blocked(transfer) {
+            "blocked"
+        } else if self.is_transfer_suspended(transfer) {
+            "suspended"
+        } else {
+            transfer.stage.get_name()
         }
     }
 }

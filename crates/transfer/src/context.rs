@@ -17,7 +17,7 @@ use liveshard_transport::Transport;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::{SnapshotSources, staging::Staging};
+use crate::{SnapshotSources, staging::Staging, write_limits::WriteLimits};
 
 pub(crate) struct Context {
     pub runtime: Runtime,
@@ -39,11 +39,17 @@ pub(crate) struct Context {
     pub restore_permits: Semaphore,
     /// One permit: a codebook is buffered whole, and concurrent installs need the same one.
     pub codebook_permit: Semaphore,
+    pub write_limits: WriteLimits,
 }
 
 impl Context {
     pub fn find_replica(&self, shard_key: ShardKey) -> Option<Arc<ShardReplica>> {
         self.table.load().get(&shard_key).cloned()
+    }
+
+    pub fn find_durable_index(&self, shard_key: ShardKey) -> Option<u64> {
+        let replica = self.find_replica(shard_key)?;
+        Some(replica.get_group().get_progress().durable_index)
     }
 
     /// Returns the other nodes with authoritative replicas, the preferred leader first.

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     codebooks::copy_codebooks,
     context::Context,
-    peer::{PeerCheckpoint, Target},
+    peer::{PeerCheckpoint, Target, is_source_throttled},
     snapshot_sources::prepend_seed,
     staging::Staging,
     stalls::request_abort,
@@ -177,7 +177,10 @@ impl Installer {
 
         let start_time = Instant::now();
         let initial_byte_count = self.staging.get_copied_byte_count();
-        let peers = Arc::new(checkpoint.create_source(&node_ids));
+        let activity = self.staging.get_activity().clone();
+        let initial_received_bytes = activity.get_received_byte_count();
+        let peers = checkpoint.create_source(context.runtime.clone(), &node_ids);
+        let peers = Arc::new(peers.with_activity(activity.clone()));
         let download = async {
             let source =
                 prepend_seed(&*context.snapshot_sources, self.target.shard_key, peers).await;
@@ -188,7 +191,10 @@ impl Installer {
         };
         let detect_overrun = async {
             let error = checkpoint.renew_until_obsolete(&node_ids).await;
-            if self.staging.get_copied_byte_count() == initial_byte_count {
+            if self.staging.get_copied_byte_count() == initial_byte_count
+                && !context.runtime.get_bulk_io().has_transfer_backlog()
+                && !is_source_throttled(&context.runtime, &context.transport, source_id).await
+            {
                 return error;
             }
             tracing::warn!(transfer_id, %error, "continuing with a newer checkpoint");
@@ -200,17 +206,28 @@ impl Installer {
         };
         self.staging.set_manifest_obsolete(false);
         self.resumed_source_id = Some(source_id);
-        tokio::select! {
-                    result = download => match result {
-                        Err(Error::Overloaded(_)) => {
-                            self.failure_count = 0;
-        self.backoff.record_success();
-                            return Ok(None);
-                        }
-                        result => result.inspect_err(|_| self.resumed_source_id = None)?,
-                    },
-                    error = detect_overrun => return Err(error),
+        let is_complete = tokio::select! {
+            result = download => match result {
+                Ok(()) => true,
+                Err(Error::Overloaded(_)) => false,
+                Err(error) => {
+                    self.resumed_source_id = None;
+                    return Err(error);
                 }
+            },
+            error = detect_overrun => return Err(error),
+        };
+        let progress = self.staging.get_progress();
+        activity.record_round(
+            activity.get_received_byte_count() - initial_received_bytes,
+            (progress.total_byte_count).saturating_sub(progress.staged_byte_count),
+            start_time.elapsed(),
+        );
+        if !is_complete {
+            self.failure_count = 0;
+            self.backoff.record_success();
+            return Ok(None);
+        }
         tracing::info!(transfer_id, duration = ?start_time.elapsed(), "staged the checkpoint");
         Ok(Some(manifest))
     }

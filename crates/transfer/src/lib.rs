@@ -12,6 +12,7 @@ mod conditions;
 mod context;
 mod cutover;
 mod garbage;
+mod install_activity;
 mod installer;
 mod peer;
 mod reconciler;
@@ -26,7 +27,9 @@ mod stalls;
 mod supervisor;
 #[cfg(test)]
 mod test_files;
+mod write_limits;
 
 pub use chunk_source::{ChunkSource, stream_chunks};
 pub use reconciler::Reconciler;
 pub use snapshot_sources::{ShardSnapshot, SnapshotSources};
+pub use write_limits::WriteLimits;

@@ -35,6 +35,7 @@ use crate::{
     staging::Staging,
     stalls::abort_stalled_installs,
     supervisor::Supervisor,
+    write_limits::{WriteLimits, start_write_limits},
 };
 
 const MAX_CONCURRENT_REINSTALLS: usize = 4;
@@ -67,8 +68,10 @@ impl Reconciler {
             reinstall_permits: Semaphore::new(MAX_CONCURRENT_REINSTALLS),
             restore_permits: Semaphore::new(crate::restore::compute_max_download_count(&runtime)),
             codebook_permit: Semaphore::new(1),
+            write_limits: WriteLimits::default(),
         });
         start_server(&context);
+        start_write_limits(&context);
         shard_recovery::register_handler(&context);
         let reporter = context.clone();
         (context.cluster).set_report_source(move || describe_replicas(&reporter));
@@ -103,6 +106,10 @@ impl Reconciler {
     /// Returns all running replicas, including learners. Drop the guard before any `.await`.
     pub fn load_table(&self) -> Guard<Arc<ShardTable>> {
         self.0.table.load()
+    }
+
+    pub fn get_write_limits(&self) -> &WriteLimits {
+        &self.0.write_limits
     }
 
     /// Whether the latest attempt to open `replica_id` has ended with an error.
@@ -144,7 +151,11 @@ impl Reconciler {
     ) -> Result<Arc<StoredCodebook>> {
         let transport = &self.0.transport;
         let file = fetch_codebook_descriptor(transport, source, hash).await?;
-        let source: Arc<dyn ChunkSource> = Arc::new(PeerSource::new(transport.clone(), &[source]));
+        let source: Arc<dyn ChunkSource> = Arc::new(PeerSource::new(
+            self.0.runtime.clone(),
+            transport.clone(),
+            &[source],
+        ));
         copy_codebook(&self.0, &source, &file).await
     }
 }

@@ -46,16 +46,17 @@ pub(crate) async fn abort_stalled_cutovers(
     }
 }
 
-/// Aborts the transfers to this node that neither stage a byte nor append an entry. Such a transfer
-/// would keep every other change of its shard from starting, including a rebuild.
+/// Aborts the transfers to this node that neither stage a byte, nor append an entry, nor wait for a
+/// rate limit. Such a transfer would keep every other change of its shard from starting.
 pub(crate) async fn abort_stalled_installs(context: Arc<Context>) {
     let mut change_times = BTreeMap::new();
     loop {
         sleep(INSTALL_CHECK_INTERVAL).await;
         let previous_times = std::mem::take(&mut change_times);
+        let is_throttled = context.runtime.get_bulk_io().has_transfer_backlog();
         for (key, progress) in list_installs(&context) {
             let change_time = match previous_times.get(&key) {
-                Some(&(previous, time)) if previous == progress => time,
+                Some(&(previous, time)) if previous == progress && !is_throttled => time,
                 _ => Instant::now(),
             };
             change_times.insert(key, (progress, change_time));
@@ -72,6 +73,7 @@ pub(crate) async fn abort_stalled_installs(context: Arc<Context>) {
 #[derive(Clone, Copy, PartialEq)]
 struct InstallProgress {
     copied_byte_count: u64,
+    event_count: u64,
     durable_index: Option<u64>,
 }
 
@@ -81,18 +83,13 @@ fn list_installs(context: &Context) -> Vec<((ShardKey, TransferId), InstallProgr
         .iter_transfers()
         .filter(|transfer| transfer.is_running() && !map.is_transfer_suspended(transfer));
     let installs = transfers.filter_map(|transfer| {
-        let copied_byte_count = context
-            .stagings
-            .lock()
-            .get(&transfer.added?.replica_id)?
-            .get_copied_byte_count();
-        let replica = context.find_replica(transfer.shard_key);
-        let durable_index = replica.map(|replica| replica.get_group().get_progress().durable_index);
+        let staging = (context.stagings.lock().get(&transfer.added?.replica_id)?).clone();
         Some((
             (transfer.shard_key, transfer.id),
             InstallProgress {
-                copied_byte_count,
-                durable_index,
+                copied_byte_count: staging.get_copied_byte_count(),
+                event_count: staging.get_activity().get_event_count(),
+                durable_index: context.find_durable_index(transfer.shard_key),
             },
         ))
     });

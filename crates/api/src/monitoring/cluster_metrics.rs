@@ -80,7 +80,14 @@ pub(crate) fn encode_cluster_metrics(overview: &ClusterOverview) -> String {
     }
 
     let transfers = register_gauges("transfers", "Unfinished transfers", &["stage"]);
-    for stage in ["queued", "running", "suspended", "finishing", "aborting"] {
+    for stage in [
+        "queued",
+        "running",
+        "suspended",
+        "blocked",
+        "finishing",
+        "aborting",
+    ] {
         transfers.with_label_values(&[stage]).set(0);
     }
     let mut remaining_bytes = 0;

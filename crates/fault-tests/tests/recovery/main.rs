@@ -14,6 +14,7 @@ mod old_disk;
 mod operations;
 mod readiness;
 mod replica_health;
+mod transfer_progress;
 mod truncated_wal;
 mod unstored_maps;
 

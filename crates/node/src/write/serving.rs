@@ -74,6 +74,13 @@ pub(super) async fn propose_locally(context: &Context, proposal: &Proposal) -> P
     let replica = context
         .get_local_replica(proposal.shard_key)
         .ok_or(ProposalFailure::NotOpen)?;
+    let (limits, shard_key) = (context.reconciler.get_write_limits(), proposal.shard_key);
+    if proposal.is_growth
+        && limits.is_collection_limited(shard_key.collection_id)
+        && replica.get_group().get_status().is_leader
+    {
+        limits.delay_write(shard_key, proposal.command.len()).await;
+    }
     // Two replicas of a shard can both be on the minority side of a split (G7).
     if !context.cluster.has_node_majority() {
         return Err(ProposalFailure::NoNodeMajority);

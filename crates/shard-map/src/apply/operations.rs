@@ -50,6 +50,9 @@ pub fn apply_operation(map: &mut ShardMap, command: &OperationCommand) -> Result
             shard_key,
             transfer_id,
         } => requeue_transfer(map, *shard_key, *transfer_id)?,
+        OperationCommand::SetBlockedTransfers(transfer_ids) => {
+            map.additions_v3.blocked_transfer_ids = transfer_ids.clone();
+        }
         OperationCommand::CancelTransfers(transfer_ids) => {
             for (transfer_id, request) in map.list_undecided_transfers() {
                 if transfer_ids.contains(&transfer_id) {

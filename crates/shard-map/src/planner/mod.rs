@@ -9,9 +9,12 @@ mod replica_health;
 mod scheduler;
 mod transfers;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use liveshard_model::{NodeId, ReplicaCondition, ShardKey};
+use liveshard_model::{NodeId, ReplicaCondition, ShardKey, TransferId};
 
 pub use self::forecast::Forecast;
 use crate::{Command, NodeState, Shard, ShardMap};
@@ -46,6 +49,8 @@ pub struct Observations {
     pub replica_conditions: BTreeMap<NodeId, BTreeMap<ShardKey, ReplicaCondition>>,
     /// The shards and target nodes that are in retry backoff, with their consecutive failures.
     pub backoff_failure_counts: BTreeMap<(ShardKey, NodeId), u32>,
+    /// The running transfers whose shards have been unavailable for longer than a failover takes.
+    pub blocked_transfer_ids: BTreeSet<TransferId>,
     /// The time since a node last joined, or since the controller started if that is shorter.
     pub time_since_last_join: Duration,
 }
@@ -64,6 +69,7 @@ impl Planner<'_> {
         let mut commands = Vec::from_iter(self.plan_voter_change());
         commands.extend(self.plan_counted_nodes());
         commands.extend(self.plan_aborts());
+        commands.extend(self.plan_blocked_transfers());
         commands.extend(scheduler::plan_starts(*self));
         if commands.is_empty() {
             commands.extend(self.plan_fill());

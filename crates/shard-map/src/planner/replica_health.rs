@@ -18,6 +18,14 @@ impl Observations {
         (self.find_condition(node_id, shard_key)).is_some_and(ReplicaCondition::is_operational)
     }
 
+    /// Whether the node has an authoritative replica that it has not reported.
+    pub fn is_node_loading(&self, map: &ShardMap, node_id: NodeId) -> bool {
+        map.iter_shards().any(|shard| {
+            shard.find_replica(node_id).is_some()
+                && self.find_condition(node_id, shard.key) == Some(ReplicaCondition::Unreported)
+        })
+    }
+
     /// The nodes on which an authoritative replica is unreported or catching up.
     pub fn list_starting_nodes(&self, map: &ShardMap) -> Vec<NodeId> {
         let node_ids = map.iter_shards().flat_map(|shard| {

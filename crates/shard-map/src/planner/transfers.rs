@@ -172,6 +172,15 @@ impl Planner<'_> {
         })
     }
 
+    pub(super) fn plan_blocked_transfers(&self) -> Option<Command> {
+        let transfer_ids = &self.observations.blocked_transfer_ids;
+        (self.map.cluster_version >= ClusterVersion::V3
+            && *transfer_ids != self.map.additions_v3.blocked_transfer_ids)
+            .then(|| {
+                Command::Operation(OperationCommand::SetBlockedTransfers(transfer_ids.clone()))
+            })
+    }
+
     /// Whether the shard's rebuild would have to wait for the copy of `transfer`. A target that
     /// already accepts entries is about to finish.
     fn blocks_rebuild(&self, shard: &Shard, transfer: &Transfer) -> bool {

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub(crate) use checkpoint::PeerCheckpoint;
-use liveshard_model::{ContentHash, Error, NodeId, ReplicaId, Result, ShardKey};
+use liveshard_model::{ClusterVersion, ContentHash, Error, NodeId, ReplicaId, Result, ShardKey};
+use liveshard_runtime::Runtime;
 use liveshard_storage::FileDescriptor;
 use liveshard_transport::{Rpc, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
@@ -82,6 +83,26 @@ impl Rpc for ReadChunk {
     const NAME: &'static str = "transfer.read_chunk";
     const CLASS: TrafficClass = TrafficClass::Transfer;
     type Response = Result<Bytes>;
+}
+
+/// Returns `BulkIo::has_transfer_backlog`. Requires cluster version 3.
+#[derive(Serialize, Deserialize)]
+struct HasTransferBacklog;
+
+impl Rpc for HasTransferBacklog {
+    const NAME: &'static str = "transfer.has_backlog";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+    type Response = bool;
+}
+
+/// Whether `node_id` confirms that its rate limit delays the reads of chunks.
+pub(crate) async fn is_source_throttled(
+    runtime: &Runtime,
+    transport: &Transport,
+    node_id: NodeId,
+) -> bool {
+    runtime.get_cluster_version() >= ClusterVersion::V3
+        && call_peer(transport, node_id, &HasTransferBacklog, LEASE_TIMEOUT / 4).await == Ok(true)
 }
 
 #[derive(Serialize, Deserialize)]

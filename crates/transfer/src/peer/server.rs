@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    DescribeCodebook, LEASE_RENEWAL_INTERVAL, LEASE_TIMEOUT, LeaseCheckpoint, LeaseId, ReadChunk,
-    ReleaseLease, RenewLease, Target,
+    DescribeCodebook, HasTransferBacklog, LEASE_RENEWAL_INTERVAL, LEASE_TIMEOUT, LeaseCheckpoint,
+    LeaseId, ReadChunk, ReleaseLease, RenewLease, Target,
 };
 use crate::context::Context;
 
@@ -57,6 +57,8 @@ pub(crate) fn start_server(context: &Arc<Context>) {
                 .map(|file| file.get_descriptor().clone()),
         )
     });
+    let bulk_io = context.runtime.get_bulk_io().clone();
+    transport.register_handler(move |_, HasTransferBacklog| ready(bulk_io.has_transfer_backlog()));
     context.runtime.spawn_task(server.expire_leases()).detach();
 }
 

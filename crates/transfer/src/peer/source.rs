@@ -3,25 +3,29 @@
 use std::{
     collections::BTreeMap,
     pin::pin,
-    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use liveshard_model::{ContentHash, Error, NodeId, Result};
-use liveshard_runtime::Backoff;
+use liveshard_runtime::{Backoff, Runtime};
 use liveshard_storage::FileDescriptor;
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use super::{LeaseId, ReadChunk, Target};
+use super::{LeaseId, ReadChunk, Target, is_source_throttled};
 use crate::chunk_source::ChunkSource;
 use crate::context::Context;
+use crate::install_activity::InstallActivity;
 
-/// A read fails once its peer has answered no read for this long. A deadline per read would fail a
-/// throttled transfer that makes progress (F04).
+/// A read fails once its peer has answered no read for this long, unless the peer's rate limit is the
+/// cause. A deadline per read would fail a slow transfer that makes progress (F04).
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The retries of one read on one peer after connection errors and errors in transit.
 const RETRY_TIMEOUT: Duration = Duration::from_millis(600);
@@ -29,7 +33,9 @@ const RETRY_TIMEOUT: Duration = Duration::from_millis(600);
 /// Sends each read to the peer with the fewest pending reads, so a busy disk receives fewer.
 /// Files are named by content, so any peer that has the name has the same bytes.
 pub(crate) struct PeerSource {
+    runtime: Runtime,
     transport: Transport,
+    activity: Arc<InstallActivity>,
     lease_id: Option<LeaseId>,
     peers: Vec<Peer>,
 }
@@ -46,7 +52,7 @@ struct Peer {
 }
 
 impl PeerSource {
-    pub fn new(transport: Transport, node_ids: &[NodeId]) -> Self {
+    pub fn new(runtime: Runtime, transport: Transport, node_ids: &[NodeId]) -> Self {
         let peers = node_ids.iter().map(|&node_id| Peer {
             node_id,
             pending_read_count: AtomicUsize::new(0),
@@ -55,7 +61,9 @@ impl PeerSource {
             failures: Mutex::default(),
         });
         Self {
+            runtime,
             transport,
+            activity: Arc::default(),
             lease_id: None,
             peers: peers.collect(),
         }
@@ -64,7 +72,8 @@ impl PeerSource {
     /// Reads from the latest checkpoints of the target's shard, without a lease.
     pub(crate) fn from_replicas(context: &Context, target: Target, node_ids: &[NodeId]) -> Self {
         let nonce = context.runtime.generate_random_u64();
-        Self::new(context.transport.clone(), node_ids).with_lease(LeaseId { target, nonce })
+        Self::new(context.runtime.clone(), context.transport.clone(), node_ids)
+            .with_lease(LeaseId { target, nonce })
     }
 
     pub(super) fn with_lease(self, lease_id: LeaseId) -> Self {
@@ -72,6 +81,10 @@ impl PeerSource {
             lease_id: Some(lease_id),
             ..self
         }
+    }
+
+    pub(crate) fn with_activity(self, activity: Arc<InstallActivity>) -> Self {
+        Self { activity, ..self }
     }
 
     fn select_peer(&self, hash: ContentHash) -> Option<&Peer> {
@@ -105,12 +118,17 @@ impl PeerSource {
                     break result;
                 }
                 deadline = *peer.last_response_time.lock() + IDLE_TIMEOUT;
-                if deadline <= Instant::now() {
+                if deadline > Instant::now() {
+                    continue;
+                }
+                if !is_source_throttled(&self.runtime, &self.transport, peer.node_id).await {
                     peer.has_timed_out.store(true, Relaxed);
                     return Err(Error::Unavailable(format!(
                         "no response for {IDLE_TIMEOUT:?}"
                     )));
                 }
+                self.activity.record_event();
+                deadline = Instant::now() + IDLE_TIMEOUT;
             };
             let result = match result {
                 Ok(response) => {
@@ -160,7 +178,10 @@ impl ChunkSource for PeerSource {
             let response = self.request_chunk(peer, file, &request).await;
             peer.pending_read_count.fetch_sub(1, Relaxed);
             match response {
-                Ok(chunk) => return Ok(chunk),
+                Ok(chunk) => {
+                    self.activity.record_chunk(chunk.len());
+                    return Ok(chunk);
+                }
                 Err(error) => peer.failures.lock().insert(file.hash, error),
             };
         }

@@ -24,7 +24,10 @@ use liveshard_runtime::{BulkClass, CachePolicy, Executor, Runtime};
 use liveshard_storage::{FileDescriptor, MANIFEST_FILE_NAME};
 use parking_lot::Mutex;
 
-use crate::chunk_source::{ChunkSource, stream_chunks};
+use crate::{
+    chunk_source::{ChunkSource, stream_chunks},
+    install_activity::InstallActivity,
+};
 
 const REPLICAS_DIRECTORY: &str = "replicas";
 const STAGING_DIRECTORY: &str = "staging";
@@ -38,6 +41,7 @@ pub(crate) struct Staging {
     replica_directory: PathBuf,
     progress: Mutex<TransferProgress>,
     copied_byte_count: AtomicU64,
+    activity: Arc<InstallActivity>,
     is_manifest_obsolete: AtomicBool,
     /// The files of the latest complete `stage_files`. The next one links them without a read.
     verified_hashes: Mutex<BTreeSet<ContentHash>>,
@@ -77,6 +81,7 @@ impl Staging {
             replica_directory: Path::new(REPLICAS_DIRECTORY).join(replica_id.to_string()),
             progress: Mutex::default(),
             copied_byte_count: AtomicU64::new(0),
+            activity: Arc::default(),
             is_manifest_obsolete: AtomicBool::new(false),
             verified_hashes: Mutex::default(),
             file_positions: Mutex::default(),
@@ -95,6 +100,10 @@ impl Staging {
     /// The bytes that all calls of `stage_files` have written or linked. It never decreases.
     pub fn get_copied_byte_count(&self) -> u64 {
         self.copied_byte_count.load(Relaxed)
+    }
+
+    pub fn get_activity(&self) -> &Arc<InstallActivity> {
+        &self.activity
     }
 
     /// Makes the next `stage_files` verify all files that it takes from the replica directory.
@@ -331,6 +340,7 @@ impl Staging {
             if !chunk.is_ok_and(|chunk| file.verify_chunk(chunk_index, &chunk).is_ok()) {
                 return Some(chunk_index);
             }
+            self.activity.record_event();
         }
         Some(file.get_chunk_count())
     }

@@ -94,6 +94,13 @@ impl<'a> Scheduler<'a> {
             scheduler.busy_shards.insert(transfer.shard_key);
             if transfer.is_running() {
                 scheduler.add_load(&transfer.to_request());
+                if !planner
+                    .observations
+                    .blocked_transfer_ids
+                    .contains(&transfer.id)
+                {
+                    scheduler.occupy_slots(&transfer.to_request());
+                }
             }
         }
         scheduler
@@ -207,6 +214,7 @@ impl<'a> Scheduler<'a> {
             && self.busy_shards.insert(shard.key)
         {
             self.add_load(&request);
+            self.occupy_slots(&request);
             self.commands.push(Command::StartTransfer {
                 request,
                 expected_node_ids: shard.list_node_ids(),
@@ -256,11 +264,16 @@ impl<'a> Scheduler<'a> {
             let byte_count = self.planner.estimate_required_bytes(request.shard_key);
             let load = self.edit_load(node_id);
             load.replica_count += 1;
-            load.incoming.add_transfer(request.cause);
             load.reserved_byte_count += byte_count;
         }
         if let Some(node_id) = request.removed_node_id {
             self.edit_load(node_id).replica_count -= 1;
+        }
+    }
+
+    fn occupy_slots(&mut self, request: &TransferRequest) {
+        if let Some(node_id) = request.added_node_id {
+            self.edit_load(node_id).incoming.add_transfer(request.cause);
         }
         if let Some(node_id) = request.source_node_id {
             self.edit_load(node_id).outgoing.add_transfer(request.cause);

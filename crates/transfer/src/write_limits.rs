@@ -1,0 +1,147 @@
+//! Delays the upserts of a shard whose files change faster than one of its replicas is rebuilt (F14).
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use arc_swap::ArcSwap;
+use liveshard_model::{ClusterVersion, CollectionId, ShardKey};
+use liveshard_runtime::RateLimiter;
+use liveshard_shard_map::{Replica, Shard, TransferCause};
+use liveshard_transport::{Message, TrafficClass};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{conditions::get_replica_condition, context::Context};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// A limit ends this long after its latest request, so it outlasts no failed target.
+const LIMIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A target that has received no chunk and no entry for this long requests no limit.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct WriteLimit {
+    pub bytes_per_second: u64,
+    /// A write proceeds after this delay, even if it exceeds the rate.
+    pub max_delay: Duration,
+}
+
+/// Requires cluster version 3.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct LimitWrites(ShardKey, WriteLimit);
+
+impl Message for LimitWrites {
+    const NAME: &'static str = "transfer.limit_writes";
+    const CLASS: TrafficClass = TrafficClass::Replication;
+}
+
+#[derive(Clone)]
+struct ActiveLimit {
+    limiter: Arc<RateLimiter>,
+    max_delay: Duration,
+    expiry_time: Instant,
+}
+
+/// The limits of all shards of the cluster.
+#[derive(Default)]
+pub struct WriteLimits(ArcSwap<BTreeMap<ShardKey, ActiveLimit>>);
+
+impl WriteLimits {
+    pub fn is_collection_limited(&self, collection_id: CollectionId) -> bool {
+        (self.0.load().keys()).any(|key| key.collection_id == collection_id)
+    }
+
+    /// The shard's leader calls it before it proposes a command of `byte_count` bytes.
+    pub async fn delay_write(&self, shard_key: ShardKey, byte_count: usize) {
+        let limit = self.0.load().get(&shard_key).cloned();
+        if let Some(limit) = limit {
+            let _ = timeout(limit.max_delay, limit.limiter.acquire_bytes(byte_count)).await;
+        }
+    }
+
+    fn renew_limit(&self, LimitWrites(shard_key, limit): LimitWrites) {
+        let limiter = (self.0.load().get(&shard_key)).map(|active| active.limiter.clone());
+        if limiter.is_none() {
+            tracing::warn!(%shard_key, ?limit, "delaying upserts, because they outpace a rebuild");
+        }
+        let active = ActiveLimit {
+            limiter: limiter.unwrap_or_default(),
+            max_delay: limit.max_delay,
+            expiry_time: Instant::now() + LIMIT_TIMEOUT,
+        };
+        (active.limiter).set_rate(Some(limit.bytes_per_second.max(1) as f64));
+        self.0.rcu(|limits| {
+            let mut limits = BTreeMap::clone(limits);
+            limits.insert(shard_key, active.clone());
+            limits
+        });
+    }
+
+    fn remove_expired_limits(&self) {
+        self.0.rcu(|limits| {
+            let mut limits = BTreeMap::clone(limits);
+            limits.retain(|_, limit| Instant::now() < limit.expiry_time);
+            limits
+        });
+    }
+}
+
+pub(crate) fn start_write_limits(context: &Arc<Context>) {
+    let receiver = context.clone();
+    (context.transport)
+        .register_message_handler(move |_, request| receiver.write_limits.renew_limit(request));
+    (context.runtime)
+        .spawn_task(maintain_limits(context.clone()))
+        .detach();
+}
+
+/// Sends the limits that this node's installs need to all nodes: any replica may become the leader,
+/// and no coordinator may take the delays for an overload.
+async fn maintain_limits(context: Arc<Context>) {
+    let mut change_times = BTreeMap::new();
+    loop {
+        sleep(RENEWAL_INTERVAL).await;
+        context.write_limits.remove_expired_limits();
+        let (map, previous_times) = (
+            context.cluster.load_map(),
+            std::mem::take(&mut change_times),
+        );
+        for (_, shard, member) in map.iter_node_members(context.cluster.get_node_id()) {
+            let Some(staging) = context.stagings.lock().get(&member.replica_id).cloned() else {
+                continue;
+            };
+            let activity = staging.get_activity();
+            if !is_rebuilding(&context, shard, member) {
+                activity.reset_convergence();
+            }
+            let Some(limit) = activity.compute_write_limit() else {
+                continue;
+            };
+            let progress = (
+                activity.get_received_byte_count(),
+                context.find_durable_index(shard.key),
+            );
+            let change_time = match previous_times.get(&member) {
+                Some(&(previous, time)) if previous == progress => time,
+                _ => Instant::now(),
+            };
+            change_times.insert(member, (progress, change_time));
+            if change_time.elapsed() < IDLE_TIMEOUT && map.cluster_version >= ClusterVersion::V3 {
+                let request = LimitWrites(shard.key, limit);
+                context.write_limits.renew_limit(request);
+                for node_id in context.transport.list_peers() {
+                    context.transport.send_message(node_id, &request);
+                }
+            }
+        }
+    }
+}
+
+/// Whether `member` is the target of a rebuild, or a voter that may be replacing its files.
+fn is_rebuilding(context: &Context, shard: &Shard, member: Replica) -> bool {
+    if shard.replicas.contains(&member) {
+        return (context.find_replica(shard.key))
+            .is_none_or(|replica| !get_replica_condition(context, &replica).is_working());
+    }
+    (shard.transfer.as_ref())
+        .is_some_and(|transfer| transfer.is_running() && transfer.cause == TransferCause::Rebuild)
+}
