@@ -15,6 +15,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No scraped node reports a metadata leader. Rebuilds cannot start without one.
+      - alert: LiveshardNoNodeMajority
+        expr: max(liveshard_cluster_has_node_majority) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No scraped node reaches a majority of the nodes, so all refuse writes.
       - alert: LiveshardRequestsFailing
         expr: >-
           sum by (operation) (rate(liveshard_requests_total{outcome=~"refused|server_error"}[5m]))

@@ -319,6 +319,18 @@ components:
         placement_problems: { type: array, items: { $ref: "#/components/schemas/PlacementProblem" } }
         cluster_conflicts: { type: array, items: { type: string } }
         disk_waits: { type: array, items: { $ref: "#/components/schemas/DiskWait" } }
+        majority_loss:
+          type: [object, "null"]
+          description: Set while the answering node refuses all writes, because it has no node majority
+          required: [unreachable_peer_ids, advice, remedy]
+          properties:
+            unreachable_peer_ids: { type: array, items: { type: integer } }
+            advice: { type: string }
+            remedy: { $ref: "#/components/schemas/Remedy" }
+        critical_racks:
+          type: array
+          description: The racks whose failure would leave the other nodes without the node majority
+          items: { type: string }
     DiskWait:
       type: object
       description: Restarted nodes that wait for another node to confirm that their disks are current
@@ -328,13 +340,14 @@ components:
         awaited_peer_id: { type: [integer, "null"] }
         awaited_address: { type: [string, "null"] }
         advice: { type: string }
-        remedy:
-          type: [object, "null"]
-          description: Ends the wait without the awaited node
-          required: [command, risk]
-          properties:
-            command: { type: string }
-            risk: { type: string }
+        remedy: { $ref: "#/components/schemas/Remedy" }
+    Remedy:
+      type: [object, "null"]
+      description: Ends a wait or an outage without the unreachable nodes
+      required: [command, risk]
+      properties:
+        command: { type: string }
+        risk: { type: string }
     Node:
       type: object
       required: [peer_id, peer_address, rack, is_reachable, is_metadata_voter, is_draining,

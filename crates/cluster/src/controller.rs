@@ -137,6 +137,10 @@ impl<'a> Controller<'a> {
         self.record_failures(&map);
         observations.unreachable_durations = self.measure_downtimes(&map, &observations);
         observations.blocked_transfer_ids = self.list_blocked_transfers(&map, &observations);
+        let transport = &self.membership.transport;
+        observations.map_versions = (map.nodes.keys())
+            .map(|&id| (id, transport.get_peer_status(id).gauges.map_version))
+            .collect();
         observations.time_since_last_join =
             (self.node_times.values().max()).map_or(Duration::ZERO, Instant::elapsed);
         observations.backoff_failure_counts = (self.failures.iter())
@@ -157,17 +161,14 @@ impl<'a> Controller<'a> {
                 if commands.is_empty() && is_rack_repair_due {
                     commands.extend(planner.plan_rack_repair());
                 }
-                commands
-            } else if map
-                .nodes
-                .values()
-                .any(|node| node.state == NodeState::Leaving)
-            {
-                // An operator's removal of a node is exempt from G7.
-                Vec::from_iter(planner.plan_voter_change())
-            } else {
-                Vec::new()
+                return commands;
             }
+            let mut commands = Vec::from_iter(planner.plan_majority_change_end());
+            // An operator's removal of a node is exempt from G7.
+            if (map.nodes.values()).any(|node| node.state == NodeState::Leaving) {
+                commands.extend(planner.plan_voter_change());
+            }
+            commands
         };
         // A repair must not wait behind the index builds of the background pool.
         let mut commands = self

@@ -104,10 +104,25 @@ pub struct ServeOptions {
 
 impl ServeOptions {
     fn validate_advertised_address(&self) -> Result<()> {
+        if let Some(address) = &self.advertise_addr {
+            // A pod's own name may not resolve yet, so only the syntax is checked.
+            let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
+                let is_host_valid = match host.trim_matches(['[', ']']).parse::<std::net::IpAddr>()
+                {
+                    Ok(ip) => !ip.is_unspecified(),
+                    Err(_) => !host.is_empty() && !host.contains(['/', ' ']),
+                };
+                is_host_valid && port.parse::<std::num::NonZeroU16>().is_ok()
+            });
+            ensure!(
+                is_valid,
+                "other nodes cannot connect to --advertise-addr {address}; expected HOST:PORT"
+            );
+            return Ok(());
+        }
         ensure!(
-            self.advertise_addr.is_some()
-                || resolve_address("--peer-addr", &self.peer_addr)?
-                    .all(|address| !address.ip().is_unspecified() && address.port() != 0),
+            resolve_address("--peer-addr", &self.peer_addr)?
+                .all(|address| !address.ip().is_unspecified() && address.port() != 0),
             "other nodes cannot connect to --peer-addr {}; set --advertise-addr",
             self.peer_addr
         );

@@ -104,3 +104,34 @@ async fn dropped_packets_under_a_memory_limit_cause_no_failed_request_or_violati
 async fn probed_and_alternating_drain_has_no_failed_request_or_violation() {
     check_rebuild_scenario(&["--fault=drain", "--probe-writes", "--alternate-transfers"]).await;
 }
+
+#[tokio::test]
+async fn serve_refuses_an_advertised_address_that_no_peer_can_connect_to() {
+    for address in [
+        "127.0.0.1",
+        "127.0.0.1:0",
+        "0.0.0.0:6335",
+        ":6335",
+        "http://localhost:6335",
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let (reader, writer) = std::io::pipe().unwrap();
+        let mut command = Command::new(BINARY_PATH);
+        command.args(["serve", "--advertise-addr", address]);
+        command.args(["http", "grpc", "peer"].map(|name| format!("--{name}-addr=127.0.0.1:0")));
+        command
+            .arg("--data-dir")
+            .arg(directory.path())
+            .stderr(writer);
+        let mut process = ChildProcess::spawn_command(command, &[]).unwrap();
+        let has_exited = async || Ok(process.poll_exit_status()?.is_some());
+        wait_until("serve to exit", TIMEOUT, POLL_INTERVAL, has_exited)
+            .await
+            .unwrap();
+        let message = std::io::read_to_string(reader).unwrap();
+        assert!(
+            message.contains("expected HOST:PORT"),
+            "{address}: {message}"
+        );
+    }
+}

@@ -99,6 +99,20 @@ pub struct ClusterOverview {
     pub cluster_conflicts: Vec<String>,
     #[serde(default)]
     pub disk_waits: Vec<DiskWait>,
+    /// Set while the answering node refuses all writes, because it has no node majority.
+    #[serde(default)]
+    pub majority_loss: Option<MajorityLoss>,
+    /// The racks whose failure would leave the other nodes without the node majority.
+    #[serde(default)]
+    pub critical_racks: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MajorityLoss {
+    /// The unreachable peers that count toward the node majority.
+    pub unreachable_peer_ids: Vec<NodeId>,
+    pub advice: String,
+    pub remedy: Option<Remedy>,
 }
 
 /// Restarted nodes whose replicas are passive until another node confirms their disks as current.
@@ -112,7 +126,7 @@ pub struct DiskWait {
     pub remedy: Option<Remedy>,
 }
 
-/// Ends a `DiskWait` without the awaited node.
+/// Ends a `DiskWait` or a `MajorityLoss` without the unreachable nodes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Remedy {
     pub command: String,

@@ -176,6 +176,14 @@ pub enum OperationCommand {
     },
     /// Replaces the set of `ShardMap::is_transfer_blocked`. Requires cluster version 3.
     SetBlockedTransfers(BTreeSet<TransferId>),
+    /// Makes the node majority also require a majority of these nodes. Fails while another change is
+    /// pending. Requires cluster version 3.
+    BeginMajorityChange(BTreeSet<NodeId>),
+    /// With `is_completed`, only the nodes of the change count afterwards. Requires cluster version 3.
+    EndMajorityChange {
+        started_version: MapVersion,
+        is_completed: bool,
+    },
 }
 
 impl Command {

@@ -8,6 +8,7 @@ mod encoding;
 mod invariants;
 mod map;
 mod node;
+mod node_majority;
 mod placement;
 mod planner;
 mod snapshot;

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Collection, FenceRecord, FinishedRestore, JoinToken, MetadataGroup, Node, NodeLocation,
     NodeState, Rebind, Replica, RequeuedTransfer, Restore, Shard, Snapshot, Transfer,
-    TransferRequest, apply,
+    TransferRequest, apply, node_majority::MajorityChange,
 };
 
 /// One version of the agreed cluster state. A clone shares all structure with its original, and
@@ -78,6 +78,7 @@ pub struct MapAdditionsV3 {
     pub(crate) first_restore_id: Option<RestoreId>,
     /// May include ended transfers, which `ShardMap::is_transfer_blocked` ignores.
     pub(crate) blocked_transfer_ids: BTreeSet<TransferId>,
+    pub(crate) majority_change: Option<MajorityChange>,
 }
 
 /// The highest allocated id of each kind. Ids start at 1.
@@ -261,20 +262,6 @@ impl ShardMap {
             .find(|node| node.join_token == join_token)
     }
 
-    /// Whether the nodes for which `is_heard` holds are a majority of the counted members (G7).
-    /// An even split goes to the side with the lowest node id.
-    pub fn has_node_majority(&self, is_heard: impl Fn(NodeId) -> bool) -> bool {
-        let counted_nodes = self
-            .nodes
-            .values()
-            .filter(|node| node.is_counted_in_majority);
-        let votes = counted_nodes.enumerate().map(|(index, node)| {
-            let weight = if index == 0 { 3 } else { 2 };
-            if is_heard(node.id) { weight } else { -weight }
-        });
-        votes.sum::<i64>() > 0
-    }
-
     /// The number of shard members on each node, including the nodes that have none. The founders
     /// of a running restore count even if the empty replicas have been moved.
     pub fn count_node_members(&self) -> BTreeMap<NodeId, usize> {
@@ -323,7 +310,8 @@ impl ShardMap {
             location,
             location_version: self.version,
             state: NodeState::Active,
-            is_counted_in_majority: true,
+            is_counted_in_majority: self.cluster_version < ClusterVersion::V3
+                || self.nodes.is_empty(),
             is_fill_pending: !self.collections.is_empty(),
             max_maintenance_downtime: None,
         };

@@ -36,6 +36,11 @@ pub(crate) fn encode_cluster_metrics(overview: &ClusterOverview) -> String {
         overview.metadata_leader_id.is_some().into(),
     );
     set_gauge(
+        "has_node_majority",
+        "1 if the scraped node reaches a majority of the nodes, without which it refuses writes",
+        overview.majority_loss.is_none().into(),
+    );
+    set_gauge(
         "placement_problems",
         "Shards that need a replica that no node can take",
         overview.placement_problems.len() as u64,

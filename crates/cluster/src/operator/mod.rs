@@ -1,6 +1,7 @@
 //! Cluster-wide operations and the overview, planned from the observations of the answering node.
 
 pub(crate) mod disk_waits;
+mod majority_loss;
 mod overview;
 mod plans;
 
@@ -17,8 +18,11 @@ impl Cluster {
     pub async fn get_overview(&self) -> ClusterOverview {
         let (info, disk_waits) = tokio::join!(self.get_cluster_info(), self.collect_disk_waits());
         let transport = self.membership.transport.clone();
-        self.observe_and_plan(self.load_map(), move |planner| {
-            overview::build_overview(planner, &transport, info.metadata_leader, disk_waits)
+        let has_majority = self.has_node_majority();
+        self.observe_and_plan(self.load_map(), move |planner| ClusterOverview {
+            majority_loss: (!has_majority)
+                .then(|| majority_loss::describe_loss(planner, info.metadata_leader.is_some())),
+            ..overview::build_overview(planner, &transport, info.metadata_leader, disk_waits)
         })
         .await
     }

@@ -43,6 +43,8 @@ pub(super) fn build_overview(
         placement_problems,
         cluster_conflicts: Vec::new(),
         disk_waits,
+        majority_loss: None,
+        critical_racks: planner.map.list_critical_racks(),
     }
 }
 

@@ -210,7 +210,13 @@ impl Harness {
                 && hosts.iter().all(|host| {
                     host.load_map() == map
                         && (map.nodes.get(&host.get_node_id())).is_some_and(|node| {
-                            node.location == host.options.location && node.is_counted_in_majority
+                            let is_holder = group.find_member(node.id).is_some()
+                                || map
+                                    .iter_shards()
+                                    .any(|shard| shard.find_replica(node.id).is_some());
+                            let is_counted = is_holder || map.cluster_version < ClusterVersion::V3;
+                            node.location == host.options.location
+                                && node.is_counted_in_majority == is_counted
                         })
                 })
         })

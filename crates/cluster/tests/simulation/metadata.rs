@@ -135,7 +135,8 @@ fn a_minority_refuses_changes_even_with_the_metadata_quorum() {
         let harness = Harness::start_cluster(&simulation, 7).await;
         let hosts = harness.list_hosts_by_role().await;
         hosts[0].create_collection("products").await.unwrap();
-        let version = hosts[0].load_map().version;
+        // The nodes without a vote count once they hold replicas.
+        let version = harness.wait_for_convergence().await.version;
         simulation
             .get_network()
             .isolate_nodes(hosts[..3].iter().map(|host| &host.node));

@@ -10,6 +10,7 @@ mod forgotten_voters;
 mod founding;
 mod full_disk;
 mod majority_loss;
+mod node_majority;
 mod old_disk;
 mod operations;
 mod readiness;

@@ -9,8 +9,9 @@ use std::{
 
 use itertools::Itertools;
 use liveshard_model::{
-    ClusterOverview, ClusterVersion, DiskWait, MapVersion, NodeId, NodeOverview, PlacementProblem,
-    PlannedTransfer, ReplicaCondition, ShardHealth, ShardOverview, TransferOverview, TransferPlan,
+    ClusterOverview, ClusterVersion, DiskWait, MajorityLoss, MapVersion, NodeId, NodeOverview,
+    PlacementProblem, PlannedTransfer, Remedy, ReplicaCondition, ShardHealth, ShardOverview,
+    TransferOverview, TransferPlan,
 };
 use serde::Serialize;
 
@@ -19,6 +20,7 @@ use crate::terminal::{escape_text, format_bytes, format_table};
 #[derive(Serialize)]
 pub struct ClusterStatus {
     /// That of the worst shard, and at best `Degraded` without a metadata leader or with a conflict.
+    /// `Unavailable` without the node majority.
     health: ShardHealth,
     cluster_version: ClusterVersion,
     /// The peers that support a lower cluster version than another peer.
@@ -40,6 +42,8 @@ pub struct ClusterStatus {
     placement_problems: Vec<PlacementProblem>,
     cluster_conflicts: Vec<String>,
     disk_waits: Vec<DiskWait>,
+    majority_loss: Option<MajorityLoss>,
+    critical_racks: Vec<String>,
 }
 
 impl ClusterStatus {
@@ -53,6 +57,7 @@ impl ClusterStatus {
         let healths = overview.shards.iter().map(|shard| shard.health);
         let count_shards = |health| healths.clone().filter(|&other| other == health).count();
         let metadata_health = match overview.metadata_leader_id {
+            _ if overview.majority_loss.is_some() => ShardHealth::Unavailable,
             Some(_) if overview.cluster_conflicts.is_empty() => ShardHealth::Healthy,
             _ => ShardHealth::Degraded,
         };
@@ -92,6 +97,8 @@ impl ClusterStatus {
             placement_problems: overview.placement_problems,
             cluster_conflicts: overview.cluster_conflicts,
             disk_waits: overview.disk_waits,
+            majority_loss: overview.majority_loss,
+            critical_racks: overview.critical_racks,
         }
     }
 }
@@ -142,6 +149,21 @@ impl fmt::Display for ClusterStatus {
         for conflict in &self.cluster_conflicts {
             write!(formatter, "\nConflict:   {}", escape_text(conflict))?;
         }
+        for rack in &self.critical_racks {
+            write!(
+                formatter,
+                "\nRacks:      a failure of rack `{}` stops all writes: the other racks have no node majority",
+                escape_text(rack)
+            )?;
+        }
+        if let Some(loss) = &self.majority_loss {
+            let peer_ids = loss.unreachable_peer_ids.iter().join(", ");
+            write!(
+                formatter,
+                "\nWrites:     refused, because there is no node majority without peers [{peer_ids}]"
+            )?;
+            write_advice(formatter, &loss.advice, loss.remedy.as_ref())?;
+        }
         for wait in &self.disk_waits {
             write_disk_wait(formatter, wait)?;
         }
@@ -152,7 +174,7 @@ impl fmt::Display for ClusterStatus {
 fn write_disk_wait(formatter: &mut fmt::Formatter<'_>, wait: &DiskWait) -> fmt::Result {
     write!(
         formatter,
-        "\nWaiting:    peers [{}] need {} at {} to confirm that their disks are current\n  Advice:   {}",
+        "\nWaiting:    peers [{}] need {} at {} to confirm that their disks are current",
         wait.waiting_peer_ids.iter().join(", "),
         (wait.awaited_peer_id).map_or("the node".to_owned(), |id| format!("peer {id}")),
         escape_text(
@@ -160,9 +182,17 @@ fn write_disk_wait(formatter: &mut fmt::Formatter<'_>, wait: &DiskWait) -> fmt::
                 .as_deref()
                 .unwrap_or("an unknown address")
         ),
-        escape_text(&wait.advice)
     )?;
-    if let Some(remedy) = &wait.remedy {
+    write_advice(formatter, &wait.advice, wait.remedy.as_ref())
+}
+
+fn write_advice(
+    formatter: &mut fmt::Formatter<'_>,
+    advice: &str,
+    remedy: Option<&Remedy>,
+) -> fmt::Result {
+    write!(formatter, "\n  Advice:   {}", escape_text(advice))?;
+    if let Some(remedy) = remedy {
         let (command, risk) = (escape_text(&remedy.command), escape_text(&remedy.risk));
         write!(formatter, "\n  Command:  {command}\n  Risk:     {risk}")?;
     }

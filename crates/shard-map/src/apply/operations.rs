@@ -53,6 +53,11 @@ pub fn apply_operation(map: &mut ShardMap, command: &OperationCommand) -> Result
         OperationCommand::SetBlockedTransfers(transfer_ids) => {
             map.additions_v3.blocked_transfer_ids = transfer_ids.clone();
         }
+        OperationCommand::BeginMajorityChange(node_ids) => map.begin_majority_change(node_ids)?,
+        OperationCommand::EndMajorityChange {
+            started_version,
+            is_completed,
+        } => map.end_majority_change(*started_version, *is_completed)?,
         OperationCommand::CancelTransfers(transfer_ids) => {
             for (transfer_id, request) in map.list_undecided_transfers() {
                 if transfer_ids.contains(&transfer_id) {

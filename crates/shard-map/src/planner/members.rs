@@ -72,22 +72,6 @@ impl Planner<'_> {
         )
     }
 
-    pub(super) fn plan_counted_nodes(&self) -> impl Iterator<Item = Command> {
-        let member_counts = self.map.count_node_members();
-        self.map.nodes.values().filter_map(move |node| {
-            let is_changed = if node.is_counted_in_majority {
-                self.is_unreachable_for(node.id, self.policy.rebuild_delay)
-                    && member_counts[&node.id] == 0
-            } else {
-                self.is_reachable(node.id)
-            };
-            is_changed.then_some(Command::SetNodeCounted {
-                node_id: node.id,
-                is_counted: !node.is_counted_in_majority,
-            })
-        })
-    }
-
     /// Fails if a shard would lose its live majority when `node_id` stops (F20).
     pub fn check_forced_removal(&self, node_id: NodeId) -> Result<()> {
         for (collection, shard, _) in self.map.iter_node_members(node_id) {

@@ -3,6 +3,7 @@
 
 mod balance;
 mod collections;
+mod counted_nodes;
 mod forecast;
 mod members;
 mod replica_health;
@@ -14,7 +15,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::{NodeId, ReplicaCondition, ShardKey, TransferId};
+use liveshard_model::{MapVersion, NodeId, ReplicaCondition, ShardKey, TransferId};
 
 pub use self::forecast::Forecast;
 use crate::{Command, NodeState, Shard, ShardMap};
@@ -51,6 +52,9 @@ pub struct Observations {
     pub backoff_failure_counts: BTreeMap<(ShardKey, NodeId), u32>,
     /// The running transfers whose shards have been unavailable for longer than a failover takes.
     pub blocked_transfer_ids: BTreeSet<TransferId>,
+    /// The map version in each node's latest heartbeat. A node that is absent here is assumed to have
+    /// the current one.
+    pub map_versions: BTreeMap<NodeId, MapVersion>,
     /// The time since a node last joined, or since the controller started if that is shorter.
     pub time_since_last_join: Duration,
 }

@@ -2,6 +2,7 @@ mod commands;
 mod controller;
 mod fixture;
 mod membership;
+mod node_majority;
 mod operations;
 mod placement;
 mod priorities;

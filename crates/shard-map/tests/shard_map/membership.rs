@@ -70,34 +70,6 @@ fn a_dead_voter_without_a_replacement_stays() {
 }
 
 #[test]
-fn exactly_one_side_of_every_split_has_the_node_majority() {
-    for node_count in 1..=6 {
-        let map = Fixture::new(node_count, 1).map;
-        for side_mask in 0..1u32 << node_count {
-            let is_on_side = |node_id: NodeId| side_mask >> (node_id.0 - 1) & 1 == 1;
-            let expected =
-                (2 * side_mask.count_ones() as usize, is_on_side(NodeId(1))) > (node_count, false);
-            assert_eq!(map.has_node_majority(is_on_side), expected);
-            assert_eq!(map.has_node_majority(|id| !is_on_side(id)), !expected);
-        }
-    }
-}
-
-#[test]
-fn a_dead_node_counts_until_it_is_rebuilt_and_again_when_it_returns() {
-    let mut fixture = Fixture::new(6, 1).with_collection(6, 3);
-    let is_counted = |fixture: &Fixture| fixture.map.nodes[&NodeId(1)].is_counted_in_majority;
-    fixture.set_downtime(NodeId(1), REBUILD_DELAY);
-    fixture.run_controller();
-    assert!(is_counted(&fixture));
-    fixture.run_until_idle();
-    assert!(fixture.map.has_node_majority(|node_id| node_id.0 > 3));
-    fixture.observations.unreachable_durations.clear();
-    fixture.run_until_idle();
-    assert!(is_counted(&fixture));
-}
-
-#[test]
 fn a_node_with_replicas_is_removed_only_by_force() {
     let mut fixture = Fixture::new(3, 1).with_collection(2, 3);
     remove_node(&mut fixture, 3, false).unwrap_err();

@@ -1,0 +1,119 @@
+//! Nodes without data, and one rack with half of the nodes, do not take the node majority (G7).
+
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
+use liveshard_history::Write;
+use liveshard_model::{ClusterOperation, OperatorService, Result, Service};
+use liveshard_simulator::wait_until;
+use tokio::time::sleep;
+
+use super::{transfer_progress::run_operation, *};
+
+/// Writes once the heartbeats of stopped nodes have expired.
+async fn write_after_timeout(workload: &Workload, host: &Host) -> Result<u64> {
+    sleep(2 * GUARANTEE_TIMEOUT).await;
+    let write = Write::Upsert(workload.allocate_write_id());
+    workload.write_keys(host, &[100], write).await
+}
+
+async fn add_hosts(cluster: &TestCluster, rack_indexes: &[usize]) {
+    for rack_index in rack_indexes {
+        let host = cluster.add_host();
+        host.update_options(|options| options.cluster.location.rack = format!("rack{rack_index}"));
+        host.restart_process();
+        wait_until(RECOVERY_TIMEOUT, || host.is_ready()).await;
+    }
+    cluster.wait_for_convergence().await;
+}
+
+#[test]
+fn writes_continue_after_the_drained_nodes_stop() {
+    for drained_count in [3, 6] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, drained_count).await;
+            let workload = Workload::create_collection(&cluster, NAME, 2, 3).await;
+            let old_hosts = cluster.list_hosts();
+            add_hosts(&cluster, &[0, 1, 2]).await;
+            let host = cluster.get_host(drained_count);
+            let peer_ids = old_hosts.iter().map(Host::get_node_id).collect();
+            run_operation(&host, ClusterOperation::Drain { peer_ids }).await;
+            cluster.wait_for_convergence().await;
+            for old_host in &old_hosts {
+                old_host.machine.kill_process();
+            }
+            write_after_timeout(&workload, &host).await.unwrap();
+            assert!(host.is_ready());
+        });
+    }
+}
+
+#[test]
+fn writes_continue_after_a_rack_with_half_of_the_nodes_fails() {
+    for (added_racks, failed_indexes) in [(&[0][..], &[0, 3][..]), (&[0, 1, 0], &[0, 3, 5])] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, 3).await;
+            add_hosts(&cluster, added_racks).await;
+            let workload = Workload::create_collection(&cluster, NAME, 6, 3).await;
+            cluster.wait_for_convergence().await;
+            for &index in failed_indexes {
+                cluster.get_host(index).machine.cut_power();
+            }
+            write_after_timeout(&workload, &cluster.get_host(2))
+                .await
+                .unwrap();
+        });
+    }
+}
+
+#[test]
+fn writes_continue_after_unreachable_nodes_join() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 1).await;
+        let workload = load_collection(&cluster, 1).await;
+        for _ in 0..2 {
+            let host = cluster.add_host();
+            let address = format!("host{}:1", host.index);
+            host.update_options(|options| options.cluster.location.peer_address = address);
+            host.restart_process();
+        }
+        for _ in 0..3 {
+            write_after_timeout(&workload, &cluster.get_host(0))
+                .await
+                .unwrap();
+        }
+    });
+}
+
+#[test]
+fn overview_names_a_critical_rack_and_the_remedy_for_its_failure() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        add_hosts(&cluster, &[1, 0, 0, 0]).await;
+        let workload = Workload::create_collection(&cluster, NAME, 8, 3).await;
+        cluster.wait_for_convergence().await;
+        let host = cluster.get_host(2);
+        let fetch_overview = async || {
+            host.run_request(async |node| node.get_overview().await)
+                .await
+                .unwrap()
+        };
+        let overview = fetch_overview().await;
+        assert_eq!(overview.critical_racks, ["rack0"]);
+        assert_eq!(overview.majority_loss, None);
+
+        for index in [0, 4, 5, 6] {
+            cluster.get_host(index).machine.cut_power();
+        }
+        assert_error_contains(write_after_timeout(&workload, &host).await, "majority");
+        let loss = fetch_overview().await.majority_loss.unwrap();
+        assert_eq!(loss.unreachable_peer_ids.len(), 4);
+        let node_id = loss.unreachable_peer_ids[0];
+        assert_eq!(
+            loss.remedy.unwrap().command,
+            format!("liveshard remove {node_id} --force")
+        );
+        host.run_request(async move |node| node.remove_node(node_id, true).await)
+            .await
+            .unwrap();
+        write_after_timeout(&workload, &host).await.unwrap();
+    });
+}
