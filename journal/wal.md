@@ -18,7 +18,7 @@ The alternatives were rejected by reasoning; they were not built.
 | A random salt for each use of a file | Batch numbers alone | Client data left in a recycled file could imitate a batch header. |
 | Zero-filled, recycled files that double from 256 KiB to 64 MiB | `fallocate`, or a fixed size | The first write to an allocated extent needs a journal commit. Filling 64 MiB takes 3 s at 20 MiB/s. |
 | Extend the active file if no spare is ready, or if batches average 128 KiB | Wait for the spare | Commits never wait for preparation, and a bulk load does not write each byte twice. |
-| A checkpoint record with all hard states before files are released | Copy the live entries forward | Entries are written once. Groups that pin old files are reported, and purge. |
+| A checkpoint record with all hard states before files are released | Copy the live entries forward | Entries are written once. Groups that pin old files are reported, and purge. Only those that cannot are copied (`pinned-wal.md`). |
 | A full disk suspends commits | Stop the node | The node continues once space is freed. Other I/O errors stop it. |
 
 ## Measurements

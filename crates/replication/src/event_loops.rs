@@ -41,6 +41,9 @@ impl Replication {
         runtime.spawn_task(self.clone().watch_peers()).detach();
         runtime.spawn_task(self.clone().run_ticker()).detach();
         runtime
+            .spawn_task(self.clone().relocate_unapplied_entries())
+            .detach();
+        runtime
             .spawn_task(self.clone().stop_groups_when_behind())
             .detach();
         if context.is_wal_truncated.load(Ordering::SeqCst) {

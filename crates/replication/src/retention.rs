@@ -1,8 +1,10 @@
 //! When a group takes a checkpoint, and how much log it keeps behind one.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
+use liveshard_raft::AUDIT_INTERVAL;
+use liveshard_wal::find_first_index;
 
 use crate::{Group, Replication};
 
@@ -28,6 +30,24 @@ impl Replication {
         join_all(self.list_groups().iter().map(Group::create_checkpoint)).await;
         while self.0.context.wal.has_unused_files() {
             tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Keeps the groups that cannot apply, and so cannot purge, from pinning the files of the WAL.
+    pub(crate) async fn relocate_unapplied_entries(self) {
+        let wal = &self.0.context.wal;
+        loop {
+            tokio::time::sleep(AUDIT_INTERVAL).await;
+            let mut pinning_indexes = wal.get_pinning_groups();
+            pinning_indexes.retain(|&replica_id, index| {
+                (self.find_group(replica_id))
+                    .is_none_or(|group| group.get_status().is_stopped || !group.has_applied(*index))
+            });
+            let replica_ids = BTreeSet::from_iter(pinning_indexes.into_keys());
+            // The WAL has reported an unreadable entry itself.
+            if let Err(error) = wal.relocate_entries(&replica_ids).await {
+                tracing::debug!(%error, "cannot relocate WAL entries");
+            }
         }
     }
 
@@ -115,17 +135,4 @@ impl Group {
             }
         });
     }
-}
-
-/// Returns the first of `indexes` for which the monotonic `predicate` holds, or `indexes.end`.
-fn find_first_index(mut indexes: Range<u64>, predicate: impl Fn(u64) -> bool) -> u64 {
-    while !indexes.is_empty() {
-        let middle_index = indexes.start.midpoint(indexes.end);
-        if predicate(middle_index) {
-            indexes.end = middle_index;
-        } else {
-            indexes.start = middle_index + 1;
-        }
-    }
-    indexes.end
 }

@@ -75,12 +75,15 @@ pub(crate) enum Mutation {
         first_file_number: u64,
         groups: Vec<(ReplicaId, Option<Bytes>, LogPosition)>,
     },
+    /// Repeats retained entries, so that their earlier files are no longer needed. Requires cluster
+    /// version 3.
+    Relocate(ReplicaId),
 }
 
 /// Encoded as the postcard pair of `mutation` and the entry headers, followed by the entry data.
 pub(crate) struct Record {
     pub mutation: Mutation,
-    /// Empty unless `mutation` is [`Mutation::Append`].
+    /// Empty unless `mutation` is [`Mutation::Append`] or [`Mutation::Relocate`].
     pub entries: Vec<Entry>,
 }
 
@@ -109,7 +112,7 @@ impl Record {
                 .is_sorted_by(|left, right| left.index + 1 == right.index);
         are_entries_valid
             && match &self.mutation {
-                Mutation::Append(_) => !self.entries.is_empty(),
+                Mutation::Append(_) | Mutation::Relocate(_) => !self.entries.is_empty(),
                 Mutation::Purge(_, position) | Mutation::Reset(_, position) => {
                     position.index < MAX_NUMBER
                 }

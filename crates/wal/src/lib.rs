@@ -12,6 +12,7 @@ mod log;
 mod maintenance;
 mod reader;
 mod recovery;
+mod relocation;
 mod state;
 mod summary;
 mod writer;
@@ -22,6 +23,7 @@ use bytes::Bytes;
 use liveshard_model::ReplicaId;
 use serde::{Deserialize, Serialize};
 
+pub use group::find_first_index;
 pub use log::Wal;
 
 /// Numbers the records of a log, from 1. The durable sequence never decreases across restarts.

@@ -25,7 +25,7 @@ const MAX_PENDING_BYTES: usize = 64 << 20;
 /// Clones share one log, and dropping the last one stops it. A group is created by its first mutation.
 #[derive(Clone)]
 pub struct Wal {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     _tasks: Arc<[Task<()>; 3]>,
 }
 

@@ -107,7 +107,7 @@ impl ReadPlan {
         let range = location.offset..location.offset + u64::from(location.length);
         if let Some(span) = self.spans.last_mut()
             && span.file_number == location.file_number
-            && range.start - span.range.end <= MAX_GAP_BYTES
+            && (span.range.end..=span.range.end + MAX_GAP_BYTES).contains(&range.start)
             && range.end - span.range.start <= MAX_SPAN_BYTES
         {
             span.range.end = range.end;

@@ -14,6 +14,7 @@ use crate::{
         Batch, BatchHeader, DIRECTORY, FIRST_BATCH_OFFSET, FIRST_FILE_NUMBER, FileHeader,
         format_log_path, parse_log_name,
     },
+    group::Group,
     state::{BULK_PRIORITY, LogFile, State, open_direct_file},
     summary::{SUMMARY_PATH, Summary},
 };
@@ -78,6 +79,10 @@ pub(crate) async fn recover_log(runtime: &Runtime) -> Result<RecoveredLog, WalEr
             log.free_paths.push(path);
         }
     }
+    log.state
+        .groups
+        .values_mut()
+        .for_each(Group::attach_entries);
     log.check_completeness().map_err(WalError::Corrupt)?;
     if let Some(file) = log.state.files.get(&log.state.active_file_number) {
         // A killed process can leave its last batch written but not synced.

@@ -9,7 +9,7 @@ use std::{
 
 use liveshard_model::{ReplicaId, SpaceLevel};
 use liveshard_runtime::{BulkClass, File, IoPriority, OpenMode, OpenOptions, Runtime};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 
 use crate::{
@@ -35,6 +35,10 @@ impl Shared {
     pub fn submit_record(&self, build_record: impl FnOnce(&mut State) -> Record) -> WalSequence {
         let mut state = self.state.lock();
         let record = build_record(&mut state);
+        self.enqueue_record(state, record)
+    }
+
+    pub fn enqueue_record(&self, mut state: MutexGuard<State>, record: Record) -> WalSequence {
         let sequence = state.apply_record(&record);
         state.pending_bytes += record.estimate_bytes();
         state.queue.push_back(record);
@@ -143,6 +147,9 @@ impl State {
             Mutation::Reset(id, position) => {
                 self.get_or_create_group(*id).reset_position(*position)
             }
+            Mutation::Relocate(id) => self
+                .get_or_create_group(*id)
+                .add_detached_entries(&record.entries),
             Mutation::Remove(id) => drop(self.groups.remove(id)),
             Mutation::Checkpoint {
                 first_file_number,
@@ -163,7 +170,8 @@ impl State {
     pub fn store_batch(&mut self, batch: &Batch, batch_offset: u64, extents: Vec<DataExtent>) {
         let mut extents = extents.into_iter();
         for (sequence, record) in (batch.first_sequence..).zip(&batch.records) {
-            let Mutation::Append(replica_id) = record.mutation else {
+            let (Mutation::Append(replica_id) | Mutation::Relocate(replica_id)) = record.mutation
+            else {
                 continue;
             };
             for (entry, extent) in record.entries.iter().zip(&mut extents) {
@@ -174,7 +182,10 @@ impl State {
                     checksum: extent.checksum,
                 };
                 if let Some(group) = self.groups.get_mut(&replica_id) {
-                    group.store_entry(sequence, entry.index, location);
+                    match record.mutation {
+                        Mutation::Relocate(_) => group.relocate_entry(entry.index, location),
+                        _ => group.store_entry(sequence, entry.index, location),
+                    }
                 }
             }
         }

@@ -62,6 +62,7 @@ impl Summary {
             let group = state.get_or_create_group(*id);
             group.hard_state = expected.hard_state.clone();
             group.purge_prefix(expected.purged);
+            group.attach_entries();
             group.base_index == group.purged.index && GroupSummary::from_group(group) == *expected
         })
     }

@@ -13,6 +13,7 @@ mod majority_loss;
 mod node_majority;
 mod old_disk;
 mod operations;
+mod pinned_wal;
 mod readiness;
 mod replica_health;
 mod transfer_progress;

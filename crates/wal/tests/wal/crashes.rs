@@ -11,13 +11,13 @@ use tokio::time::{sleep, timeout};
 use crate::open_wal;
 
 #[derive(Clone, Default)]
-struct ReferenceGroup {
+pub struct ReferenceGroup {
     hard_state: Option<Bytes>,
     purged: LogPosition,
-    entries: Vec<Entry>,
+    pub entries: Vec<Entry>,
 }
 
-type Reference = BTreeMap<ReplicaId, ReferenceGroup>;
+pub type Reference = BTreeMap<ReplicaId, ReferenceGroup>;
 
 fn generate_data(simulation: &Simulation) -> Bytes {
     let max_length = match simulation.generate_in_range(0..500) {
@@ -29,7 +29,7 @@ fn generate_data(simulation: &Simulation) -> Bytes {
     vec![simulation.generate_in_range(0..3); simulation.generate_in_range(0..max_length)].into()
 }
 
-fn submit_random_mutation(
+pub fn submit_random_mutation(
     simulation: &Simulation,
     wal: &Wal,
     reference: &mut Reference,
@@ -78,7 +78,7 @@ fn submit_random_mutation(
     }
 }
 
-async fn assert_log_equals(wal: &Wal, reference: &Reference) {
+pub async fn assert_log_equals(wal: &Wal, reference: &Reference) {
     assert_eq!(wal.list_groups(), Vec::from_iter(reference.keys().copied()));
     for (
         &id,
@@ -113,7 +113,7 @@ async fn assert_log_equals(wal: &Wal, reference: &Reference) {
     }
 }
 
-fn crash_node(simulation: &Simulation, node: &SimulatedNode) {
+pub fn crash_node(simulation: &Simulation, node: &SimulatedNode) {
     if simulation.generate_bool(0.7) {
         node.cut_power()
     } else {

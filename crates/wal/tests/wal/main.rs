@@ -1,6 +1,7 @@
 //! Tests of the log on a simulated disk.
 
 mod crashes;
+mod relocation;
 mod scenarios;
 mod summary;
 
