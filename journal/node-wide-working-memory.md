@@ -27,7 +27,7 @@ No format changed. Log entries that are in memory before they apply are still ou
 **Wrong guesses.**
 
 - The queue alone seemed to make parsing only the path unnecessary. The nodes then survived the first case, but peaked at 1.4 GiB, and the write
-  ended with 504.
+  ended with 504. They now peak at 180 MiB.
 - The first version flushed after every step above the budget. That also changed the flushes of a lone replica, and
   `checkpoint_defers_the_indexes_that_do_not_fit` failed. Such a flush now starts at 1.25 times the budget, and the test is unchanged.
 

@@ -1,12 +1,17 @@
 //! Join calls between simulated nodes with equal, different and missing secrets.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use futures::future::try_join_all;
 use liveshard_peer_tls::TlsNetwork;
+use liveshard_runtime::{Executor, Runtime};
 use liveshard_simulator::{Simulation, run_simulation};
 use liveshard_transport::{Rpc, RpcError, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::timeout,
+};
 
 const SECRET: Option<&str> = Some("0123456789abcdef0123456789abcdef");
 const OTHER_SECRET: Option<&str> = Some("0123456789abcdef0123456789abcdeg");
@@ -91,4 +96,45 @@ fn short_secret_is_refused_and_not_printed() {
         let message = error.to_string();
         assert!(message.contains("minimum is 32") && !message.contains("hunter2"));
     });
+}
+
+#[test]
+fn oldest_unfinished_handshakes_are_closed_before_their_timeout() {
+    run_simulation(1, async |simulation| {
+        let caller = start_transport(&simulation, "a", SECRET).await;
+        let _callee = start_transport(&simulation, "b", SECRET).await;
+        let runtime = simulation.add_node("silent").get_runtime();
+        let connect = || runtime.get_network().connect("b:1");
+        let mut oldest_connection = connect().await.unwrap();
+        let _connections = try_join_all((0..1_100).map(|_| connect())).await.unwrap();
+        let result = timeout(Duration::from_millis(500), oldest_connection.read_u8()).await;
+        assert!(matches!(result, Ok(Err(_))), "{result:?}");
+        assert!(
+            caller
+                .call_address("b:1", &Echo(String::new()))
+                .await
+                .is_ok()
+        );
+    });
+}
+
+#[tokio::test]
+async fn tls_handshake_does_not_use_the_thread_of_heartbeats() {
+    let directory = tempfile::tempdir().unwrap();
+    let runtime = Runtime::from_host(directory.path()).unwrap();
+    let network = TlsNetwork::new(runtime.get_network().clone(), SECRET.unwrap()).unwrap();
+    let runtime = runtime.with_network(Arc::new(network));
+    let (_release_sender, release) = std::sync::mpsc::channel::<()>();
+    let _blocking_task = runtime.spawn_task_on(Executor::Control, async move { release.recv() });
+    let handshake = async {
+        let transport = Transport::start(runtime.clone(), "127.0.0.1:0").await?;
+        runtime
+            .get_network()
+            .connect(transport.get_local_address())
+            .await
+    };
+    timeout(Duration::from_secs(30), handshake)
+        .await
+        .unwrap()
+        .unwrap();
 }

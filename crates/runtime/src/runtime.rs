@@ -28,6 +28,8 @@ pub enum Executor {
     Foreground,
     /// One dedicated thread, so that heartbeats never queue behind other tasks.
     Control,
+    /// One dedicated thread for the work that a peer can cause before it has shown the cluster secret.
+    Handshake,
     /// Low-priority threads for the requests that a [`RequestScope`] has found to be expensive.
     Expensive,
     /// Low-priority threads for file maintenance and snapshots.

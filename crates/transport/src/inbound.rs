@@ -1,6 +1,10 @@
 //! Accepts connections and runs the handlers of their frames.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io,
+    sync::Arc,
+};
 
 use liveshard_model::NodeId;
 use liveshard_runtime::{Backoff, Connection, Executor, Listener, Task};
@@ -23,6 +27,8 @@ use crate::{
 
 /// The limit on running handlers per connection.
 const MAX_RUNNING_REQUESTS: usize = 8192;
+/// At this count, the oldest connections that have not shown the cluster secret are closed.
+const MAX_PENDING_HANDSHAKES: usize = 1024;
 
 pub(crate) struct Acceptor {
     pub shared: Arc<Shared>,
@@ -32,26 +38,20 @@ pub(crate) struct Acceptor {
 impl Acceptor {
     pub(crate) async fn accept_connections(mut self) {
         let mut backoff = Backoff::for_background();
+        let mut handshakes = VecDeque::<Task<()>>::new();
         loop {
             match self.listener.accept().await {
                 Ok(connection) => {
                     backoff.record_success();
-                    let (shared, accept_time) = (self.shared.clone(), Instant::now());
-                    let admission = async move {
-                        // The caller has timed out. Without this check, a saturated executor would
-                        // run only such handshakes, and its queue would exhaust the file descriptors.
-                        if accept_time.elapsed() > HANDSHAKE_TIMEOUT {
-                            return;
-                        }
-                        if let Err(error) = admit_connection(shared.clone(), connection).await {
-                            report_mismatch(&shared, "a connecting node", &error);
-                            tracing::debug!(%error, "peer handshake failed");
-                        }
-                    };
-                    self.shared
-                        .runtime
-                        .spawn_task_on(Executor::Control, admission)
-                        .detach();
+                    let handshake =
+                        authenticate_peer(self.shared.clone(), connection, Instant::now());
+                    if handshakes.len() == MAX_PENDING_HANDSHAKES {
+                        handshakes.retain(|task| !task.is_finished());
+                        // Dropping a task closes its connection.
+                        handshakes.truncate(MAX_PENDING_HANDSHAKES * 7 / 8);
+                    }
+                    let runtime = &self.shared.runtime;
+                    handshakes.push_front(runtime.spawn_task_on(Executor::Handshake, handshake));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a peer connection");
@@ -67,6 +67,34 @@ impl Drop for Acceptor {
     fn drop(&mut self) {
         self.shared.handlers.remove_all();
     }
+}
+
+async fn authenticate_peer(
+    shared: Arc<Shared>,
+    mut connection: Box<dyn Connection>,
+    accept_time: Instant,
+) {
+    // The caller has timed out. Without this check, a saturated executor would run only such handshakes.
+    if accept_time.elapsed() > HANDSHAKE_TIMEOUT {
+        return;
+    }
+    // The first operation on an encrypted connection runs its TLS handshake.
+    let result = timeout(HANDSHAKE_TIMEOUT, connection.flush()).await;
+    if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        return report_failed_handshake(&shared, &error);
+    }
+    let runtime = shared.runtime.clone();
+    let admission = async move {
+        if let Err(error) = admit_connection(shared.clone(), connection).await {
+            report_failed_handshake(&shared, &error);
+        }
+    };
+    runtime.spawn_task_on(Executor::Control, admission).detach();
+}
+
+fn report_failed_handshake(shared: &Shared, error: &io::Error) {
+    report_mismatch(shared, "a connecting node", error);
+    tracing::debug!(%error, "peer handshake failed");
 }
 
 async fn admit_connection(

@@ -124,7 +124,7 @@ impl Transport {
         let network = runtime.get_network().clone();
         let address = listen_address.to_owned();
         let listen = async move { network.listen(&address).await };
-        let listener = runtime.spawn_task_on(Executor::Control, listen).await?;
+        let listener = runtime.spawn_task_on(Executor::Handshake, listen).await?;
         let shared = Arc::new(Shared {
             runtime: runtime.clone(),
             start_time: Instant::now(),
@@ -144,7 +144,7 @@ impl Transport {
         let acceptor = Acceptor { shared, listener };
         transport.register_internal_handlers();
         runtime
-            .spawn_task_on(Executor::Control, acceptor.accept_connections())
+            .spawn_task_on(Executor::Handshake, acceptor.accept_connections())
             .detach();
         Ok(transport)
     }

@@ -31,6 +31,7 @@ use std::{io, sync::Arc};
 use liveshard_model::Service;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
+use tower::util::MapRequestLayer;
 use tower_http::{
     CompressionLevel,
     compression::{
@@ -41,7 +42,7 @@ use tower_http::{
 };
 
 pub(crate) use self::responses::build_error_response;
-use crate::server::{Protocol, Server, serve_connections};
+use crate::server::{Protocol, RawBody, Server, serve_connections};
 
 /// Clients advertise gzip by default. This threshold keeps it off typical search responses.
 const MIN_COMPRESSED_RESPONSE_BYTES: u16 = u16::MAX;
@@ -63,7 +64,8 @@ pub async fn serve_rest(
     let router = Protocol::Rest
         .guard_routes(router.layer(compression), server.clone())
         // The guard refuses the other encodings, with a message.
-        .layer(RequestDecompressionLayer::new().pass_through_unaccepted(true));
+        .layer(RequestDecompressionLayer::new().pass_through_unaccepted(true))
+        .layer(MapRequestLayer::new(RawBody::attach_extension));
     serve_connections(listener, Protocol::Rest, router, server, shutdown).await;
     Ok(())
 }

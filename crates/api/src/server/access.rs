@@ -125,6 +125,10 @@ impl ApiKeys {
         self.0.is_empty()
     }
 
+    pub(super) fn is_authenticated(&self, headers: &HeaderMap) -> bool {
+        self.is_empty() || self.check_access(headers, Access::ReadOnly).is_ok()
+    }
+
     fn find_access(&self, key: &[u8]) -> Option<Access> {
         // `blake3::Hash` compares in constant time.
         let hash = blake3::hash(key);

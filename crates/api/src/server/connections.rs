@@ -13,12 +13,13 @@ use std::{
 
 use axum::{
     Router,
+    body::Body,
     extract::Request,
     http::{HeaderValue, Version, header::CONNECTION},
     response::IntoResponse,
     serve::Listener,
 };
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use hyper::service::{Service, service_fn};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
@@ -27,15 +28,21 @@ use hyper_util::{
 };
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
+    sync::{OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
 };
 use tokio_util::{either::Either, sync::CancellationToken, task::TaskTracker};
 
-use super::{LIVENESS_TEXT, Protocol, Server, corking::CorkedStream, guard::Refusal};
+use super::{
+    LIVENESS_TEXT, Protocol, Server, anonymous::ClientConnection, corking::CorkedStream,
+    guard::Refusal, metered_reader::MeteredReader, response_body::attach_reservation,
+};
 
 const REFUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Limits the request line and the headers.
+const MAX_HTTP1_BUFFER_BYTES: usize = 64 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
 
 /// The calls that may be opened and cancelled before the server polls any. More close the
@@ -61,33 +68,65 @@ pub(crate) async fn serve_connections(
         .await
     {
         let (server, close) = (server.clone(), shutdown.child_token());
-        if let Ok(permit) = server.connection_permits.clone().try_acquire_owned() {
-            let router = router.clone();
-            tasks.spawn(async move {
-                serve_connection(socket, router, &server, close).await;
-                drop(permit);
-            });
-        } else if let Ok(permit) = refusal_permits.clone().try_acquire_owned() {
-            tasks.spawn(async move {
-                refuse_connection(socket, protocol, &server, close).await;
-                drop(permit);
-            });
-        }
+        let permit = acquire_connection_permit(&server).await;
+        let is_refused = permit.is_none();
+        let Some(permit) = permit.or_else(|| refusal_permits.clone().try_acquire_owned().ok())
+        else {
+            continue;
+        };
+        let client = (server.anonymous_clients)
+            .register_connection(!server.options.api_keys.is_empty(), is_refused);
+        let connection = Connection {
+            socket,
+            protocol,
+            client: client.clone(),
+            server,
+            close,
+        };
+        let router = router.clone();
+        let serve = async move {
+            match is_refused {
+                true => Box::pin(refuse_connection(connection)).await,
+                false => Box::pin(serve_connection(connection, router)).await,
+            }
+        };
+        tasks.spawn(async move {
+            client.run_protocol(serve).await;
+            drop(permit);
+        });
     }
     drop(listener);
     tasks.close();
     tasks.wait().await;
 }
 
-async fn refuse_connection(
+/// At the limit, an anonymous connection gives up its permit.
+async fn acquire_connection_permit(server: &Server) -> Option<OwnedSemaphorePermit> {
+    let permits = &server.connection_permits;
+    match permits.clone().try_acquire_owned() {
+        Err(_) if server.anonymous_clients.evict_oldest_connection() => {
+            // The other listener may take the freed permit.
+            timeout(EVICTION_TIMEOUT, permits.clone().acquire_owned())
+                .await
+                .ok()?
+                .ok()
+        }
+        result => result.ok(),
+    }
+}
+
+struct Connection {
     socket: TcpStream,
     protocol: Protocol,
-    server: &Arc<Server>,
+    client: Arc<ClientConnection>,
+    server: Arc<Server>,
     close: CancellationToken,
-) {
-    let refusal = Refusal::Connections(server.options.max_connections.get());
+}
+
+async fn refuse_connection(connection: Connection) {
+    let refusal = Refusal::Connections(connection.server.options.max_connections.get());
     let router = Router::new().fallback({
-        let close = close.clone();
+        let (protocol, close) = (connection.protocol, connection.close.clone());
         move |request: Request| {
             close.cancel();
             async move {
@@ -101,17 +140,19 @@ async fn refuse_connection(
             }
         }
     });
-    let connection = serve_connection(socket, router, server, close);
+    let connection = serve_connection(connection, router);
     let _ = timeout(REFUSED_CONNECTION_TIMEOUT, connection).await;
 }
 
 /// Connection errors are the client's to report, so they are not logged.
-async fn serve_connection(
-    socket: TcpStream,
-    router: Router,
-    server: &Arc<Server>,
-    close: CancellationToken,
-) {
+async fn serve_connection(connection: Connection, router: Router) {
+    let Connection {
+        socket,
+        protocol,
+        client,
+        server,
+        close,
+    } = connection;
     let header_timeout = server.options.header_timeout;
     // This fails only for a connection that is already closed, which its first read reports.
     let _ = socket.set_nodelay(true);
@@ -138,6 +179,7 @@ async fn serve_connection(
     builder
         .http1()
         .timer(TokioTimer::new())
+        .max_buf_size(MAX_HTTP1_BUFFER_BYTES)
         .header_read_timeout(header_timeout);
     builder
         .http2()
@@ -153,15 +195,32 @@ async fn serve_connection(
     let service = service_fn(|request: Request<_>| {
         has_request.store(true, Relaxed);
         let (server, is_http1) = (server.clone(), request.version() < Version::HTTP_2);
-        router.call(request).map_ok(move |mut response| {
+        let mut anonymous_request = None;
+        if server.options.api_keys.is_authenticated(request.headers()) {
+            client.set_authenticated();
+        } else {
+            anonymous_request = client.begin_anonymous_request();
+            if anonymous_request.is_none() {
+                let (version, body) = (request.version(), Body::new(request.into_body()));
+                let refusal = protocol.refuse_request(Refusal::AnonymousRequests, version, body);
+                return refusal.map(Ok).boxed().left_future();
+            }
+        }
+        let response = router.call(request).map_ok(move |mut response| {
             if is_http1 && !server.is_keep_alive_enabled.load(Relaxed) {
                 (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            response
-        })
+            match anonymous_request {
+                Some(request) => attach_reservation(response, Arc::new(request)),
+                None => response,
+            }
+        });
+        response.right_future()
     });
     let stream = CorkedStream::new(stream);
-    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream.clone()), service));
+    let reader = MeteredReader::new(stream.clone(), client.clone());
+    let io = TokioIo::new(tokio::io::join(reader, stream.clone()));
+    let mut connection = pin!(builder.serve_connection(io, service));
     // hyper's own timeouts start only when the first bytes have identified the HTTP version.
     let is_unused = async {
         sleep(header_timeout).await;

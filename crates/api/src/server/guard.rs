@@ -18,8 +18,9 @@ use liveshard_runtime::RequestScope;
 use tonic::Code;
 
 use super::{
-    Server,
+    RawBody, Server,
     access::{Access, get_grpc_access, get_rest_access},
+    anonymous::MAX_ANONYMOUS_REQUEST_COUNT,
     body::{BodyKind, BodyMeter},
     browser::check_origin,
     deadline::Deadline,
@@ -51,6 +52,10 @@ pub(super) enum Refusal {
         "the number of client connections is at its limit of {0} (--max-connections, or 3/8 of the limit on open files)"
     )]
     Connections(usize),
+    #[error(
+        "the number of unfinished requests without an API key is at its limit of {MAX_ANONYMOUS_REQUEST_COUNT}"
+    )]
+    AnonymousRequests,
     #[error(
         "the request bodies in flight exceed the limit of {0} bytes (--max-inflight-body-bytes)"
     )]
@@ -96,6 +101,7 @@ impl Protocol {
     ) -> Response {
         let timer = RequestTimer::new(&server.metrics, self, &request);
         let version = request.version();
+        let raw_body = request.extensions_mut().remove::<RawBody>();
         let (refusal, body) = match self.admit_request(&server, &request) {
             Err(refusal) => (refusal, request.into_body()),
             Ok((access, body_kind)) => {
@@ -111,6 +117,7 @@ impl Protocol {
                 }
             }
         };
+        let body = raw_body.map_or(body, RawBody::into_body);
         timer.record_response(self.refuse_request(refusal, version, body).await)
     }
 
@@ -187,9 +194,10 @@ impl Protocol {
             Refusal::ReadOnlyKey | Refusal::CrossOrigin | Refusal::UnknownHost => {
                 (StatusCode::FORBIDDEN, Code::PermissionDenied)
             }
-            Refusal::Connections(_) | Refusal::InflightBytes(_) | Refusal::MemoryBudget(_) => {
-                (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted)
-            }
+            Refusal::Connections(_)
+            | Refusal::AnonymousRequests
+            | Refusal::InflightBytes(_)
+            | Refusal::MemoryBudget(_) => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
             Refusal::PublicBodyBytes(_) | Refusal::InvalidTimeout | Refusal::InvalidGrpcTimeout => {
                 (StatusCode::BAD_REQUEST, Code::InvalidArgument)
             }

@@ -1,12 +1,15 @@
 //! What REST and gRPC share: connections, TLS, access control and limits.
 
 mod access;
+mod anonymous;
 mod body;
 mod browser;
 mod connections;
 mod corking;
 mod deadline;
 mod guard;
+mod metered_reader;
+mod raw_body;
 mod response_body;
 mod tls;
 
@@ -22,13 +25,14 @@ use std::{
 use liveshard_runtime::Runtime;
 use tokio::sync::{Semaphore, watch};
 
+use self::anonymous::AnonymousClients;
 pub use self::{
     access::ApiKeys,
     tls::{TlsIdentity, read_pem_file},
 };
 pub(crate) use self::{
     body::MAX_PUBLIC_BODY_BYTES, connections::serve_connections, deadline::MessageTimeout,
-    guard::Protocol,
+    guard::Protocol, raw_body::RawBody,
 };
 use crate::{EventLog, NodeMetrics};
 
@@ -81,6 +85,7 @@ pub struct Server {
     is_keep_alive_enabled: AtomicBool,
     connection_permits: Arc<Semaphore>,
     body_byte_permits: Semaphore,
+    anonymous_clients: Arc<AnonymousClients>,
 }
 
 impl Server {
@@ -89,6 +94,7 @@ impl Server {
         Arc::new(Self {
             connection_permits: Arc::new(create_semaphore(options.max_connections)),
             body_byte_permits: create_semaphore(options.max_inflight_body_bytes),
+            anonymous_clients: AnonymousClients::new(&runtime),
             tls_identity: watch::Sender::new(options.tls.take()),
             is_keep_alive_enabled: AtomicBool::new(true),
             metrics: NodeMetrics::new(),

@@ -56,11 +56,19 @@ pub(super) fn attach_scope(
     } else {
         body
     };
-    Response::from_parts(parts, Body::new(Scoped(body, scope)))
+    attach_reservation(Response::from_parts(parts, body), scope)
+}
+
+/// Keeps `reservation` until all of `response` has been sent.
+pub(super) fn attach_reservation(
+    response: Response,
+    reservation: Arc<impl Send + Sync + 'static>,
+) -> Response {
+    response.map(|body| Body::new(Scoped(body, reservation)))
 }
 
 /// A body or a chunk that keeps its request's reservation.
-struct Scoped<T>(T, Arc<RequestScope>);
+struct Scoped<T>(T, Arc<dyn Send + Sync>);
 
 impl AsRef<[u8]> for Scoped<Bytes> {
     fn as_ref(&self) -> &[u8] {

@@ -12,14 +12,14 @@ use tonic::Code;
 
 use crate::harness::{Harness, assert_status};
 
-async fn open_socket(harness: &Harness) -> TcpStream {
+pub async fn open_socket(harness: &Harness) -> TcpStream {
     TcpStream::connect(harness.rest_url.trim_start_matches("http://"))
         .await
         .unwrap()
 }
 
 /// Returns all that the server sends until it closes the connection.
-async fn exchange_text(mut socket: TcpStream, request: &str) -> String {
+pub async fn exchange_text(mut socket: TcpStream, request: &str) -> String {
     socket.write_all(request.as_bytes()).await.unwrap();
     let mut response = String::new();
     socket.read_to_string(&mut response).await.unwrap();

@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod administration;
+mod anonymous_clients;
 mod errors;
 mod filters;
 mod harness;

@@ -27,6 +27,7 @@ const TRANSFER_IDLE_CPU_FACTOR: f64 = 0.35;
 pub(super) struct HostPlatform {
     foreground_executor: Handle,
     control_executor: Handle,
+    handshake_executor: Handle,
     expensive_executor: Handle,
     bulk_executor: Handle,
     transfer_executor: Handle,
@@ -57,12 +58,14 @@ impl HostPlatform {
         let expensive_pool = ThreadPool::new("expensive-job", core_count, ThreadPriority::Low)?;
         let background_pool = ThreadPool::new("background", core_count, ThreadPriority::Low)?;
         let control = build_executor("control", 1, ThreadPriority::Responsive)?;
+        let handshake = build_executor("handshake", 1, ThreadPriority::Compute)?;
         let expensive = build_executor("expensive", core_count, ThreadPriority::Low)?;
         let bulk = build_executor("bulk", core_count.div_ceil(4), ThreadPriority::Low)?;
         let transfer = build_executor("transfer", core_count.div_ceil(4), ThreadPriority::Lowest)?;
         Ok(Self {
             foreground_executor: Handle::current(),
             control_executor: control.handle().clone(),
+            handshake_executor: handshake.handle().clone(),
             expensive_executor: expensive.handle().clone(),
             bulk_executor: bulk.handle().clone(),
             transfer_executor: transfer.handle().clone(),
@@ -70,7 +73,7 @@ impl HostPlatform {
                 core_count,
                 TRANSFER_IDLE_CPU_FACTOR,
             )?)),
-            owned_executors: vec![control, expensive, bulk, transfer],
+            owned_executors: vec![control, handshake, expensive, bulk, transfer],
             query_pool,
             apply_pool,
             expensive_pool,
@@ -120,6 +123,7 @@ impl Platform for HostPlatform {
         let executor = match executor {
             Executor::Foreground => &self.foreground_executor,
             Executor::Control => &self.control_executor,
+            Executor::Handshake => &self.handshake_executor,
             Executor::Expensive => &self.expensive_executor,
             Executor::Bulk => &self.bulk_executor,
             Executor::Transfer => {
