@@ -1,4 +1,4 @@
-//! Upgrades of real processes. `tools/build-previous-release` builds the older binary.
+//! Upgrades of real processes. `tools/build-previous-release` builds the older binaries.
 
 #![allow(clippy::disallowed_methods, reason = "never simulated")]
 
@@ -11,17 +11,32 @@ use liveshard_testkit::{ClusterOptions, LiveshardLauncher, LocalCluster, wait_un
 use reqwest::Method;
 use serde_json::{Value, json};
 
-fn get_previous_binary_path() -> Result<PathBuf> {
-    let path = std::env::var_os("LIVESHARD_PREVIOUS_BINARY");
-    Ok(path.context("LIVESHARD_PREVIOUS_BINARY is not set")?.into())
+const RELEASE_0_1_0_VARIABLE: &str = "LIVESHARD_PREVIOUS_BINARY";
+const RELEASE_0_2_0_VARIABLE: &str = "LIVESHARD_0_2_0_BINARY";
+
+fn get_binary_path(variable_name: &str) -> Result<PathBuf> {
+    let path = std::env::var_os(variable_name);
+    Ok(path
+        .with_context(|| format!("{variable_name} is not set"))?
+        .into())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "requires LIVESHARD_PREVIOUS_BINARY"]
 async fn no_request_fails_during_a_rolling_upgrade() -> Result<()> {
+    check_rolling_upgrade(get_binary_path(RELEASE_0_1_0_VARIABLE)?).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "requires LIVESHARD_0_2_0_BINARY"]
+async fn no_request_fails_during_a_rolling_upgrade_from_release_0_2_0() -> Result<()> {
+    check_rolling_upgrade(get_binary_path(RELEASE_0_2_0_VARIABLE)?).await
+}
+
+async fn check_rolling_upgrade(previous_binary_path: PathBuf) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let options = UpgradeOptions {
-        previous_binary_path: get_previous_binary_path()?,
+        previous_binary_path,
         binary_path: env!("CARGO_BIN_EXE_liveshard").into(),
         cluster_version: ClusterVersion::LATEST.0,
         workload: WorkloadOptions {
@@ -42,7 +57,7 @@ async fn no_request_fails_during_a_rolling_upgrade() -> Result<()> {
 async fn entry_that_exhausted_the_memory_of_the_previous_release_is_applied() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let binary_path = directory.path().join("liveshard");
-    symlink(get_previous_binary_path()?, &binary_path)?;
+    symlink(get_binary_path(RELEASE_0_1_0_VARIABLE)?, &binary_path)?;
     let launcher = Arc::new(LiveshardLauncher {
         binary_path: binary_path.clone(),
         extra_arguments: Vec::new(),
