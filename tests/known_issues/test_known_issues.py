@@ -1,0 +1,94 @@
+"""Runs the scripts that show the open bugs, as expected failures. Requires root and cgroup v1.
+
+LIVESHARD_BINARY names a release build, LIVESHARD_PREVIOUS_BINARY release 0.1.0, and WEED_BINARY
+the server of SeaweedFS.
+"""
+
+import os
+import queue
+import subprocess
+import sys
+import tempfile
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+DIRECTORY = Path(__file__).absolute().parent
+SCRIPT_NAMES_BY_TITLE = tomllib.loads((DIRECTORY / "open_bugs.toml").read_text())
+SCRIPT_NAMES = [name for names in SCRIPT_NAMES_BY_TITLE.values() for name in names]
+# A node's thread count grows with its CPUs, and unpinned clusters can exhaust `pid_max`.
+CPUS_PER_SCRIPT = 4
+JOB_COUNT = 8
+TIMEOUT_SECONDS = 600
+BUG_ABSENT_STATUS, BUG_SHOWN_STATUS = 0, 1
+
+
+@dataclass
+class ScriptResult:
+    exit_status: int
+    last_line: str
+
+    def has_verdict(self) -> bool:
+        return self.exit_status in (BUG_ABSENT_STATUS, BUG_SHOWN_STATUS)
+
+
+def run_script(name: str, cpu_ids: list[int]) -> ScriptResult:
+    # SIGINT lets the script remove its mounts and cgroups.
+    command = ["timeout", "--signal=INT", "--kill-after=30", str(TIMEOUT_SECONDS)]
+    command += ["taskset", "--cpu-list", ",".join(map(str, cpu_ids))]
+    command += [sys.executable, "-B", str(DIRECTORY / f"{name}.py")]
+    command += ["--binary", os.path.abspath(os.environ["LIVESHARD_BINARY"])]
+    with tempfile.TemporaryFile("w+", errors="replace") as log:
+        exit_status = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        log.seek(0)
+        return ScriptResult(exit_status, log.read().strip().rpartition("\n")[2])
+
+
+@pytest.fixture(name="results", scope="module")
+def run_selected_scripts(request: pytest.FixtureRequest) -> dict[str, ScriptResult]:
+    """The scripts mostly wait, so their CPU sets overlap."""
+    cpu_ids = sorted(os.sched_getaffinity(0))
+    free_cpu_sets: queue.Queue[list[int]] = queue.Queue()
+    for job_index in range(JOB_COUNT):
+        index = job_index * len(cpu_ids) // JOB_COUNT
+        free_cpu_sets.put((cpu_ids[index:] + cpu_ids[:index])[:CPUS_PER_SCRIPT])
+
+    def run_job(name: str) -> ScriptResult:
+        cpu_set = free_cpu_sets.get()
+        try:
+            return run_script(name, cpu_set)
+        finally:
+            free_cpu_sets.put(cpu_set)
+
+    items = [item for item in request.session.items if "script_name" in item.fixturenames]
+    names = [item.callspec.params["script_name"] for item in items]
+    with ThreadPoolExecutor(JOB_COUNT) as executor:
+        return dict(zip(names, executor.map(run_job, names), strict=True))
+
+
+# Not strict, because a race does not show in every run.
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="known issue")
+@pytest.mark.parametrize("script_name", SCRIPT_NAMES)
+def test_bug_is_absent(results: dict[str, ScriptResult], script_name: str) -> None:
+    result = results[script_name]
+    if not result.has_verdict():
+        pytest.skip(f"{script_name} could not run: {result}")
+    assert result.exit_status == BUG_ABSENT_STATUS, result.last_line
+
+
+def test_most_scripts_reach_a_verdict(results: dict[str, ScriptResult]) -> None:
+    """A script can miss the state that it waits for. If many do, their setup is broken."""
+    failures = {name: result for name, result in results.items() if not result.has_verdict()}
+    assert len(failures) <= len(results) // 4, failures
+
+
+def test_readme_describes_each_bug() -> None:
+    readme = (DIRECTORY.parents[1] / "README.md").read_text()
+    assert [title for title in SCRIPT_NAMES_BY_TITLE if f"**{title}.**" not in readme] == []
+
+
+def test_each_script_exists() -> None:
+    assert [name for name in SCRIPT_NAMES if not (DIRECTORY / f"{name}.py").exists()] == []
