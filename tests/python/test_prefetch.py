@@ -2,6 +2,7 @@
 
 import collections
 
+import pytest
 from qdrant_client import QdrantClient, models
 from reference import (
     POINT_COUNT,
@@ -95,6 +96,41 @@ def test_fused_hits_are_grouped_in_order(client: QdrantClient, name: str) -> Non
     assert [(group.id, [hit.id for hit in group.hits]) for group in groups] == [
         (brand, ids[:2]) for brand, ids in list(expected_ids.items())[:3]
     ]
+
+
+def test_fusion_adds_all_positions_of_a_point(client: QdrantClient, name: str) -> None:
+    client.create_collection(name, {})
+    client.create_payload_index(name, "price", "integer")
+    prices = [[10, 95], [20, 85], [30, 75], [40, 65], [50]]
+    payloads = [{"price": values} for values in prices]
+    client.upsert(name, models.Batch(ids=list(range(5)), vectors={}, payloads=payloads))
+    prefetch = models.Prefetch(query=models.OrderByQuery(order_by="price"), limit=20)
+    for query, expected_scores in [
+        (RANK_FUSION, [1 / 2 + 1 / 10, 1 / 3 + 1 / 9, 1 / 4 + 1 / 8, 1 / 5 + 1 / 7, 1 / 6]),
+        (models.FusionQuery(fusion="dbsf"), [1, 1, 1, 1, 0.5]),
+        (models.FormulaQuery(formula="$score"), [1] * 5),
+    ]:
+        points = client.query_points(name, query, prefetch=prefetch).points
+        assert [point.id for point in points] == list(range(5))
+        assert [point.score for point in points] == pytest.approx(expected_scores)
+
+
+def test_grouped_prefetch_skips_points_without_the_key(client: QdrantClient, name: str) -> None:
+    client.create_collection(name, models.VectorParams(size=1, distance="Euclid"))
+    ids = list(range(100))
+    payloads = [{}, {"brand": None}, {"brand": []}, {"other": 1}] * 10
+    payloads += [{"brand": point_id % 5} for point_id in ids[40:]]
+    vectors = [[point_id] for point_id in ids]
+    client.upsert(name, models.Batch(ids=ids, vectors=vectors, payloads=payloads))
+    inner = models.Prefetch(query=[0.0], limit=10)
+    for prefetch in (inner, models.Prefetch(prefetch=inner, query=[0.0], limit=10)):
+        for query in ([0.0], RANK_FUSION, models.FormulaQuery(formula={"neg": "$score"})):
+            groups = client.query_points_groups(
+                name, "brand", query, prefetch=prefetch, limit=5, group_size=2
+            ).groups
+            assert [[hit.id for hit in group.hits] for group in groups] == [
+                [40 + index, 45 + index] for index in range(5)
+            ]
 
 
 def test_samples_vary_and_cover_all_matches(client: QdrantClient, name: str) -> None:

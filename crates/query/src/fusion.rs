@@ -1,6 +1,6 @@
 //! Combination of the rankings of several prefetches into one, by fusion or by a formula.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Add};
 
 use liveshard_model::{
     Distance, Formula, Fusion, FusionMethod, PointId, Record, Result, ScoredRecord,
@@ -9,7 +9,8 @@ use liveshard_runtime::request_scope::check_cancellation;
 
 use crate::compare_scored_records;
 
-/// Each of `rankings` must be best first. So is the result, which has each point once.
+/// Each of `rankings` must be best first. So is the result, which has each point once. An
+/// `order_by` ranking has a point once per value, and each of those positions adds to its score.
 pub fn fuse_rankings(
     mut rankings: Vec<Vec<ScoredRecord>>,
     fusion: &Fusion,
@@ -28,7 +29,9 @@ pub fn fuse_rankings(
             FusionMethod::ScoreDistribution => normalize_scores(hits, weight),
         }
     }
-    rank_union(rankings, |_, scores| Ok(scores.iter().flatten().sum()))
+    rank_union(rankings, f32::add, |_, scores| {
+        Ok(scores.iter().flatten().sum())
+    })
 }
 
 /// Like [`fuse_rankings`]. The records must be as [`Formula::compute_score`] requires.
@@ -36,9 +39,11 @@ pub fn rank_by_formula(
     rankings: Vec<Vec<ScoredRecord>>,
     formula: &Formula,
 ) -> Result<Vec<ScoredRecord>> {
-    rank_union(rankings, |record, scores| {
-        formula.compute_score(record, scores)
-    })
+    rank_union(
+        rankings,
+        |first, _| first,
+        |record, scores| formula.compute_score(record, scores),
+    )
 }
 
 /// The best hit gets the highest score, also if the scores are distances.
@@ -60,9 +65,11 @@ fn normalize_scores(hits: &mut [ScoredRecord], weight: f32) {
     }
 }
 
-/// `compute_score` receives each point with its score in each ranking.
+/// `compute_score` receives each point with its score in each ranking. `combine_scores` folds the
+/// scores of a point that one ranking repeats.
 fn rank_union(
     rankings: Vec<Vec<ScoredRecord>>,
+    combine_scores: fn(f32, f32) -> f32,
     compute_score: impl Fn(&Record, &[Option<f32>]) -> Result<f32>,
 ) -> Result<Vec<ScoredRecord>> {
     let ranking_count = rankings.len();
@@ -78,7 +85,10 @@ fn rank_union(
                 ),
                 None => (record, vec![None; ranking_count]),
             };
-            scores[index] = Some(score);
+            scores[index] = scores[index]
+                .into_iter()
+                .chain([score])
+                .reduce(combine_scores);
             points.insert(record.id, (record, scores));
         }
     }

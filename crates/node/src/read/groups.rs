@@ -39,6 +39,11 @@ pub(crate) async fn query_groups(
     resolve_inputs(context, &target, &mut request.query, &ResultSize::default()).await?;
     let mut ranking = None;
     if !request.query.prefetches.is_empty() {
+        // The prefetches inherit this, so points without the key do not count toward their limits.
+        request.query.filter.must_not.push(Condition::Field {
+            key: request.key.clone(),
+            predicate: Predicate::IsEmpty,
+        });
         let selector =
             std::mem::replace(&mut request.query.projection.payload, PayloadSelector::All);
         ranking = execute_prefetches(context, &target, &mut request.query).await?;

@@ -3,8 +3,8 @@
 
 use futures::future::BoxFuture;
 use liveshard_model::{
-    Condition, PayloadSelector, Projection, QueryRequest, QueryTarget, ScoredRecord, SearchEffort,
-    VectorSelector,
+    Condition, Filter, PayloadSelector, Projection, QueryRequest, QueryTarget, ScoredRecord,
+    SearchEffort, VectorSelector,
 };
 use liveshard_query::{fuse_rankings, rank_by_formula, reserve_parsing_memory};
 use liveshard_runtime::{
@@ -29,6 +29,7 @@ pub(super) fn execute_prefetches<'a>(
     request: &'a mut QueryRequest,
 ) -> BoxFuture<'a, TargetResult<Option<Vec<ScoredRecord>>>> {
     Box::pin(async move {
+        let filters = Vec::from_iter(request.prefetches.iter().map(build_stage_filter));
         let rankings = execute_queries(context, target, take_prefetches(request)).await?;
         let hit_count: usize = rankings.iter().map(Vec::len).sum();
         let score_bytes = hit_count * rankings.len() * size_of::<Option<f32>>();
@@ -60,8 +61,7 @@ pub(super) fn execute_prefetches<'a>(
                 context.runtime.run_blocking(Pool::Query, job).await?
             }
             _ => {
-                let ids = rankings.iter().flatten().map(|hit| hit.record.id);
-                request.filter.must.push(Condition::HasId(ids.collect()));
+                restrict_to_hits(&mut request.filter, &rankings, filters);
                 request.effort = SearchEffort::Exact;
                 return Ok(None);
             }
@@ -70,6 +70,42 @@ pub(super) fn execute_prefetches<'a>(
             hits.retain(|hit| hit.score >= threshold);
         }
         Ok(Some(hits))
+    })
+}
+
+/// Returns the filter that each hit of `stage` matches: its own, and that of one of its prefetches.
+fn build_stage_filter(stage: &QueryRequest) -> Filter {
+    let mut filter = stage.filter.clone();
+    let prefetch_filters = Vec::from_iter(stage.prefetches.iter().map(build_stage_filter));
+    if !prefetch_filters.is_empty() && !prefetch_filters.iter().any(Filter::is_empty) {
+        filter.must.push(build_disjunction(prefetch_filters));
+    }
+    filter
+}
+
+/// Restricts `filter` to the points of each of `rankings` that still match its element of
+/// `prefetch_filters`. A write can change a point between the prefetch and the next read.
+fn restrict_to_hits(
+    filter: &mut Filter,
+    rankings: &[Vec<ScoredRecord>],
+    mut prefetch_filters: Vec<Filter>,
+) {
+    let ids = rankings.iter().flatten().map(|hit| hit.record.id);
+    filter.must.push(Condition::HasId(ids.collect()));
+    if prefetch_filters.iter().all(Filter::is_empty) {
+        return;
+    }
+    for (prefetch_filter, hits) in prefetch_filters.iter_mut().zip(rankings) {
+        let ids = hits.iter().map(|hit| hit.record.id);
+        prefetch_filter.must.push(Condition::HasId(ids.collect()));
+    }
+    filter.must.push(build_disjunction(prefetch_filters));
+}
+
+fn build_disjunction(filters: Vec<Filter>) -> Condition {
+    Condition::Filter(Filter {
+        should: filters.into_iter().map(Condition::Filter).collect(),
+        ..Filter::default()
     })
 }
 
