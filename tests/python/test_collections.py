@@ -1,4 +1,5 @@
 import pytest
+from dev_cluster import DevCluster
 from qdrant_client import QdrantClient, models
 from reference import PAYLOAD_SCHEMA, POINT_COUNT, MirroredCollection, expect_error
 
@@ -75,3 +76,15 @@ def test_errors_name_their_cause(client: QdrantClient, name: str) -> None:
         client.query_points(name, 5)
     with expect_error(422, "limit"):
         client.query_points(name, [1.0, 2.0], limit=2_000_000)
+
+
+def test_metadata_keeps_unsigned_integers(
+    cluster: DevCluster, client: QdrantClient, name: str
+) -> None:
+    rest_client = cluster.connect_client(0, "rest")
+    created, updated = {"hash": 2**63 + 12_345}, {"model": {"hashes": [2**64 - 1]}}
+    rest_client.create_collection(name, {}, metadata=created | {"owner": "catalog"})
+    rest_client.update_collection(name, metadata=updated)
+    client.update_collection(name, metadata={"owner": None, "offset": -1})
+    assert rest_client.get_collection(name).config.metadata == created | updated | {"offset": -1}
+    assert client.get_collection(name).config.metadata["hash"] == pytest.approx(2**63)

@@ -10,7 +10,9 @@ use qdrant_client::qdrant::{self as proto, vectors_config};
 
 use super::{
     payload_indexes::describe_index,
-    tuning::{CollectionTuning, VectorTuning, decode_metadata, decode_tuning},
+    tuning::{
+        CollectionTuning, Metadata, VectorTuning, convert_metadata, decode_metadata, decode_tuning,
+    },
 };
 
 pub fn describe_collection(info: &CollectionInfo) -> Result<proto::CollectionInfo> {
@@ -42,6 +44,12 @@ pub fn describe_collection(info: &CollectionInfo) -> Result<proto::CollectionInf
         payload_schema,
         ..Default::default()
     })
+}
+
+/// Unlike [`describe_collection`], returns integers above `i64::MAX` exactly.
+pub fn describe_metadata(config: &CollectionConfig) -> Result<Metadata> {
+    let tuning: CollectionTuning = decode_tuning(&config.tuning)?;
+    Ok(decode_metadata(tuning.metadata))
 }
 
 fn describe_config(config: &CollectionConfig) -> Result<proto::CollectionConfig> {
@@ -99,7 +107,7 @@ fn describe_config(config: &CollectionConfig) -> Result<proto::CollectionConfig>
         wal_config: Some(wal_config),
         quantization_config: tuning.quantization.unwrap_or_default().pop(),
         strict_mode_config: None,
-        metadata: decode_metadata(tuning.metadata),
+        metadata: convert_metadata(&decode_metadata(tuning.metadata))?,
         rescoring_strategy: tuning.rescoring_strategy,
     })
 }

@@ -12,11 +12,15 @@ use qdrant_client::qdrant::{
 };
 
 use super::tuning::{
-    CollectionTuning, StoredQuantization, VectorTuning, encode_metadata, encode_tuning,
+    CollectionTuning, Metadata, StoredQuantization, VectorTuning, encode_metadata, encode_tuning,
 };
 use crate::errors::{MULTI_VECTORS, SHARD_KEYS, SPARSE_VECTORS, reject_feature};
 
-pub fn convert_creation(request: proto::CreateCollection) -> Result<CreateCollection> {
+/// `metadata` replaces `request.metadata`, here and in [`update_collection`].
+pub fn convert_creation(
+    request: proto::CreateCollection,
+    metadata: Metadata,
+) -> Result<CreateCollection> {
     reject_unsupported_config(request.sparse_vectors_config, request.strict_mode_config)?;
     let is_custom_sharding = request
         .sharding_method
@@ -54,7 +58,7 @@ pub fn convert_creation(request: proto::CreateCollection) -> Result<CreateCollec
         wal_config: request.wal_config,
         quantization: request.quantization_config.map(|config| vec![config]),
         rescoring_strategy: request.rescoring_strategy,
-        metadata: encode_metadata(request.metadata, false),
+        metadata: encode_metadata(metadata, false),
     })?;
     Ok(CreateCollection {
         vectors,
@@ -67,9 +71,10 @@ pub fn convert_creation(request: proto::CreateCollection) -> Result<CreateCollec
 pub async fn create_collection(
     service: &dyn Service,
     request: proto::CreateCollection,
+    metadata: Metadata,
 ) -> Result<()> {
     let name = request.collection_name.clone();
-    let creation = convert_creation(request)?;
+    let creation = convert_creation(request, metadata)?;
     match service.create_collection(&name, creation).await {
         // VectorDBBench and LlamaIndex search the error text for "already exists!".
         Err(Error::AlreadyExists(_)) => {
@@ -87,6 +92,7 @@ pub async fn create_collection(
 pub async fn update_collection(
     service: &dyn Service,
     request: proto::UpdateCollection,
+    metadata: Metadata,
 ) -> Result<()> {
     reject_unsupported_config(request.sparse_vectors_config, request.strict_mode_config)?;
     let name = request.collection_name;
@@ -119,7 +125,7 @@ pub async fn update_collection(
             .quantization_config
             .and_then(convert_quantization_diff),
         rescoring_strategy: request.rescoring_strategy,
-        metadata: encode_metadata(request.metadata, true),
+        metadata: encode_metadata(metadata, true),
         ..Default::default()
     })?;
     service

@@ -56,7 +56,7 @@ macro_rules! map_scalars {
     )*};
 }
 
-map_scalars!(bool, u32, u64, f64, String, proto::Value);
+map_scalars!(bool, u32, u64, f64, String, Value, proto::Value);
 
 impl JsonForm for f32 {
     /// Converts through decimal text, because widening would turn 0.99 into 0.9900000095367432.

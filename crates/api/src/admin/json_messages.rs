@@ -30,16 +30,17 @@ const SCHEMA_TYPE: &[&str] = &[
     "", "keyword", "integer", "float", "geo", "text", "bool", "datetime", "uuid",
 ];
 
+// REST handlers convert `metadata` themselves. See `tuning::Metadata`.
 map_messages! {
     proto::CreateCollection {
         vectors_config as "vectors", sparse_vectors_config as "sparse_vectors", shard_number,
         sharding_method in SHARDING_METHOD, replication_factor, write_consistency_factor,
         on_disk_payload, payload, id_tracker, hnsw_config, wal_config, optimizers_config,
-        quantization_config, strict_mode_config, metadata, rescoring_strategy in RESCORING_STRATEGY,
+        quantization_config, strict_mode_config, rescoring_strategy in RESCORING_STRATEGY,
     }
     proto::UpdateCollection {
         vectors_config as "vectors", sparse_vectors_config as "sparse_vectors", params, hnsw_config,
-        optimizers_config, quantization_config, strict_mode_config, metadata,
+        optimizers_config, quantization_config, strict_mode_config,
         rescoring_strategy in RESCORING_STRATEGY,
     }
     proto::CollectionInfo {
@@ -47,7 +48,7 @@ map_messages! {
         segments_count, config, payload_schema,
     }
     proto::CollectionConfig {
-        params, hnsw_config, optimizer_config, wal_config, quantization_config, metadata,
+        params, hnsw_config, optimizer_config, wal_config, quantization_config,
         rescoring_strategy in RESCORING_STRATEGY,
     }
     proto::CollectionParams {

@@ -12,4 +12,4 @@ pub mod json_form;
 mod json_messages;
 pub mod payload_indexes;
 pub mod shards;
-mod tuning;
+pub mod tuning;

@@ -18,7 +18,8 @@ use crate::requests::encode_payload;
 /// replaces an array, whereas it would merge the objects of two quantization methods.
 pub type StoredQuantization = Vec<proto::QuantizationConfig>;
 
-type Metadata = HashMap<String, proto::Value>;
+/// Holds JSON values, because `proto::Value` has no integers above `i64::MAX`.
+pub type Metadata = HashMap<String, Value>;
 
 #[derive(Default)]
 pub struct CollectionTuning {
@@ -55,11 +56,16 @@ map_messages! {
     VectorTuning { hnsw_config, quantization, on_disk, memory in MEMORY, datatype in DATATYPE }
 }
 
+/// Converts metadata between its JSON and protobuf forms.
+pub fn convert_metadata<T: JsonForm>(metadata: &impl JsonForm) -> Result<T> {
+    T::from_json(&metadata.to_json().unwrap_or_default(), "metadata")
+}
+
 /// Wraps each value in an array, so that a merge patch replaces it whole. In a patch, a null stays
 /// unwrapped and deletes its key.
 pub fn encode_metadata(mut metadata: Metadata, is_patch: bool) -> Metadata {
     for value in metadata.values_mut() {
-        if !(is_patch && (value.is_null() || value.kind.is_none())) {
+        if !(is_patch && value.is_null()) {
             *value = vec![std::mem::take(value)].into();
         }
     }
@@ -69,7 +75,7 @@ pub fn encode_metadata(mut metadata: Metadata, is_patch: bool) -> Metadata {
 pub fn decode_metadata(metadata: Metadata) -> Metadata {
     let entries = metadata.into_iter();
     entries
-        .filter_map(|(key, value)| Some((key, value.as_list()?.first()?.clone())))
+        .filter_map(|(key, value)| Some((key, value.as_array()?.first()?.clone())))
         .collect()
 }
 

@@ -4,7 +4,7 @@ use liveshard_model::{ReplicaState, Result, Service};
 use qdrant_client::qdrant::{self as proto, CollectionOperationResponse};
 
 use crate::{
-    admin::{aliases, collection_info, collections, shards},
+    admin::{aliases, collection_info, collections, shards, tuning::convert_metadata},
     errors::require_field,
 };
 
@@ -57,7 +57,8 @@ pub async fn create_collection(
     service: &dyn Service,
     request: proto::CreateCollection,
 ) -> Result<CollectionOperationResponse> {
-    collections::create_collection(service, request).await?;
+    let metadata = convert_metadata(&request.metadata)?;
+    collections::create_collection(service, request, metadata).await?;
     Ok(build_response(true))
 }
 
@@ -65,7 +66,8 @@ pub async fn update_collection(
     service: &dyn Service,
     request: proto::UpdateCollection,
 ) -> Result<CollectionOperationResponse> {
-    collections::update_collection(service, request).await?;
+    let metadata = convert_metadata(&request.metadata)?;
+    collections::update_collection(service, request, metadata).await?;
     Ok(build_response(true))
 }
 

@@ -13,6 +13,7 @@ use crate::admin::{
     aliases, collection_info, collections,
     json_form::{JsonEnum, JsonForm},
     payload_indexes::{self, FIELD_TYPE},
+    tuning::convert_metadata,
 };
 
 pub async fn list_collections(call: Call) -> Result<Value> {
@@ -35,8 +36,9 @@ pub async fn get_collection(call: Call) -> Result<impl Serialize> {
     if let Some(config) = json["config"].as_object_mut() {
         config.entry("quantization_config").or_insert(Value::Null);
         // Through gRPC, clients read empty metadata as absent. Make REST agree.
-        if config["metadata"] == json!({}) {
-            config.shift_remove("metadata");
+        let metadata = collection_info::describe_metadata(&info.config)?;
+        if !metadata.is_empty() {
+            config.insert("metadata".into(), metadata.to_json().into());
         }
     }
     Ok(json)
@@ -48,20 +50,24 @@ pub async fn check_existence(call: Call) -> Result<Value> {
 }
 
 pub async fn create_collection(mut call: Call) -> Result<bool> {
+    let body: Value = call.parse_body().await?;
     let request = proto::CreateCollection {
         collection_name: call.get_collection_name().into(),
-        ..call.parse_message().await?
+        ..JsonForm::from_json(&body, "body")?
     };
-    collections::create_collection(&*call.service, request).await?;
+    let metadata = convert_metadata(&body["metadata"])?;
+    collections::create_collection(&*call.service, request, metadata).await?;
     Ok(true)
 }
 
 pub async fn update_collection(mut call: Call) -> Result<bool> {
+    let body: Value = call.parse_body().await?;
     let request = proto::UpdateCollection {
         collection_name: call.get_collection_name().into(),
-        ..call.parse_message().await?
+        ..JsonForm::from_json(&body, "body")?
     };
-    collections::update_collection(&*call.service, request).await?;
+    let metadata = convert_metadata(&body["metadata"])?;
+    collections::update_collection(&*call.service, request, metadata).await?;
     Ok(true)
 }
 

@@ -10,6 +10,7 @@ use super::{
 };
 use crate::admin::{
     collections::convert_creation, json_form::JsonForm, payload_indexes::convert_index,
+    tuning::convert_metadata,
 };
 
 const BODY_BYTE_COUNT: Limit = Limit {
@@ -19,7 +20,8 @@ const BODY_BYTE_COUNT: Limit = Limit {
 };
 
 pub fn check_collection_creation(body: &Value) -> Result<()> {
-    convert_creation(JsonForm::from_json(body, "body")?)?.validate()
+    let request = JsonForm::from_json(body, "body")?;
+    convert_creation(request, convert_metadata(&body["metadata"])?)?.validate()
 }
 
 pub fn check_index_creation(field_name: &str, field_schema: &Value) -> Result<()> {
