@@ -12,9 +12,6 @@ use liveshard_rows::{
 use super::scanner::Scanner;
 use crate::centroids::ListId;
 
-/// Below this fraction of allowed rows, rows are tested before their entries are loaded.
-const PREFILTER_SELECTIVITY: f32 = 0.4;
-
 /// Runs are queued when at least this many were found.
 const MIN_BATCH_LEN: usize = 256;
 
@@ -32,7 +29,7 @@ struct Run {
 pub struct RunReader<'a> {
     /// The number of queued entries of each probe.
     pub entry_counts: Vec<u32>,
-    /// The allowed rows of each shard, or nothing above `PREFILTER_SELECTIVITY`.
+    /// The allowed rows of each shard, or nothing if all rows are allowed.
     prefilters: Vec<Cow<'a, Bitset>>,
     runs: Vec<Run>,
     /// Source indexes, each with its part of `runs`.
@@ -41,7 +38,9 @@ pub struct RunReader<'a> {
 
 impl<'a> RunReader<'a> {
     pub fn new(scanner: &mut Scanner<'a>) -> Self {
-        scanner.is_prefiltered = scanner.sources.get_selectivity() < PREFILTER_SELECTIVITY;
+        // Replicas remove deleted rows at different times. If those were queued, they would shift
+        // the scanner's batches and the median probe, and so change the result.
+        scanner.is_prefiltered = scanner.sources.has_excluded_rows;
         Self {
             entry_counts: Vec::new(),
             prefilters: Vec::new(),

@@ -58,13 +58,15 @@ pub struct Sources<'a> {
     pub row_count: usize,
     /// An upper bound on the number of allowed rows in `segments`.
     pub match_count: usize,
+    /// Whether `segments` may have rows that are deleted or not allowed.
+    pub has_excluded_rows: bool,
 }
 
 impl<'a> Sources<'a> {
     pub fn new(shards: &'a [ShardPostings<'a>], get_point_id: PointIdLookup<'a>) -> Self {
         let mut segments =
             Vec::with_capacity(shards.iter().map(|shard| shard.postings.len() + 3).sum());
-        let (mut row_count, mut match_count) = (0, 0);
+        let (mut row_count, mut match_count, mut has_excluded_rows) = (0, 0, false);
         for (shard_index, shard) in shards.iter().enumerate() {
             let mut shard_row_count = 0;
             let mut add_segment = |segment: &'a PostingSegment| {
@@ -85,8 +87,13 @@ impl<'a> Sources<'a> {
                     }
                 }
             }
-            row_count += shard_row_count.min(shard.live_row_count);
-            match_count += shard_row_count.min(shard.allowed_rows.count_rows());
+            let live_count = shard_row_count.min(shard.live_row_count);
+            let allowed_count = live_count.min(shard.allowed_rows.count_rows());
+            row_count += live_count;
+            match_count += allowed_count;
+            // The matches of a filter can include rows without a vector, which inflate the count.
+            has_excluded_rows |= allowed_count < shard_row_count
+                || matches!(shard.allowed_rows, AllowedRows::Flat(_));
         }
         Self {
             shards,
@@ -94,6 +101,7 @@ impl<'a> Sources<'a> {
             segments,
             row_count,
             match_count,
+            has_excluded_rows,
         }
     }
 

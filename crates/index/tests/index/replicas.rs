@@ -84,7 +84,7 @@ impl Replica {
 }
 
 #[test]
-fn results_do_not_depend_on_rows_or_segments_and_rarely_on_deleted_rows() {
+fn results_do_not_depend_on_rows_segments_or_deleted_rows() {
     let dataset = generate_dataset(Distribution::FullRank, Distance::Cosine, 72_000, 64);
     let codebook = train_on_prefix(&dataset, 20_000);
     let vectors = encode_vectors(&dataset, &codebook);
@@ -92,9 +92,10 @@ fn results_do_not_depend_on_rows_or_segments_and_rarely_on_deleted_rows() {
         Replica::new(&vectors[..64_000], 0, 1),
         Replica::new(&vectors[..64_000], 0, 7),
         Replica::new(&vectors, 8_000, 3),
+        Replica::new(&[&vectors[..], &vectors[..56_000]].concat(), 64_000, 2),
     ];
     for (limit, id_step) in [(10, 1), (100, 1), (100, 2), (50, 5)] {
-        let [expected, segmented, with_deleted_rows] = (replicas.each_ref())
+        let [expected, segmented, with_deleted_rows, half_deleted] = (replicas.each_ref())
             .map(|replica| replica.search_queries(&dataset, &codebook, limit, id_step));
         let count_differences = |results: Vec<_>| {
             let pairs = results.iter().zip(&expected);
@@ -107,8 +108,9 @@ fn results_do_not_depend_on_rows_or_segments_and_rarely_on_deleted_rows() {
             0,
             "limit {limit}, id step {id_step}"
         );
-        assert!(
-            count_differences(with_deleted_rows) <= 3,
+        assert_eq!(
+            count_differences(with_deleted_rows) + count_differences(half_deleted),
+            0,
             "limit {limit}, id step {id_step}"
         );
     }
