@@ -31,6 +31,45 @@ def test_wrong_dimension(client: QdrantClient, name: str, point_count: int) -> N
         client.upsert(name, build_batch(point_count, DIMENSION + 1))
 
 
+@pytest.mark.parametrize("shard_count", [1, 3])
+def test_conditional_update_of_missing_point(
+    client: QdrantClient, name: str, point_count: int, shard_count: int
+) -> None:
+    client.create_collection(name, VECTORS, shard_number=shard_count)
+    client.upsert(name, build_batch(point_count))
+    updates = [
+        models.PointVectors(id=point_id, vector=[1.0] * DIMENSION)
+        for point_id in range(point_count + 1)
+    ]
+    condition = models.Filter(must=[models.HasIdCondition(has_id=[0])])
+    with expect_error(404, f"No point with id {point_count} "):
+        client.update_vectors(name, updates, update_filter=condition)
+    assert client.retrieve(name, [0], with_vectors=True)[0].vector == [0.5] * DIMENSION
+
+
+@pytest.mark.parametrize("shard_count", [1, 3])
+def test_payload_limit(client: QdrantClient, name: str, point_count: int, shard_count: int) -> None:
+    client.create_collection(name, {}, shard_number=shard_count)
+    ids = list(range(point_count + 1))
+    payloads = [{"offers": [{}]}] * point_count + [{"offers": [{}] * 1_600}]
+    client.upsert(name, models.Batch(ids=ids, vectors={}, payloads=payloads))
+    # Only the last point would get more than 2^20 values.
+    update = {"payload": {"store_ids": list(range(700))}, "key": "offers[]"}
+    for selector in (ids, models.Filter(must=[models.HasIdCondition(has_id=ids)])):
+        with expect_error(422, "the number of values in a payload"):
+            client.set_payload(name, points=selector, **update)
+        assert [point.payload for point in client.retrieve(name, ids)] == payloads
+
+    operations = [
+        models.SetPayloadOperation(set_payload={"payload": {"price": 1}, "filter": {}}),
+        models.SetPayloadOperation(set_payload={"points": ids, **update}),
+    ]
+    with expect_error(422, "Other parts of the request may have been applied"):
+        client.batch_update_points(name, operations)
+    operations[0] = models.ClearPayloadOperation(clear_payload={"points": ids[-1:]})
+    client.batch_update_points(name, operations)
+
+
 @pytest.fixture(name="minority", scope="module")
 def run_minority(tmp_path_factory: pytest.TempPathFactory) -> Iterator[DevCluster]:
     cluster = DevCluster(tmp_path_factory.mktemp("minority"))

@@ -1,5 +1,5 @@
-//! A batch of which one shard applies its part before an alias is rebound, and the other refuses its
-//! part afterwards.
+//! Batches of which some or all shards refuse their parts: after an alias is rebound, on full disks,
+//! or without a leader.
 
 use std::time::Duration;
 
@@ -67,4 +67,46 @@ fn partly_applied_batch_is_not_repeated_after_a_rebind() {
 #[test]
 fn partly_applied_batch_is_not_reported_as_refused_when_the_map_is_late() {
     check_partial_write(true);
+}
+
+#[test]
+fn batch_on_full_disks_fails_with_disk_full() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = Workload::create_collection(&cluster, "products", 2, 1).await;
+        let keys = Vec::from_iter(0..16);
+        let shards = &cluster.get_collection("products").shards;
+        for (shard, is_partial) in shards.iter().zip([true, false]) {
+            let host = cluster.find_host(shard.replicas[0].node_id).unwrap();
+            let disk = host.machine.get_disk();
+            // The first time, the node frees space by deleting its file `reserve`.
+            for _ in 0..2 {
+                disk.set_capacity(Some(disk.get_used_bytes()));
+                sleep(Duration::from_secs(5)).await;
+            }
+            let write = Write::Upsert(workload.allocate_write_id());
+            let result = workload.write_keys(&host, &keys, write).await;
+            assert!(
+                matches!(&result, Err(Error::DiskFull(message))
+                    if message.contains("may have been applied") == is_partial),
+                "{result:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn batch_that_no_shard_receives_fails_with_unavailable() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        let workload = Workload::create_collection(&cluster, "products", 2, 1).await;
+        for shard in &cluster.get_collection("products").shards {
+            let host = cluster.find_host(shard.replicas[0].node_id).unwrap();
+            host.machine.cut_power();
+        }
+        sleep(Duration::from_secs(5)).await;
+        let (host, keys) = (&cluster.list_running_hosts()[0], Vec::from_iter(0..16));
+        let result = workload.write_keys(host, &keys, Write::Upsert(1)).await;
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    });
 }

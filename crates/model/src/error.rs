@@ -10,7 +10,7 @@ pub enum Error {
     /// The request is malformed or contradicts the collection. Nothing changed; correct it.
     #[error("{0}")]
     InvalidInput(String),
-    /// A parameter lies outside its stated range. Nothing changed; correct it.
+    /// A parameter lies outside its stated range. Nothing changed, unless the text says so.
     #[error("{0}")]
     OutOfRange(String),
     /// The request uses a Qdrant feature that liveshard lacks. Nothing changed.

@@ -21,8 +21,7 @@ pub enum WriteRequest {
         condition: UpsertCondition,
     },
     /// Sets the given vectors of stored points, and ignores the payloads in `points`. With a
-    /// `filter`, ids that are unknown or do not match are skipped. Without one, an unknown id fails
-    /// with `Error::NotFound`.
+    /// `filter`, points that do not match are skipped. An unknown id fails with `Error::NotFound`.
     UpdateVectors {
         points: Vec<Point>,
         filter: Option<Filter>,

@@ -14,6 +14,7 @@ mod codebook_store;
 mod context;
 mod field_updates;
 mod files;
+mod limit_check;
 mod maintenance;
 mod memtable_budget;
 mod merge_policy;
@@ -40,6 +41,7 @@ pub use checkpoint::{
 pub use codebook_store::{CodebookStore, StoredCodebook};
 pub use context::{SpaceClaim, StorageContext};
 pub use files::{FileDescriptor, StoredFile};
+pub use limit_check::check_write_limits;
 pub use options::StorageOptions;
 pub use posting_group::PostingGroup;
 pub use store::ReplicaStore;

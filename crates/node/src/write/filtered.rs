@@ -2,14 +2,15 @@
 
 use std::{collections::VecDeque, ops::Bound, sync::Arc, time::Duration};
 
-use liveshard_model::{ClusterVersion, Filter, PointChange, PointId};
+use liveshard_model::{ClusterVersion, Filter, PointChange, PointId, ShardId};
 use liveshard_storage::ShardWrite;
 use tokio::time::Instant;
 
-use super::requests::ShardWriter;
+use super::{limit_check::CheckLimits, requests::ShardWriter};
 use crate::{
+    context::Context,
     read::{FindIds, FindVersions, read_shards},
-    target::TargetResult,
+    target::{Target, TargetResult},
 };
 
 const MIN_BATCH_POINT_COUNT: usize = 16;
@@ -63,7 +64,10 @@ impl FilteredWrite {
         loop {
             if self.matches.is_empty() {
                 match self.start {
-                    Some(start) => self.find_matches(writer, start).await?,
+                    Some(start) => {
+                        self.find_matches(writer.context, writer.target, writer.shard_id, start)
+                            .await?
+                    }
                     None => return Ok(()),
                 }
                 continue;
@@ -80,12 +84,41 @@ impl FilteredWrite {
         }
     }
 
+    /// Fails if the change of a current match would exceed a limit.
+    pub async fn check_limits(
+        &self,
+        context: &Context,
+        target: &Target,
+        shard_id: ShardId,
+    ) -> TargetResult<()> {
+        let mut cursor = Self::new(self.request.clone());
+        while let Some(start) = cursor.start {
+            (cursor.find_matches(context, target, shard_id, start)).await?;
+            let ids = Vec::from_iter(cursor.matches.iter().map(|&(id, _)| id));
+            if !ids.is_empty() {
+                let operation = CheckLimits(self.build_unfiltered_write(ids));
+                read_shards(context, target, &[shard_id], operation).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn build_unfiltered_write(&self, ids: Vec<PointId>) -> ShardWrite {
+        ShardWrite::Change {
+            ids,
+            filter: None,
+            change: self.request.change.clone(),
+        }
+    }
+
     async fn find_matches(
         &mut self,
-        writer: &ShardWriter<'_>,
+        context: &Context,
+        target: &Target,
+        shard_id: ShardId,
         start: Bound<PointId>,
     ) -> TargetResult<()> {
-        let (context, target, shard_ids) = (writer.context, writer.target, [writer.shard_id]);
+        let shard_ids = [shard_id];
         let filter_bytes = self.request.filter_bytes;
         let limit = MAX_BATCH_POINT_COUNT.max(filter_bytes / FILTER_BYTES_PER_MATCH);
         let filter = self.request.filter.clone();

@@ -14,7 +14,10 @@ use liveshard_shard_map::ShardMap;
 use liveshard_storage::{PointWrite, ShardWrite};
 use serde::Serialize;
 
-use super::filtered::{FilteredChange, FilteredWrite};
+use super::{
+    filtered::{FilteredChange, FilteredWrite},
+    limit_check::check_limits,
+};
 use crate::{
     codebook::encode_points,
     context::Context,
@@ -56,9 +59,14 @@ pub(super) async fn plan_write(
 ) -> TargetResult<PendingWork> {
     let (work, required_ids) = plan_steps(context, target, request.clone()).await?;
     check_restores(context, target, &work).await?;
-    // One entry rejects an unknown id atomically; several must agree before any applies.
-    if !required_ids.is_empty() && !is_atomic(&work) {
+    // One entry rejects an unknown id atomically; several must agree before any applies. The entry
+    // of a vector update with a filter skips an unknown id.
+    if !required_ids.is_empty() && (!is_atomic(&work) || has_filter(request)) {
         require_points(context, target, &required_ids).await?;
+    }
+    if !is_atomic(&work) {
+        // Boxed, so that this does not enlarge the future of every write.
+        Box::pin(check_limits(context, target, &work)).await?;
     }
     Ok(work)
 }
@@ -290,10 +298,7 @@ fn list_required_ids(operations: &[WriteRequest]) -> Result<Vec<PointId>> {
                     required_ids.remove(&point.id);
                 }
             }
-            WriteRequest::UpdateVectors {
-                points,
-                filter: None,
-            } => {
+            WriteRequest::UpdateVectors { points, .. } => {
                 required_ids.extend(points.iter().map(|point| point.id));
             }
             WriteRequest::Change {

@@ -12,7 +12,7 @@ use liveshard_runtime::request_scope::get_reserved_bytes;
 use liveshard_storage::ShardWrite;
 
 use super::{
-    planning::{PendingWork, Step, is_atomic, plan_write, update_plan},
+    planning::{PendingWork, Step, plan_write, update_plan},
     propose_to_shard,
 };
 use crate::{
@@ -72,7 +72,6 @@ async fn execute_work(
     pending_work: &mut PendingWork,
     max_index: &AtomicU64,
 ) -> Result<Option<MapVersion>> {
-    let is_atomic = is_atomic(pending_work) && max_index.load(Relaxed) == 0;
     let mut outcomes = stream::iter(std::mem::take(&mut pending_work.steps))
         .map(|(shard_id, mut work)| async move {
             let writer = ShardWriter {
@@ -84,7 +83,7 @@ async fn execute_work(
             (writer.execute_steps(&mut work).await, shard_id, work)
         })
         .buffer_unordered(pending_work.concurrent_shard_count);
-    let (mut stale_version, mut first_error) = (None, None);
+    let (mut stale_version, mut failure) = (None, None);
     while let Some((result, shard_id, work)) = outcomes.next().await {
         match result {
             Ok(()) => {}
@@ -92,22 +91,27 @@ async fn execute_work(
                 stale_version = stale_version.max(Some(minimum_version));
                 pending_work.steps.insert(shard_id, work);
             }
-            Err(TargetError::Failed(error)) => first_error = first_error.or(Some(error)),
+            // Only this kind tells the client that a part may still take effect.
+            Err(TargetError::Failed(error @ Error::UnknownOutcome(_))) => failure = Some(error),
+            Err(TargetError::Failed(error)) => failure = failure.or(Some(error)),
         }
     }
-    match first_error {
-        Some(error) if is_atomic => Err(error),
+    match failure {
+        Some(error) if max_index.load(Relaxed) == 0 => Err(error),
         Some(error) => Err(mark_as_partial(error)),
         None => Ok(stale_version),
     }
 }
 
-/// An overload keeps its kind, because clients react to it with a delay.
+/// Keeps the kinds that name a remedy. The others state that nothing changed, which would be false.
 fn mark_as_partial(error: Error) -> Error {
     let message = format!("{error}. Other parts of the request may have been applied");
     match error {
         Error::Overloaded(_) => Error::Overloaded(message),
         Error::NotFound(_) => Error::NotFound(message),
+        Error::OutOfRange(_) => Error::OutOfRange(message),
+        Error::DiskFull(_) => Error::DiskFull(message),
+        Error::Internal(_) => Error::Internal(message),
         _ => Error::UnknownOutcome(message),
     }
 }
