@@ -90,7 +90,7 @@ These changes were measured only together:
   query's best of six alternating runs.
 - Entries with equal bounds are admitted in one batch.
 
-Deleted rows still count toward batch sizes and the median probe. Excluding them would cost a row test per entry.
+Deleted rows still counted toward batch sizes and the median probe, until a [later fix](deleted-rows-and-replica-results.md).
 
 ## Ties
 

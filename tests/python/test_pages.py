@@ -1,5 +1,7 @@
 """Pages and ties of indexed searches, with each request sent to another node."""
 
+import functools
+import itertools
 from collections.abc import Iterator
 
 import numpy as np
@@ -84,6 +86,30 @@ def test_pages_repeat_no_point(
         for query in QUERIES.tolist()
     ]
     assert sum(len(set(ids)) < len(ids) for ids in results) < 0.02 * QUERY_COUNT
+
+
+@pytest.mark.parametrize("filter_key", [None, "indexed", "unindexed"])
+def test_pages_of_any_sizes_partition_one_ranking(
+    client: QdrantClient, filter_key: str | None
+) -> None:
+    offsets = [0, 7, 20, 30, 80, 95, 400, 1_000, 1_100, 1_500]
+    for query in QUERIES[:15].tolist():
+        read_page = functools.partial(
+            client.query_points,
+            COLLECTION_NAME,
+            query,
+            query_filter=filter_key and require_remainder(filter_key),
+            # A low effort makes searches of different depths disagree.
+            search_params=models.SearchParams(hnsw_ef=16),
+            with_payload=False,
+        )
+        ids = [
+            hit.id
+            for start, end in itertools.pairwise(offsets)
+            for hit in read_page(offset=start, limit=end - start).points
+        ]
+        assert len(set(ids)) == offsets[-1]
+        assert set(ids) == {hit.id for hit in read_page(limit=offsets[-1]).points}
 
 
 def test_all_coordinators_return_the_same_hits(client: QdrantClient) -> None:

@@ -45,7 +45,9 @@ pub use retrieve::retrieve_points;
 pub use sampling::{PartialSample, SampleRequest, merge_samples, sample_points};
 pub use scroll::{PartialPage, find_matching_ids, scroll_points};
 pub use search::{SearchRequest, search_points};
-pub use shard_groups::{GroupedViews, PartialHits, merge_partial_hits, search_shard_groups};
+pub use shard_groups::{
+    GroupedViews, PartialHits, append_new_hits, merge_partial_hits, search_shard_groups,
+};
 
 /// One view of each of a set of distinct shards of one collection.
 pub type Views = Arc<[Arc<View>]>;

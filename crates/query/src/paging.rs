@@ -1,96 +1,103 @@
-//! Pages of an approximate ranking. See `journal/stable-pages.md`.
+//! Pages of an approximate ranking. See `journal/stable-pages.md` and `journal/one-ranking-for-all-pages.md`.
 //!
-//! A deeper search finds hits that a shallower one missed, so their positions differ. A page
-//! therefore repeats the searches of the earlier pages, and consists of the best hits that those
-//! pages did not return.
+//! A deeper search finds hits that a shallower one missed, so their positions differ. All pages are
+//! therefore ranges of one ranking: the positions between two search depths hold the best hits of
+//! the deeper search that have no earlier position.
 
 use std::collections::BTreeSet;
 
-use liveshard_model::{Projection, ScoredRecord, SearchEffort};
+use itertools::Itertools;
+use liveshard_model::{Distance, Projection, ScoredRecord, SearchEffort, limits};
 
-/// All pages that end between two of these share one search. More depths make a first page cheaper
-/// and a later page more expensive.
-const SEARCH_DEPTHS: [usize; 11] = [10, 25, 50, 75, 100, 150, 200, 300, 500, 700, 1_000];
+use crate::compare_scored_records;
+
+/// A page takes one search for each of these, up to the first that reaches its end.
+const SEARCH_DEPTHS: [usize; 12] = [
+    10,
+    30,
+    100,
+    300,
+    1_000,
+    3_000,
+    10_000,
+    30_000,
+    100_000,
+    300_000,
+    1_000_000,
+    limits::RESULT_OFFSET.max + limits::RESULT_COUNT.max,
+];
 
 /// One of the searches of a page.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct PageSearch {
     /// The number of hits that the search ranks.
     pub depth: usize,
-    /// How many of the best of those it returns.
+    /// How many of the first of those it returns.
     pub limit: usize,
 }
 
 pub struct PagePlan {
     offset: usize,
-    /// The shallower searches of the earlier pages, by ascending depth.
-    earlier_searches: Vec<PageSearch>,
-    search: PageSearch,
+    /// By ascending depth. Only the last has a limit below its depth.
+    searches: Vec<PageSearch>,
 }
 
 impl PagePlan {
     pub const MAX_SEARCH_COUNT: usize = SEARCH_DEPTHS.len();
 
-    /// Assumes that the earlier pages also had `limit` hits, except for a shorter first page.
-    pub fn new(offset: usize, limit: usize, effort: SearchEffort) -> Self {
+    /// `is_paged` is false for the candidates of another stage, of which no other range is read.
+    pub fn new(offset: usize, limit: usize, effort: SearchEffort, is_paged: bool) -> Self {
         let end = offset + limit;
-        let depth_index = (SEARCH_DEPTHS.iter().position(|&depth| depth >= end))
-            .filter(|_| effort != SearchEffort::Exact && limit > 0);
-        let (mut earlier_searches, mut previous_depth) = (Vec::new(), 0);
-        for &depth in &SEARCH_DEPTHS[..depth_index.unwrap_or(0)] {
-            let last_page_end = end.saturating_sub((end - depth).next_multiple_of(limit));
-            if last_page_end > previous_depth {
-                earlier_searches.push(PageSearch {
-                    depth,
-                    limit: last_page_end,
-                });
-            }
-            previous_depth = depth;
-        }
+        let depths: &[usize] = match effort {
+            SearchEffort::Exact => &[end],
+            _ if is_paged => &SEARCH_DEPTHS,
+            _ => &[end.max(SEARCH_DEPTHS[0])],
+        };
+        let depths = depths.iter().take_while_inclusive(|&&depth| depth < end);
+        let searches = depths.map(|&depth| PageSearch {
+            depth,
+            limit: depth.min(end),
+        });
         Self {
             offset,
-            earlier_searches,
-            search: PageSearch {
-                depth: depth_index.map_or(end, |index| SEARCH_DEPTHS[index]),
-                limit: end,
-            },
+            searches: searches.collect(),
         }
     }
 
     pub fn count_searches(&self) -> usize {
-        self.earlier_searches.len() + 1
+        self.searches.len()
     }
 
-    /// Returns each search with its projection. The earlier pages need only ids.
+    /// Returns each search with its projection. The positions before the page need only ids.
     pub fn iterate_searches(
         &self,
         projection: &Projection,
     ) -> impl Iterator<Item = (PageSearch, Projection)> {
-        (self.earlier_searches.iter())
-            .map(|&search| (search, Projection::default()))
-            .chain([(self.search, projection.clone())])
+        (self.searches.iter()).map(move |&search| match search.limit > self.offset {
+            true => (search, projection.clone()),
+            false => (search, Projection::default()),
+        })
     }
 
     /// Takes one result per search from `results`, and returns the page, best first.
     pub fn select_hits(
         &self,
         results: &mut impl Iterator<Item = Vec<ScoredRecord>>,
+        distance: Distance,
     ) -> Vec<ScoredRecord> {
-        let mut take_new_hits = |earlier_ids: &BTreeSet<_>, hit_count| {
+        let (mut page, mut ranked_ids, mut start) = (Vec::new(), BTreeSet::new(), 0);
+        for (index, search) in self.searches.iter().enumerate() {
             let mut hits = results.next().expect("each planned search has a result");
-            hits.retain(|hit| !earlier_ids.contains(&hit.record.id));
-            hits.truncate(hit_count);
-            hits
-        };
-        let (mut earlier_ids, mut start) = (BTreeSet::new(), 0);
-        for search in &self.earlier_searches {
-            let hits = take_new_hits(&earlier_ids, search.limit - start);
-            earlier_ids.extend(hits.iter().map(|hit| hit.record.id));
+            hits.retain(|hit| !ranked_ids.contains(&hit.record.id));
+            hits.truncate(search.limit - start);
+            if index + 1 < self.searches.len() {
+                ranked_ids.extend(hits.iter().map(|hit| hit.record.id));
+            }
+            page.extend(hits.into_iter().skip(self.offset.saturating_sub(start)));
             start = search.limit;
         }
-        let mut hits = take_new_hits(&earlier_ids, self.search.limit - start);
-        hits.drain(..hits.len().min(self.offset - start));
-        hits
+        page.sort_by(|left, right| compare_scored_records(distance, left, right));
+        page
     }
 }
 
@@ -119,10 +126,11 @@ mod tests {
     }
 
     fn read_page(offset: usize, limit: usize) -> Vec<PointId> {
-        let plan = PagePlan::new(offset, limit, SearchEffort::Default);
+        let plan = PagePlan::new(offset, limit, SearchEffort::Default, true);
         let projection = Projection::default();
         let searches = plan.iterate_searches(&projection);
-        let hits = plan.select_hits(&mut searches.map(|(search, _)| search_approximately(&search)));
+        let mut results = searches.map(|(search, _)| search_approximately(&search));
+        let hits = plan.select_hits(&mut results, Distance::Dot);
         hits.iter().map(|hit| hit.record.id).collect()
     }
 
@@ -139,15 +147,33 @@ mod tests {
     }
 
     #[test]
-    fn first_exact_and_very_deep_pages_take_one_search() {
-        for (offset, limit, effort, depth) in [
-            (0, 10, SearchEffort::Default, 10),
-            (0, 48, SearchEffort::Default, 50),
-            (30, 10, SearchEffort::Exact, 40),
-            (1_000, 10, SearchEffort::Default, 1_010),
+    fn pages_of_any_sizes_and_depth_partition_one_ranking() {
+        for ends in [
+            vec![20, 30, 80, 87, 500],
+            vec![3, 60, 70, 1_000, 1_010, 1_500, 4_000, 12_000],
         ] {
-            let plan = PagePlan::new(offset, limit, effort);
-            assert_eq!((plan.count_searches(), plan.search.depth), (1, depth));
+            let ranges = [0].iter().chain(&ends).tuple_windows();
+            let ids = ranges.flat_map(|(&start, &end)| read_page(start, end - start));
+            let expected = read_page(0, ends[ends.len() - 1]);
+            assert!(ids.sorted().eq(expected), "page ends {ends:?}");
+        }
+    }
+
+    #[test]
+    fn short_exact_and_unpaged_rankings_take_one_search() {
+        for (offset, limit, effort, is_paged, depth) in [
+            (0, 10, SearchEffort::Default, true, 10),
+            (0, 48, SearchEffort::Default, false, 48),
+            (30, 10, SearchEffort::Exact, true, 40),
+        ] {
+            let plan = PagePlan::new(offset, limit, effort, is_paged);
+            assert_eq!(
+                plan.searches,
+                [PageSearch {
+                    depth,
+                    limit: offset + limit
+                }]
+            );
         }
     }
 }

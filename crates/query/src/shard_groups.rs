@@ -5,7 +5,7 @@
 //! separately. Ids are hashed to shards, so a small group rarely holds many of the best hits, and it
 //! ranks fewer than the limit. If that may have cost a hit, the coordinator repeats the search.
 
-use std::{ops::Deref, sync::Arc};
+use std::{collections::BTreeSet, ops::Deref, sync::Arc};
 
 use itertools::Itertools;
 use liveshard_model::{Result, ScoredRecord, SearchEffort};
@@ -115,23 +115,33 @@ pub async fn search_shard_groups(
     })
 }
 
-/// Returns `None` if a hit that a node omitted could belong to the result.
+/// Returns the hits before the first that a node may have omitted, and whether those are the whole
+/// result. Otherwise [`append_new_hits`] completes them.
 pub fn merge_partial_hits(
     parts: impl Iterator<Item = PartialHits>,
     request: &SearchRequest,
-) -> Option<Vec<ScoredRecord>> {
-    let get_rank = |hit: &ScoredRecord| (hit.score, hit.record.id);
-    let mut truncation_ranks = Vec::new();
+) -> (Vec<ScoredRecord>, bool) {
+    let mut truncation_ids = Vec::new();
     let parts = parts.map(|part| {
-        truncation_ranks.extend(part.hits.last().filter(|_| part.is_truncated).map(get_rank));
+        let last_hit = part.hits.last().filter(|_| part.is_truncated);
+        truncation_ids.extend(last_hit.map(|hit| hit.record.id));
         part.hits
     });
-    let hits = merge_search_results(parts, request.distance, 0, request.limit);
-    let is_complete = truncation_ranks.into_iter().all(|rank| {
-        (hits.get(request.limit - 1))
-            .is_some_and(|last| compare_ranks(request.distance, get_rank(last), rank).is_le())
-    });
-    is_complete.then_some(hits)
+    let mut hits = merge_search_results(parts, request.distance, 0, request.limit);
+    let end = (hits.iter())
+        .position(|hit| truncation_ids.contains(&hit.record.id))
+        .map_or(request.limit, |index| index + 1);
+    hits.truncate(end);
+    (hits, end == request.limit)
+}
+
+/// Extends `hits` to `limit` with the best other hits of a search without reduced limits. The
+/// result may be unsorted: `hits` keep their positions, because a request with a lower limit returns
+/// them without that search.
+pub fn append_new_hits(hits: &mut Vec<ScoredRecord>, full_hits: Vec<ScoredRecord>, limit: usize) {
+    let ids = BTreeSet::from_iter(hits.iter().map(|hit| hit.record.id));
+    hits.extend((full_hits.into_iter()).filter(|hit| !ids.contains(&hit.record.id)));
+    hits.truncate(limit);
 }
 
 /// Returns the lowest limit at which a group with `share` of the shards causes a repetition with at
@@ -155,7 +165,53 @@ fn reduce_limit(limit: usize, share: f64) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use liveshard_model::{Distance, PointId, Record};
+
     use super::*;
+
+    /// The true rank of a point is its id.
+    fn build_hits(ids: &[u64], limit: usize) -> Vec<ScoredRecord> {
+        let hits = ids.iter().take(limit).map(|&id| ScoredRecord {
+            score: id as f32,
+            record: Record {
+                id: PointId::Integer(id),
+                version: 0,
+                payload: None,
+                vectors: None,
+                order_value: None,
+            },
+        });
+        hits.collect()
+    }
+
+    #[test]
+    fn repetition_keeps_the_positions_of_a_lower_limit() {
+        for limit in 1..=7 {
+            let request = SearchRequest {
+                vector: vec![0.0].into(),
+                vector_name: Default::default(),
+                distance: Distance::Euclid,
+                filter: Default::default(),
+                limit,
+                score_threshold: None,
+                effort: SearchEffort::Default,
+                probe_plan: None,
+                scope: None,
+                projection: Default::default(),
+            };
+            // Each of two groups ranks 3 hits, and the first misses point 0.
+            let parts = [[1, 2, 4], [3, 6, 7]].map(|ids| PartialHits {
+                hits: build_hits(&ids, limit),
+                is_truncated: ids.len() < limit,
+            });
+            let (mut hits, is_complete) = merge_partial_hits(parts.into_iter(), &request);
+            assert_eq!(is_complete, limit <= 4);
+            if !is_complete {
+                append_new_hits(&mut hits, build_hits(&[0, 1, 2, 3, 4, 5, 6], limit), limit);
+            }
+            assert_eq!(hits, build_hits(&[1, 2, 3, 4, 0, 5, 6], limit));
+        }
+    }
 
     #[test]
     fn reduced_limit_is_a_quantile_of_the_binomial_distribution() {

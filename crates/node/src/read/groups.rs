@@ -106,7 +106,7 @@ impl Grouping {
         let initial_bytes = get_reserved_bytes();
         // The first hit of a round joins a group or is counted as ungroupable, and both are bounded.
         while let Some(query) = self.plan_round(request, hit_count) {
-            let hits = execute_queries(context, target, vec![query])
+            let hits = execute_queries(context, target, vec![query], false)
                 .await?
                 .remove(0);
             let is_exhausted = hits.len() < hit_count;

@@ -30,7 +30,7 @@ pub(super) fn execute_prefetches<'a>(
 ) -> BoxFuture<'a, TargetResult<Option<Vec<ScoredRecord>>>> {
     Box::pin(async move {
         let filters = Vec::from_iter(request.prefetches.iter().map(build_stage_filter));
-        let rankings = execute_queries(context, target, take_prefetches(request)).await?;
+        let rankings = execute_queries(context, target, take_prefetches(request), false).await?;
         let hit_count: usize = rankings.iter().map(Vec::len).sum();
         let score_bytes = hit_count * rankings.len() * size_of::<Option<f32>>();
         let _scores = reserve_temporary_memory(score_bytes).await?;

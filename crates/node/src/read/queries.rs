@@ -47,7 +47,7 @@ pub(crate) async fn query_points(
     for request in &mut requests {
         resolve_inputs(context, &target, request, &input_size).await?;
     }
-    execute_queries(context, &target, requests).await
+    execute_queries(context, &target, requests, true).await
 }
 
 /// Replaces the stored points among the inputs of all stages with their vectors, and excludes those
@@ -88,10 +88,12 @@ pub(crate) fn release_memory_above(byte_count: usize) {
 }
 
 /// Executes prepared requests with resolved inputs. Their vector searches share one call per node.
+/// See [`PagePlan::new`] for `is_paged`.
 pub(super) async fn execute_queries(
     context: &Context,
     target: &Target,
     requests: Vec<QueryRequest>,
+    is_paged: bool,
 ) -> TargetResult<Vec<Vec<ScoredRecord>>> {
     let mut results = vec![Vec::new(); requests.len()];
     let result_size = ResultSize::default();
@@ -129,8 +131,10 @@ pub(super) async fn execute_queries(
                 vector
             }
             QueryTarget::Examples(examples) => {
-                results[index] =
-                    Box::pin(query_by_examples(context, target, &request, examples)).await?;
+                results[index] = Box::pin(query_by_examples(
+                    context, target, &request, examples, is_paged,
+                ))
+                .await?;
                 retain_hits(&results[index])?;
                 continue;
             }
@@ -141,7 +145,8 @@ pub(super) async fn execute_queries(
             }
         };
         let reranking = MmrReranking::plan_candidates(&mut request);
-        let page = PagePlan::new(request.offset, request.limit, request.effort);
+        let is_paged = is_paged && reranking.is_none();
+        let page = PagePlan::new(request.offset, request.limit, request.effort, is_paged);
         release_memory_above(other_bytes + result_size.get_memory_bytes());
         let search_count = page.count_searches();
         reserve_memory(search_count * request.filter.count_terms() * TERM_BYTES).await?;
@@ -166,7 +171,7 @@ pub(super) async fn execute_queries(
     }
     let mut outputs = run_searches(context, target, searches).await?.into_iter();
     for (index, distance, page, reranking) in merges {
-        let hits = page.select_hits(&mut outputs);
+        let hits = page.select_hits(&mut outputs, distance);
         results[index] = match reranking {
             None => hits,
             Some(reranking) => {
@@ -235,6 +240,7 @@ async fn query_by_examples(
     target: &Target,
     request: &QueryRequest,
     examples: &Examples<VectorInput>,
+    is_paged: bool,
 ) -> TargetResult<Vec<ScoredRecord>> {
     let params = target
         .collection
@@ -255,7 +261,7 @@ async fn query_by_examples(
         effort: request.effort,
         projection,
     };
-    let page = PagePlan::new(request.offset, request.limit, request.effort);
+    let page = PagePlan::new(request.offset, request.limit, request.effort, is_paged);
     let mut results = Vec::new();
     for (search, projection) in page.iterate_searches(&request.projection) {
         let operation = SearchByExamples(create_request(search.depth, projection));
@@ -267,7 +273,7 @@ async fn query_by_examples(
             search.limit,
         ));
     }
-    Ok(page.select_hits(&mut results.into_iter()))
+    Ok(page.select_hits(&mut results.into_iter(), Distance::Dot))
 }
 
 async fn query_without_vector(

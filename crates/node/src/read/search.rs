@@ -3,9 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use liveshard_model::{Result, ScoredRecord, SearchEffort, limits::ResultSize};
+use liveshard_model::{ClusterVersion, Result, ScoredRecord, SearchEffort, limits::ResultSize};
 use liveshard_query::{
-    GroupedViews, PagePlan, PartialHits, SearchRequest, merge_partial_hits, search_shard_groups,
+    GroupedViews, PagePlan, PartialHits, SearchRequest, append_new_hits, merge_partial_hits,
+    search_shard_groups,
 };
 use liveshard_runtime::Runtime;
 use serde::{Deserialize, Serialize};
@@ -31,7 +32,8 @@ pub(crate) struct Search {
     is_coalesced: bool,
 }
 
-/// Returns the best `limit` hits of each request.
+/// Returns the first `limit` hits of each request. Their order does not depend on `limit`, and is
+/// by score except after [`append_new_hits`].
 pub(super) async fn search_all_shards(
     context: &Context,
     target: &Target,
@@ -47,17 +49,22 @@ pub(super) async fn search_all_shards(
     let mut results = Vec::with_capacity(requests.len());
     for (index, request) in requests.iter().enumerate() {
         let parts = (outputs.iter_mut()).map(|output| std::mem::take(&mut output[index]));
-        let mut hits = merge_partial_hits(parts, request);
-        if hits.is_none() {
+        let (mut hits, is_complete) = merge_partial_hits(parts, request);
+        if !is_complete {
             let operation = Search {
                 requests: [request.clone()].into(),
                 shard_count: None,
                 is_coalesced,
             };
             let outputs = read_all_shards(context, target, operation).await?;
-            hits = merge_partial_hits(outputs.into_iter().flatten(), request);
+            let (full_hits, _) = merge_partial_hits(outputs.into_iter().flatten(), request);
+            // An earlier release does not sort the hits of a search that it has delegated.
+            if is_coalesced && context.runtime.get_cluster_version() < ClusterVersion::V3 {
+                hits.clear();
+            }
+            append_new_hits(&mut hits, full_hits, request.limit);
         }
-        results.push(hits.expect("a search with the full limit is not truncated"));
+        results.push(hits);
     }
     Ok(results)
 }
