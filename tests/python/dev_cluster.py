@@ -16,6 +16,9 @@ from qdrant_client import QdrantClient
 
 NODE_COUNT = 3
 PORTS_PER_NODE = 10
+PORT_COUNT = NODE_COUNT * PORTS_PER_NODE
+# The nodes of an archive contact the ports in their stored shard map, so no test may listen there.
+ARCHIVED_BASE_PORTS = (11_110, 11_230, 11_530)
 TIMEOUT_SECONDS = 120
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BINARY_PATH = Path(
@@ -34,11 +37,15 @@ def fetch_result(http: httpx.Client, path: str) -> dict | list:
     return http.get(path).raise_for_status().json()["result"]
 
 
+def list_base_ports() -> list[int]:
+    return [port for port in range(10_000, 11_970, PORT_COUNT) if port not in ARCHIVED_BASE_PORTS]
+
+
 def find_base_port() -> int:
     """Returns the start of a free port range below the ephemeral ports."""
-    for base_port in random.sample(range(10_000, 11_970, NODE_COUNT * PORTS_PER_NODE), 50):
+    for base_port in random.sample(list_base_ports(), 50):
         with contextlib.suppress(OSError):
-            for port in range(base_port, base_port + NODE_COUNT * PORTS_PER_NODE):
+            for port in range(base_port, base_port + PORT_COUNT):
                 socket.create_server(("127.0.0.1", port)).close()
             return base_port
     raise RuntimeError("no free port range from 10000 to 12000")

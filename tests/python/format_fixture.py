@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import httpx
-from dev_cluster import BINARY_PATH, REPOSITORY_ROOT, DevCluster
+from dev_cluster import ARCHIVED_BASE_PORTS, BINARY_PATH, REPOSITORY_ROOT, DevCluster
 
 FIXTURE_DIRECTORY = REPOSITORY_ROOT / "tests/formats"
 
@@ -41,6 +41,7 @@ class FormatFixture:
         http.post(f"{path}/backups").raise_for_status()
 
     def fill_directory(self, fill_cluster: Callable[["FormatFixture"], None]) -> None:
+        self.cluster.base_port = ARCHIVED_BASE_PORTS[0]
         self.cluster.start_nodes()
         try:
             fill_cluster(self)
