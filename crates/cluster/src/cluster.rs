@@ -1,15 +1,10 @@
 //! The handle through which a node reads and changes the shard map.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use liveshard_model::{Error, MapVersion, NodeId, Result, ShardKey};
+use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, Result, ShardKey};
 use liveshard_replication::Replication;
-use liveshard_runtime::Backoff;
-use liveshard_shard_map::{Command, ShardMap, apply_command};
+use liveshard_shard_map::{Command, ShardMap, WorkingReplicas};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -20,7 +15,6 @@ use crate::{
     fences::StopProgress,
     forgotten_voters::CurrentMap,
     identity::Predecessor,
-    join::JoinRequest,
     lost_nodes::RemovalRequests,
     map_store::wait_for_map,
     metadata::{Client, METADATA_TIMEOUT, ReplicaHost},
@@ -70,9 +64,6 @@ impl Cluster {
         runtime.spawn_task(client.serve_read_batches()).detach();
         runtime
             .spawn_task(cluster.clone().free_space_for_rebuilds())
-            .detach();
-        runtime
-            .spawn_task(cluster.clone().maintain_location())
             .detach();
         runtime
             .spawn_task(cluster.clone().search_for_forgotten_members())
@@ -139,6 +130,21 @@ impl Cluster {
     ///
     /// Except for membership commands, it requires `has_node_majority`.
     pub async fn submit_command(&self, command: Command) -> Result<MapVersion> {
+        // An operator has given these nodes up, whichever shard needs them.
+        let is_unconditional = matches!(
+            command,
+            Command::RemoveNode { force: true, .. } | Command::RemoveLostNodes(_)
+        );
+        let guard = (!is_unconditional).then(WorkingReplicas::default);
+        self.submit_with_guard(command, guard).await
+    }
+
+    /// With a `guard`, submits a `Command::Guarded` if the cluster version has that command.
+    pub(crate) async fn submit_with_guard(
+        &self,
+        command: Command,
+        guard: Option<WorkingReplicas>,
+    ) -> Result<MapVersion> {
         let is_membership_command = matches!(
             command,
             Command::JoinNode(_)
@@ -151,6 +157,12 @@ impl Cluster {
         if !is_membership_command {
             self.require_node_majority().await?;
         }
+        let command = match guard {
+            Some(guard) if self.membership.runtime.get_cluster_version() >= ClusterVersion::V3 => {
+                command.with_guard(guard)
+            }
+            _ => command,
+        };
         let outcome = self.client.submit_command(command).await?;
         let publication = self.wait_for_committed_version(outcome.version).await;
         outcome.result?;
@@ -235,65 +247,10 @@ impl Cluster {
                         }
                     }
                     () = self.client.replication.wait_until_found_behind() => {}
+                    message = self.maintain_location() => return Err(message),
                     predecessor = self.resolve_conflicts() => return Ok(predecessor),
         }
         Ok(self.membership.create_predecessor())
-    }
-
-    async fn admit_node(self, request: JoinRequest) -> Result<Arc<ShardMap>> {
-        let cluster_id = self.load_map().cluster_id;
-        if request.cluster_id != cluster_id {
-            return Err(Error::InvalidInput(format!(
-                "The peer belongs to cluster {cluster_id}, expected {}",
-                request.cluster_id
-            )));
-        }
-        // A committed join completes without a quorum, because restarted voters may wait for the
-        // new member's stamp verdict before they form one (G8).
-        if self
-            .load_map()
-            .find_node_by_token(request.join.join_token)
-            .is_none()
-        {
-            let is_map_current = self.membership.has_read_current_map.load(Ordering::SeqCst);
-            let (map, command) = (
-                self.predict_map().await,
-                Command::JoinNode(request.join.clone()),
-            );
-            let replaced_ids = match apply_command(&map, &command) {
-                Ok(_) => map.list_predecessors(&request.join)?,
-                // The node repeats a refused join, which must not fill the metadata log.
-                Err(error) if is_map_current => return Err(error),
-                // A stale map must not block the join for good, and a group of five voters tolerates
-                // an old disk beside the lost one.
-                Err(_) if map.metadata_group.voters.len() >= 5 => {
-                    map.list_predecessors(&request.join)?
-                }
-                Err(_) => Vec::new(),
-            };
-            self.submit_removal(command, replaced_ids).await?;
-        }
-        Ok(self.load_map())
-    }
-
-    /// Keeps the node's address and rack in the map equal to its options.
-    async fn maintain_location(self) {
-        let (node_id, location) = (self.get_node_id(), &self.membership.options.location);
-        let mut backoff = Backoff::for_background();
-        loop {
-            self.wait_for_map(|map| {
-                (map.nodes.get(&node_id)).is_some_and(|node| node.location != *location)
-            })
-            .await;
-            let location = location.clone();
-            if let Err(error) = self
-                .submit_command(Command::SetNodeLocation { node_id, location })
-                .await
-            {
-                tracing::warn!(%error, "cannot record the node's new address or rack");
-            }
-            backoff.wait_for_retry().await;
-        }
     }
 }
 

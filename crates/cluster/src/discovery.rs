@@ -88,6 +88,14 @@ struct State {
     learned_addresses: BTreeSet<String>,
 }
 
+impl State {
+    /// Returns the address at which the transport contacts the member `node_id`.
+    fn find_address(&self, node_id: NodeId) -> Option<&String> {
+        let recorded_address = &self.map.nodes.get(&node_id)?.location.peer_address;
+        Some((self.overrides.get(&node_id)).map_or(recorded_address, |(address, _)| address))
+    }
+}
+
 impl Discovery {
     pub fn new(
         node_id: NodeId,
@@ -122,15 +130,8 @@ impl Discovery {
     }
 
     fn update_peers(&self, state: &State) {
-        let addresses = state.map.nodes.values().map(|node| {
-            let announced_address = state.overrides.get(&node.id).map(|(address, _)| address);
-            (
-                node.id,
-                announced_address
-                    .unwrap_or(&node.location.peer_address)
-                    .clone(),
-            )
-        });
+        let addresses = (state.map.nodes.keys())
+            .filter_map(|&node_id| Some((node_id, state.find_address(node_id)?.clone())));
         self.transport.set_peers(addresses.collect());
         self.transport
             .set_last_node_id(state.map.get_last_node_id());
@@ -145,7 +146,8 @@ impl Discovery {
         }
     }
 
-    /// Returns false for an announcement from another cluster.
+    /// Returns false for an announcement from another cluster, or from a second process with the id of
+    /// this node or of a reachable peer.
     fn record_announcement(&self, announcement: &Announcement) -> bool {
         let Announcement {
             node_id,
@@ -155,6 +157,11 @@ impl Discovery {
         let mut state = self.state.lock();
         if announcement.cluster_id != state.map.cluster_id {
             self.conflicts.record_contact(announcement);
+            return false;
+        }
+        if self.transport.get_peer_status(*node_id).is_reachable
+            && (state.find_address(*node_id)).is_some_and(|address| address != peer_address)
+        {
             return false;
         }
         if announcement.map_version > self.store.get_received_version() {
@@ -177,7 +184,9 @@ impl Discovery {
 
     pub fn answer_probe(&self, Probe(sender): Probe) -> ProbeResponse {
         let map_update = sender
-            .filter(|sender| self.record_announcement(sender))
+            .inspect(|sender| _ = self.record_announcement(sender))
+            // The map tells a second process where the first one runs.
+            .filter(|sender| sender.cluster_id == self.store.load_map().cluster_id)
             .and_then(|sender| {
                 // After a metadata recovery, the versions of a removed node may have other content.
                 let map = self.store.load_received_map();

@@ -2,7 +2,7 @@
 
 use std::{io, path::Path, sync::Arc};
 
-use liveshard_model::{ClusterId, ClusterVersion, NodeId};
+use liveshard_model::{ClusterId, ClusterVersion, ContentHash, NodeId};
 use liveshard_runtime::{FileFormat, Runtime};
 use liveshard_shard_map::{JoinToken, ShardMap};
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,19 @@ pub(crate) enum Identity {
 pub(crate) struct JoinIntent {
     pub join_token: JoinToken,
     pub predecessor: Option<Predecessor>,
+}
+
+impl JoinIntent {
+    /// Gives each copy of the data directory its own token, and so its own node id.
+    pub fn bind_to_address(self, peer_address: &str) -> Self {
+        let content = [&self.join_token.0.to_le_bytes(), peer_address.as_bytes()].concat();
+        let hash = ContentHash::from_content(&content);
+        let prefix = hash.0.first_chunk().expect("a hash has 32 bytes");
+        Self {
+            join_token: JoinToken(u64::from_le_bytes(*prefix)),
+            ..self
+        }
+    }
 }
 
 /// The incarnation that owned this data directory until it was found to be outdated (G8).

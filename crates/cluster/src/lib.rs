@@ -6,7 +6,9 @@
 //!
 //! The failpoint `cluster.publish_map` delays the publication of received map versions,
 //! `cluster.fetch_checkpoint` the install of a metadata replica, and `cluster.start_voter` its start.
+//! `cluster.submit_join` delays a join that is already being announced.
 
+mod admission;
 mod cluster;
 mod conflicts;
 mod controller;
@@ -15,6 +17,7 @@ mod crash_loops;
 mod descriptions;
 mod discovery;
 mod distribution;
+mod duplicates;
 mod fences;
 mod forgotten_voters;
 mod identity;

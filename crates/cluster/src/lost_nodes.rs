@@ -1,30 +1,36 @@
 //! The nodes whose logs and votes will never return, so that no restarted replica waits for them (G8).
 //!
 //! A shard relies only on a committed removal. The metadata group must commit that removal, so its
-//! replicas also rely on the request. A replica that has continued during a forced removal commits
-//! that removal itself.
+//! replicas also rely on the request. A replica that has continued during a forced removal or a
+//! join commits it itself.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
-use liveshard_model::{Error, MapVersion, NodeId, Result};
-use liveshard_shard_map::{Command, NodeState, ShardMap, apply_command};
+use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, Result};
+use liveshard_shard_map::{Command, JoinNode, NodeState, ShardMap, apply_command};
 use liveshard_transport::{Rpc, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Cluster, metadata::Checkpoint};
+use crate::{Cluster, cluster::poll_until, metadata::Checkpoint};
 
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a metadata replica may rely on one announcement.
 const ANNOUNCEMENT_LIFETIME: Duration = ANNOUNCEMENT_INTERVAL.saturating_mul(2);
+/// By this time after an announcement, a metadata replica has either relied on it or never will.
+const COMPLETION_DELAY: Duration = ANNOUNCEMENT_LIFETIME.saturating_add(ANNOUNCEMENT_INTERVAL);
 
 /// Tells a metadata voter that a command which removes `node_id` is being submitted.
 #[derive(Serialize, Deserialize)]
 struct AnnounceRemoval {
     node_id: NodeId,
-    /// False for a replacing join, which the joining node repeats until it commits.
+    /// False for a replacing join.
     is_forced: bool,
     /// Whether the sender's map, which may be stale, refuses the command.
     is_refused: bool,
@@ -32,6 +38,19 @@ struct AnnounceRemoval {
 
 impl Rpc for AnnounceRemoval {
     const NAME: &'static str = "cluster.announce_removal";
+    const CLASS: TrafficClass = TrafficClass::Control;
+    type Response = ();
+}
+
+/// Replaces `AnnounceRemoval` for a join that the sender has checked. Requires cluster version 3.
+#[derive(Serialize, Deserialize)]
+struct AnnounceJoin {
+    replaced_id: NodeId,
+    join: JoinNode,
+}
+
+impl Rpc for AnnounceJoin {
+    const NAME: &'static str = "cluster.announce_join";
     const CLASS: TrafficClass = TrafficClass::Control;
     type Response = ();
 }
@@ -62,69 +81,136 @@ pub(crate) fn is_removal_committed(map: &ShardMap, node_id: NodeId) -> bool {
 
 impl Cluster {
     pub(crate) fn register_removal_handler(&self) {
-        let cluster = self.clone();
-        let handle_announcement = move |_, announcement: AnnounceRemoval| {
+        let (cluster, transport) = (self.clone(), &self.membership.transport);
+        transport.register_handler(move |_, announcement: AnnounceRemoval| {
             let node_id = announcement.node_id;
-            if cluster.needs_removal_evidence() && !cluster.is_node_reachable(node_id) {
-                cluster
-                    .removal_requests
-                    .record_request(node_id, announcement.is_refused);
-                if announcement.is_forced {
-                    let completion = cluster.clone().complete_forced_removal(node_id);
-                    cluster.membership.runtime.spawn_task(completion).detach();
-                }
+            if cluster.accept_announcement(node_id, announcement.is_refused)
+                && announcement.is_forced
+            {
+                let completion = cluster.clone().complete_forced_removal(node_id);
+                cluster.membership.runtime.spawn_task(completion).detach();
             }
             std::future::ready(())
-        };
-        (self.membership.transport).register_handler(handle_announcement);
+        });
+        let cluster = self.clone();
+        transport.register_handler(move |_, AnnounceJoin { replaced_id, join }| {
+            if cluster.accept_announcement(replaced_id, false) {
+                let completion = cluster.clone().complete_join(replaced_id, join);
+                cluster.membership.runtime.spawn_task(completion).detach();
+            }
+            std::future::ready(())
+        });
     }
 
-    /// Submits `command`, which removes `node_ids`. Meanwhile, metadata replicas do not wait for
-    /// those nodes.
-    pub(crate) async fn submit_removal(
+    /// Returns whether the metadata replica may now rely on the removal of `node_id`.
+    fn accept_announcement(&self, node_id: NodeId, is_refused: bool) -> bool {
+        let is_accepted = self.needs_removal_evidence() && !self.is_node_reachable(node_id);
+        if is_accepted {
+            self.removal_requests.record_request(node_id, is_refused);
+        }
+        is_accepted
+    }
+
+    /// Removes an unreachable node. Meanwhile, metadata replicas do not wait for it.
+    pub(crate) async fn submit_forced_removal(&self, node_id: NodeId) -> Result<MapVersion> {
+        let command = Command::RemoveNode {
+            node_id,
+            force: true,
+        };
+        let announcement = AnnounceRemoval {
+            node_id,
+            is_forced: true,
+            is_refused: apply_command(&self.load_map(), &command).is_err(),
+        };
+        let submission = self.announce_during(vec![announcement], self.submit_command(command));
+        submission.await.map_err(|error| match error {
+            // A metadata replica may have accepted an announcement.
+            Error::Unavailable(cause) => {
+                Error::UnknownOutcome(format!("{cause}. The removal may still take effect"))
+            }
+            error => error,
+        })
+    }
+
+    /// While `request` runs, metadata replicas do not wait for the nodes that `join` replaces.
+    pub(crate) async fn announce_join<T>(
         &self,
-        command: Command,
-        node_ids: Vec<NodeId>,
-    ) -> Result<MapVersion> {
-        let is_forced = matches!(command, Command::RemoveNode { .. });
-        let is_refused = apply_command(&self.load_map(), &command).is_err();
-        let announce_removals = async {
+        join: &JoinNode,
+        replaced_ids: &BTreeSet<NodeId>,
+        is_refused: bool,
+        request: impl Future<Output = T>,
+    ) -> T {
+        if is_refused || self.membership.runtime.get_cluster_version() < ClusterVersion::V3 {
+            let announcements = replaced_ids.iter().map(|&node_id| AnnounceRemoval {
+                node_id,
+                is_forced: false,
+                is_refused,
+            });
+            return self.announce_during(announcements.collect(), request).await;
+        }
+        let announcements = replaced_ids.iter().map(|&replaced_id| AnnounceJoin {
+            replaced_id,
+            join: join.clone(),
+        });
+        self.announce_during(announcements.collect(), request).await
+    }
+
+    /// Repeats `announcements` to all metadata replicas until `request` ends.
+    async fn announce_during<T>(
+        &self,
+        announcements: Vec<impl Rpc>,
+        request: impl Future<Output = T>,
+    ) -> T {
+        let repeat_announcements = async {
             loop {
-                let announcements = (node_ids.iter()).map(|&node_id| {
-                    self.announce_removal(AnnounceRemoval {
-                        node_id,
-                        is_forced,
-                        is_refused,
-                    })
-                });
-                tokio::join!(join_all(announcements), sleep(ANNOUNCEMENT_INTERVAL));
+                let (map, mut calls) = (self.load_map(), Vec::new());
+                for announcement in &announcements {
+                    for member in map.metadata_group.iter_members() {
+                        calls.push(self.membership.transport.call(member.node_id, announcement));
+                    }
+                }
+                // The next announcement replaces one that fails.
+                let round = timeout(ANNOUNCEMENT_INTERVAL, join_all(calls));
+                drop(tokio::join!(round, sleep(ANNOUNCEMENT_INTERVAL)));
             }
         };
         tokio::select! {
             biased;
-            result = self.submit_command(command) => result.map_err(|error| match error {
-                // A metadata replica may have accepted an announcement.
-                Error::Unavailable(cause) if is_forced => {
-                    Error::UnknownOutcome(format!("{cause}. The removal may still take effect"))
-                }
-                error => error,
-            }),
-            never = announce_removals => never,
+            output = request => output,
+            never = repeat_announcements => never,
         }
     }
 
-    async fn announce_removal(&self, announcement: AnnounceRemoval) {
-        let (map, transport) = (self.load_map(), &self.membership.transport);
-        let calls = (map.metadata_group.iter_members())
-            .map(|member| transport.call(member.node_id, &announcement));
-        // The next announcement replaces one that fails.
-        let _ = timeout(ANNOUNCEMENT_INTERVAL, join_all(calls)).await;
+    /// If the metadata replica has continued without `replaced_id`, that node must not return with
+    /// map versions that the group has lost, even if the joining process has ended. It stays only if
+    /// a shard has come to need its disk.
+    async fn complete_join(self, replaced_id: NodeId, join: JoinNode) {
+        let has_returned = || self.is_node_reachable(replaced_id);
+        let is_wait_over = || has_returned() || !self.needs_removal_evidence();
+        if !poll_until(COMPLETION_DELAY, is_wait_over).await || has_returned() {
+            return;
+        }
+        loop {
+            sleep(COMPLETION_DELAY).await;
+            let map = self.load_map();
+            if is_removal_committed(&map, replaced_id)
+                || map.find_node_by_token(join.join_token).is_some()
+            {
+                return;
+            }
+            if let Err(error) = self.repeat_join(&join).await {
+                tracing::warn!(%replaced_id, %error, "cannot complete the replacement of the peer");
+                if has_returned() {
+                    return;
+                }
+            }
+        }
     }
 
     /// If the metadata replica has continued without `node_id`, that node must not return with a
     /// longer log, even if the requester has failed or timed out.
     async fn complete_forced_removal(self, node_id: NodeId) {
-        sleep(ANNOUNCEMENT_LIFETIME + ANNOUNCEMENT_INTERVAL).await;
+        sleep(COMPLETION_DELAY).await;
         while !self.needs_removal_evidence() && !is_removal_committed(&self.load_map(), node_id) {
             let command = Command::RemoveNode {
                 node_id,

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::{NodeId, Result};
+use liveshard_model::{Error, NodeId, Result};
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::ShardMap;
 use liveshard_transport::Transport;
@@ -18,6 +18,7 @@ use crate::{
     conflicts::Conflicts,
     discovery::{Discovery, ProbeResponse},
     distribution,
+    duplicates::check_recorded_address,
     identity::Identity,
     join::Joiner,
     map_store::MapStore,
@@ -66,6 +67,7 @@ pub async fn join_cluster(
             initial_map,
         } => (node_id, initial_map),
         Identity::Joining(intent) => {
+            let intent = intent.bind_to_address(&options.location.peer_address);
             let joiner = (responders.joiner)
                 .get_or_init(|| Joiner::new(options.clone(), transport.clone(), intent.clone()));
             let map = joiner.obtain_membership(runtime, init_receiver).await?;
@@ -89,6 +91,8 @@ pub async fn join_cluster(
 
     let store = Arc::new(MapStore::open_store(runtime, initial_map).await);
     let map = store.load_map();
+    let check = check_recorded_address(transport, &map, node_id, None);
+    check.await.map_err(Error::InvalidInput)?;
     distribution::register_handlers(transport, &store);
     transport.set_map_version(map.version);
     transport.set_identity(map.cluster_id, node_id);

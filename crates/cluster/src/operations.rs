@@ -2,21 +2,36 @@
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_model::{CreateCollection, Error, NodeId, Result, ShardKey, ShardOperation};
-use liveshard_shard_map::{Command, Observations, Planner, ShardMap};
+use liveshard_model::{
+    CreateCollection, Error, MapVersion, NodeId, ReplicaCondition, Result, ShardKey, ShardOperation,
+};
+use liveshard_shard_map::{
+    Command, Observations, Planner, ShardMap, WorkingReplicas, apply_command,
+};
 use tokio::time::timeout;
 
 use crate::{Cluster, cluster::poll_until, metadata::METADATA_TIMEOUT, reports::collect_reports};
 
 /// How long a request waits for a node that has just joined or has just missed a heartbeat.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_PLACEMENT_COUNT: usize = 4;
 
 impl Cluster {
     /// Applies the defaults of `request`, places the replicas and commits the collection. The
     /// caller validates `name` and `request.vectors`.
     pub async fn create_collection(&self, name: &str, request: CreateCollection) -> Result<()> {
-        let command = self.plan_collection(name, request).await?;
-        self.submit_command(command).await.map(drop)
+        let mut attempt_count = 0;
+        loop {
+            let nodes = self.load_map().nodes.clone();
+            let command = self.plan_collection(name, request.clone()).await?;
+            attempt_count += 1;
+            match self.submit_command(command).await {
+                // A node of the placement may have been drained or removed.
+                Err(Error::Unavailable(_))
+                    if attempt_count < MAX_PLACEMENT_COUNT && self.load_map().nodes != nodes => {}
+                result => return result.map(drop),
+            }
+        }
     }
 
     /// Returns the `Command::CreateCollection` that `create_collection` would commit.
@@ -82,20 +97,14 @@ impl Cluster {
 
     /// Returns once the node has left the map. Removing an unknown node succeeds.
     pub async fn remove_node(&self, node_id: NodeId, force: bool) -> Result<()> {
-        let command = Command::RemoveNode { node_id, force };
-        if force && self.is_node_unreachable(node_id).await {
+        if !force {
+            (self.read_linearizable_map().await?).check_holder_removal(node_id)?;
+            (self.submit_command(Command::RemoveNode { node_id, force })).await?;
+        } else if self.is_node_unreachable(node_id).await {
             // No live majority includes this node, so no map can refuse the removal.
-            self.submit_removal(command, vec![node_id]).await?;
+            self.submit_forced_removal(node_id).await?;
         } else {
-            if force {
-                let map = self.prepare_planning().await?;
-                self.run_planner(&map, Observations::default(), |planner| {
-                    planner.check_forced_removal(node_id)
-                })?;
-            } else {
-                (self.read_linearizable_map().await?).check_holder_removal(node_id)?;
-            }
-            self.submit_command(command).await?;
+            self.remove_running_node(node_id).await?;
         }
         let removed = self.wait_for_map(|map| !map.nodes.contains_key(&node_id));
         timeout(METADATA_TIMEOUT, removed).await.map(drop).map_err(|_| {
@@ -104,6 +113,23 @@ impl Cluster {
                  removed once the other peers can form a quorum without it"
             ))
         })
+    }
+
+    /// Fails unless each shard of `node_id` keeps a majority of working replicas (F20).
+    async fn remove_running_node(&self, node_id: NodeId) -> Result<MapVersion> {
+        let map = self.prepare_planning().await?;
+        let node_ids = map.nodes.keys().copied().collect();
+        let reports = collect_reports(&self.membership, node_ids).await;
+        let guard = WorkingReplicas::from_map(&map, &[node_id].into(), |id, shard| {
+            (reports.find_condition(id, shard.key)).is_some_and(ReplicaCondition::is_working)
+        });
+        let command = Command::RemoveNode {
+            node_id,
+            force: true,
+        };
+        // Below cluster version 3, the guard is not part of the logged command.
+        apply_command(&self.load_map(), &command.clone().with_guard(guard.clone()))?;
+        self.submit_with_guard(command, Some(guard)).await
     }
 
     /// Returns the current map once the reachability of its nodes is known.

@@ -17,7 +17,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns a ready `dev` process with two nodes, and the REST address of its second node.
 /// `dev` exits if one of its ports is in use; the next base port is then tried.
-fn start_dev_cluster(data_directory: &Path, first_base_port: u16) -> (ChildProcess, String) {
+fn start_dev_cluster(
+    data_directory: &Path,
+    first_base_port: u16,
+    variables: &[(&str, &str)],
+) -> (ChildProcess, String) {
     for base_port in (first_base_port..).step_by(20).take(20) {
         let (reader, writer) = std::io::pipe().unwrap();
         let mut command = Command::new(BINARY_PATH);
@@ -27,6 +31,7 @@ fn start_dev_cluster(data_directory: &Path, first_base_port: u16) -> (ChildProce
             &format!("--base-port={base_port}"),
             "--data-dir",
         ]);
+        command.envs(variables.iter().copied());
         command.arg(data_directory).stdout(writer);
         let process = ChildProcess::spawn_command(command, &[]).unwrap();
         let mut lines = BufReader::new(reader).lines();
@@ -40,7 +45,7 @@ fn start_dev_cluster(data_directory: &Path, first_base_port: u16) -> (ChildProce
 /// Returns whether `dev` exited successfully, once its nodes have released their ports.
 async fn stop_dev_cluster(signal: Signal, first_base_port: u16) -> bool {
     let directory = tempfile::tempdir().unwrap();
-    let (mut process, address) = start_dev_cluster(directory.path(), first_base_port);
+    let (mut process, address) = start_dev_cluster(directory.path(), first_base_port, &[]);
     assert!(
         TcpListener::bind(&address).is_err(),
         "no node listens on {address}"
@@ -65,6 +70,22 @@ async fn dev_stops_its_nodes_on_sigterm() {
 #[tokio::test]
 async fn nodes_do_not_outlive_a_killed_dev_process() {
     assert!(!stop_dev_cluster(Signal::KILL, 11_000).await);
+}
+
+#[test]
+fn dev_ignores_the_membership_variables_of_another_node() {
+    let directory = tempfile::tempdir().unwrap();
+    let other_node = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = other_node.local_addr().unwrap().to_string();
+    let config_path = directory.path().join("missing.toml");
+    let variables = [
+        ("LIVESHARD_ADVERTISE_ADDR", address.as_str()),
+        ("LIVESHARD_CONFIG", config_path.to_str().unwrap()),
+        ("LIVESHARD_JOIN", address.as_str()),
+    ];
+    let _process = start_dev_cluster(directory.path(), 10_500, &variables);
+    other_node.set_nonblocking(true).unwrap();
+    other_node.accept().unwrap_err();
 }
 
 async fn check_rebuild_scenario(fault_arguments: &[&str]) {

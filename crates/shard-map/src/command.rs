@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CodebookInfo, JoinToken, NodeLocation, Replica, Shard, SnapshotCommand, TransferEvent,
-    TransferRequest,
+    TransferRequest, WorkingReplicas,
 };
 
 /// A change of the shard map. Decisions that depend on liveness or on a heuristic are made before
@@ -143,6 +143,12 @@ pub enum Command {
         expected_version: MapVersion,
         fences: BTreeMap<ReplicaId, Fence>,
     },
+    /// Applies `command`, unless it relies on a node that is removed or leaving, or removes a node
+    /// without which a shard has no majority of `working_replicas`. Requires cluster version 3.
+    Guarded {
+        command: Box<Command>,
+        working_replicas: WorkingReplicas,
+    },
 }
 
 /// The variant order is part of the stored format: append new variants.
@@ -187,6 +193,13 @@ pub enum OperationCommand {
 }
 
 impl Command {
+    pub fn with_guard(self, working_replicas: WorkingReplicas) -> Self {
+        Self::Guarded {
+            command: Box::new(self),
+            working_replicas,
+        }
+    }
+
     pub fn abort_transfer(
         shard_key: ShardKey,
         transfer_id: TransferId,

@@ -16,7 +16,7 @@ mod snapshot_holders;
 mod suspension;
 mod transfer;
 
-pub use apply::{FenceRecord, apply_command, create_recovered_map};
+pub use apply::{FenceRecord, WorkingReplicas, apply_command, create_recovered_map};
 pub use collection::*;
 pub use command::*;
 pub use invariants::check_invariants;

@@ -4,6 +4,14 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::Command;
 
+/// In the environment of another cluster's node, these would make a launched node join that cluster.
+const MEMBERSHIP_VARIABLES: [&str; 4] = [
+    "LIVESHARD_ADVERTISE_ADDR",
+    "LIVESHARD_BOOTSTRAP",
+    "LIVESHARD_CONFIG",
+    "LIVESHARD_JOIN",
+];
+
 /// The settings of one node, which stay the same across its restarts.
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -47,6 +55,9 @@ impl Launcher for LiveshardLauncher {
             .arg(format!("--grpc-addr={}", node.grpc_address))
             .arg(format!("--peer-addr={}", node.peer_address))
             .args(node.rack.iter().map(|rack| format!("--rack={rack}")));
+        for name in MEMBERSHIP_VARIABLES {
+            command.env_remove(name);
+        }
         if node.index == 0 {
             command.arg("--bootstrap");
         }

@@ -11,7 +11,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{TrafficClass, frame::encode_frame, transport::Shared};
+use crate::{TrafficClass, frame::encode_frame, process_token::ProcessToken, transport::Shared};
 
 const MAX_HANDSHAKE_BYTES: u32 = 4096;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -70,8 +70,13 @@ pub(crate) async fn open_connection(
 ) -> io::Result<(Box<dyn Connection>, ClusterVersion)> {
     timeout(HANDSHAKE_TIMEOUT, async {
         let mut connection = connect_socket(shared, address, &hello).await?;
-        write_handshake(shared, &mut connection, &hello).await?;
-        let (reply, version) = read_handshake::<HelloReply>(shared, &mut connection).await?;
+        // A relay has already admitted the caller for which it connects.
+        let token = match hello {
+            Hello::Member { from, .. } if from != shared.get_identity().node_id => None,
+            _ => Some(shared.process_token),
+        };
+        write_handshake(shared, &mut connection, &(&hello, token)).await?;
+        let (reply, version, _) = read_handshake::<HelloReply>(shared, &mut connection).await?;
         reply.map_err(|reason| io::Error::new(io::ErrorKind::PermissionDenied, reason))?;
         Ok((connection, version))
     })
@@ -125,10 +130,11 @@ pub(crate) async fn write_handshake(
     connection.flush().await
 }
 
+/// A token follows a `Hello`. Releases before 0.3.0 send none, and ignore it.
 pub(crate) async fn read_handshake<T: DeserializeOwned>(
     shared: &Shared,
     connection: &mut Box<dyn Connection>,
-) -> io::Result<(T, ClusterVersion)> {
+) -> io::Result<(T, ClusterVersion, Option<ProcessToken>)> {
     let create_error = |reason: String| io::Error::new(io::ErrorKind::InvalidData, reason);
     let byte_count = connection.read_u32().await?;
     if byte_count > MAX_HANDSHAKE_BYTES {
@@ -153,6 +159,7 @@ pub(crate) async fn read_handshake<T: DeserializeOwned>(
              {versions:?}; upgrade a cluster by one release at a time"
         )));
     }
-    let content = postcard::from_bytes(body).map_err(io::Error::other)?;
-    Ok((content, ClusterVersion(common_version)))
+    let (content, suffix) = postcard::take_from_bytes(body).map_err(io::Error::other)?;
+    let token = postcard::from_bytes(suffix).unwrap_or_default();
+    Ok((content, ClusterVersion(common_version), token))
 }

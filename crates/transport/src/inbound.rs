@@ -20,6 +20,7 @@ use crate::{
     handshake::{
         HANDSHAKE_TIMEOUT, Hello, HelloReply, read_handshake, report_mismatch, write_handshake,
     },
+    process_token::admit_process,
     relay::start_forwarding,
     send_queue::{FrameSender, create_send_queue},
     transport::Shared,
@@ -101,19 +102,20 @@ async fn admit_connection(
     shared: Arc<Shared>,
     mut connection: Box<dyn Connection>,
 ) -> io::Result<()> {
-    let hello = match timeout(HANDSHAKE_TIMEOUT, read_handshake(&shared, &mut connection)).await? {
-        Ok((hello, _)) => hello,
-        Err(error) => {
-            // The format of the reply lets the other side name the mismatch too.
-            let _ = write_handshake(
-                &shared,
-                &mut connection,
-                &HelloReply::Err(error.to_string()),
-            )
-            .await;
-            return Err(error);
-        }
-    };
+    let (hello, token) =
+        match timeout(HANDSHAKE_TIMEOUT, read_handshake(&shared, &mut connection)).await? {
+            Ok((hello, _, token)) => (hello, token),
+            Err(error) => {
+                // The format of the reply lets the other side name the mismatch too.
+                let _ = write_handshake(
+                    &shared,
+                    &mut connection,
+                    &HelloReply::Err(error.to_string()),
+                )
+                .await;
+                return Err(error);
+            }
+        };
     let reply: HelloReply = match &hello {
         Hello::Member { to, .. } | Hello::Probe(to) if shared.identity.get() != Some(to) => {
             Err(format!(
@@ -129,6 +131,11 @@ async fn admit_connection(
         }
         Hello::Member { from, .. } | Hello::Relay { from, .. } if shared.is_node_removed(*from) => {
             Err(format!("node {from} has been removed from the cluster"))
+        }
+        Hello::Member { from, .. } | Hello::Relay { from, .. }
+            if !admit_process(&shared, *from, token).await =>
+        {
+            Err(format!("another process runs as node {from}"))
         }
         _ => Ok(()),
     };

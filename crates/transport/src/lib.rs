@@ -13,6 +13,7 @@ mod heartbeat;
 mod inbound;
 mod outbound;
 mod peer;
+mod process_token;
 mod protocol;
 mod reconnection;
 mod relay;

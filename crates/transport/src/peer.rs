@@ -13,6 +13,7 @@ use crate::{
     Gauges, RpcError, TrafficClass,
     handshake::{Hello, open_connection},
     outbound::OutboundConnection,
+    process_token::ProcessToken,
     transport::Shared,
 };
 
@@ -74,6 +75,8 @@ pub(crate) struct Peer {
 pub(crate) struct PeerState {
     pub address: String,
     pub status: PeerStatus,
+    /// The token of the process that has most recently connected under this id.
+    pub process_token: Option<ProcessToken>,
     /// Whether a heartbeat or a connection attempt has failed on the current route.
     is_route_suspect: bool,
     connections: BTreeMap<TrafficClass, Arc<OutboundConnection>>,

@@ -25,6 +25,7 @@ use crate::{
     inbound::Acceptor,
     outbound::OutboundConnection,
     peer::Peer,
+    process_token::{FetchProcessToken, ProcessToken},
     protocol::compute_method_id,
     relay::{CheckLink, check_link},
     resolver::Resolver,
@@ -40,6 +41,7 @@ pub(crate) struct Shared {
     /// The origin of the heartbeat ticks.
     pub start_time: Instant,
     pub identity: OnceLock<Identity>,
+    pub process_token: ProcessToken,
     pub handlers: Handlers,
     pub gauges: Mutex<Gauges>,
     pub peer_changes: watch::Sender<()>,
@@ -129,6 +131,7 @@ impl Transport {
             runtime: runtime.clone(),
             start_time: Instant::now(),
             identity: OnceLock::new(),
+            process_token: ProcessToken(runtime.generate_random_u64()),
             handlers: Handlers::default(),
             gauges: Mutex::default(),
             peer_changes: watch::Sender::new(()),
@@ -161,6 +164,8 @@ impl Transport {
         });
         let shared = self.0.clone();
         self.register_handler(move |_, CheckLink(node_id)| check_link(shared.clone(), node_id));
+        let token = self.0.process_token;
+        self.register_handler(move |_, FetchProcessToken| std::future::ready(token));
     }
 
     pub fn get_local_address(&self) -> &str {

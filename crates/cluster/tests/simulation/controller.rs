@@ -65,6 +65,14 @@ fn a_failing_rebuild_is_retried_with_exponential_backoff() {
         )
         .await
         .unwrap();
+        let shard_key = host.load_map().iter_shards().next().unwrap().key;
+        let report = liveshard_cluster::ReplicaReport {
+            size_bytes: 0,
+            condition: ReplicaCondition::Healthy,
+        };
+        for host in &harness.hosts[..2] {
+            (host.get_cluster()).set_report_source(move || [(shard_key, report)].into());
+        }
         harness.hosts[2].restart_with_empty_disk();
         for expected_delay_s in [0, 1, 2, 4, 8] {
             let start_time = Instant::now();

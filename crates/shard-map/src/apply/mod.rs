@@ -2,6 +2,7 @@
 
 mod collections;
 mod fences;
+mod guards;
 mod names;
 mod nodes;
 mod operations;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use liveshard_model::{CollectionId, NodeId, Result, ShardKey};
 
 pub use fences::FenceRecord;
+pub use guards::WorkingReplicas;
 pub use recovery::create_recovered_map;
 
 pub(crate) use self::{
@@ -39,6 +41,14 @@ pub fn apply_command(map: &ShardMap, command: &Command) -> Result<ShardMap> {
 
 fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
     match command {
+        Command::Guarded {
+            command,
+            working_replicas,
+        } => {
+            let previous_map = map.clone();
+            dispatch_command(map, command)?;
+            guards::check_change(command, &previous_map, map, working_replicas)
+        }
         Command::JoinNode(join) => nodes::join_node(map, join),
         Command::SetNodeLocation { node_id, location } => {
             nodes::set_location(map, *node_id, location)

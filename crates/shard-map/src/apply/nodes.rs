@@ -49,6 +49,7 @@ impl ShardMap {
         Some(format!("shard {shard_id} of collection `{name}`"))
     }
 
+    /// Whether `node_id` is a member whose removal has not been committed.
     pub fn is_staying(&self, node_id: NodeId) -> bool {
         (self.nodes.get(&node_id)).is_some_and(|node| node.state != NodeState::Leaving)
     }

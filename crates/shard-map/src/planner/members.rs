@@ -1,9 +1,7 @@
-//! Planning of the metadata voters, the node majority and node removal.
+//! Planning of the metadata voters.
 
 use itertools::Itertools;
-use liveshard_model::{Error, NodeId, Result};
 
-use super::has_majority;
 use crate::{Command, Node, NodeState, Planner};
 
 fn compute_voter_count(node_count: usize) -> usize {
@@ -70,22 +68,5 @@ impl Planner<'_> {
                 removed_node_id,
             },
         )
-    }
-
-    /// Fails if a shard would lose its live majority when `node_id` stops (F20).
-    pub fn check_forced_removal(&self, node_id: NodeId) -> Result<()> {
-        for (collection, shard, _) in self.map.iter_node_members(node_id) {
-            let node_ids = shard.list_node_ids();
-            if self.has_live_majority(&node_ids)
-                && !has_majority(&node_ids, |id| id != node_id && self.is_reachable(id))
-            {
-                return Err(Error::InvalidInput(format!(
-                    "Cannot remove peer {node_id}: shard {} of collection `{}` would lose its \
-                     majority. Drain the peer first",
-                    shard.key.shard_id, collection.name
-                )));
-            }
-        }
-        Ok(())
     }
 }

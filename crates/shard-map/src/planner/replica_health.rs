@@ -8,7 +8,7 @@ use crate::{Observations, Planner, Shard, ShardMap, TransferRequest};
 
 impl Observations {
     /// Returns `None` for a node that was not asked.
-    fn find_condition(&self, node_id: NodeId, shard_key: ShardKey) -> Option<ReplicaCondition> {
+    pub fn find_condition(&self, node_id: NodeId, shard_key: ShardKey) -> Option<ReplicaCondition> {
         let condition = self.replica_conditions.get(&node_id)?.get(&shard_key);
         Some(condition.copied().unwrap_or(ReplicaCondition::Unreported))
     }

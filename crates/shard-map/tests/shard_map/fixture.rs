@@ -71,6 +71,13 @@ impl Fixture {
         self.try_command(command).unwrap()
     }
 
+    /// Returns the removal of a running node, planned while all replicas work.
+    pub fn plan_forced_removal(&self, node_id: NodeId) -> Command {
+        let working_replicas = WorkingReplicas::from_map(&self.map, &[node_id].into(), |_, _| true);
+        let force = true;
+        Command::RemoveNode { node_id, force }.with_guard(working_replicas)
+    }
+
     pub fn create_join(&self, location: NodeLocation) -> JoinNode {
         JoinNode {
             join_token: JoinToken(self.map.version.0),

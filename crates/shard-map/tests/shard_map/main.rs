@@ -1,6 +1,7 @@
 mod commands;
 mod controller;
 mod fixture;
+mod guards;
 mod membership;
 mod node_majority;
 mod operations;

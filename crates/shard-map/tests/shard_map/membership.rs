@@ -73,15 +73,10 @@ fn a_dead_voter_without_a_replacement_stays() {
 fn a_node_with_replicas_is_removed_only_by_force() {
     let mut fixture = Fixture::new(3, 1).with_collection(2, 3);
     remove_node(&mut fixture, 3, false).unwrap_err();
-    fixture
-        .get_planner()
-        .check_forced_removal(NodeId(3))
-        .unwrap();
-    remove_node(&mut fixture, 3, true).unwrap();
+    fixture.run_command(fixture.plan_forced_removal(NodeId(3)));
     fixture.run_until_idle();
     assert_eq!(fixture.count_replicas(), [(1, 2), (2, 2)].into());
     fixture
-        .get_planner()
-        .check_forced_removal(NodeId(2))
+        .try_command(fixture.plan_forced_removal(NodeId(2)))
         .unwrap_err();
 }

@@ -1,0 +1,233 @@
+//! A join replaces no node that runs or that a group needs, and no two processes share an id (G8).
+
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT};
+use liveshard_simulator::{DiskImage, wait_until};
+use tokio::time::sleep;
+
+use super::{old_disk::write_key, *};
+
+/// Returns the image of the disk that `host` starts without.
+fn start_without_disk(host: &Host) -> DiskImage {
+    host.machine.cut_power();
+    let image = host.machine.get_disk().save_image();
+    host.restart_with_empty_disk();
+    image
+}
+
+pub(super) fn reboot_from_image(host: &Host, image: &DiskImage) {
+    host.machine.cut_power();
+    host.machine.get_disk().restore_image(image);
+    host.restart_process();
+}
+
+async fn wait_for_duplicate_exit(host: &Host) {
+    wait_until(RECOVERY_TIMEOUT, || host.get_exit().is_some()).await;
+    let exit = format!("{:?}", host.get_exit());
+    assert!(exit.contains("Another process runs as peer"), "{exit}");
+}
+
+#[test]
+fn empty_start_beside_a_dead_node_evicts_no_disk() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        let workload = load_collection(&cluster, 3).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        let (dead, unmounted, lagging) = (&hosts[0], &hosts[1], &hosts[2]);
+        let node_id = unmounted.get_node_id();
+        sleep(GUARANTEE_TIMEOUT).await;
+        lagging.machine.kill_process();
+        write_key(&workload, dead).await;
+        dead.machine.kill_process();
+        let image = start_without_disk(unmounted);
+        lagging.restart_process();
+        sleep(4 * REBUILD_DELAY).await;
+        assert!(cluster.load_latest_map().nodes.contains_key(&node_id));
+        reboot_from_image(unmounted, &image);
+        dead.restart_process();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn two_empty_disks_of_five_rejoin_after_a_power_loss() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        let (workload, hosts) = (load_collection(&cluster, 5).await, cluster.list_hosts());
+        sleep(GUARANTEE_TIMEOUT).await;
+        hosts.iter().for_each(|host| host.machine.cut_power());
+        hosts[..3].iter().for_each(Host::restart_process);
+        hosts[3..].iter().for_each(Host::restart_with_empty_disk);
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn join_with_the_address_of_a_running_node_is_refused() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 3).await;
+        let (nodes, joiner) = (cluster.load_latest_map().nodes.clone(), cluster.add_host());
+        joiner
+            .update_options(|options| options.cluster.location.peer_address = "host2:7000".into());
+        joiner.restart_process();
+        sleep(4 * REBUILD_DELAY).await;
+        assert_eq!(cluster.load_latest_map().nodes, nodes);
+        joiner.machine.kill_process();
+        finish_without_errors(&workload).await;
+    });
+}
+
+#[test]
+fn copy_of_a_data_directory_exits_and_does_not_harm_the_original() {
+    for is_isolated_at_start in [false, true] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, 3).await;
+            let workload = load_collection(&cluster, 3).await;
+            let (nodes, copy) = (cluster.load_latest_map().nodes.clone(), cluster.add_host());
+            let image = cluster.get_host(1).machine.get_disk().save_image();
+            write_key(&workload, &cluster.get_host(1)).await;
+            sleep(GUARANTEE_TIMEOUT).await;
+            if is_isolated_at_start {
+                simulation.get_network().isolate_nodes([&copy.machine]);
+            }
+            reboot_from_image(&copy, &image);
+            sleep(REBUILD_DELAY).await;
+            simulation.get_network().heal_partitions();
+            wait_for_duplicate_exit(&copy).await;
+            assert_eq!(cluster.load_latest_map().nodes, nodes);
+            finish_without_errors(&workload).await;
+        });
+    }
+}
+
+#[test]
+fn copy_that_cannot_reach_the_original_is_refused_by_the_other_nodes() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 1).await;
+        sleep(REBUILD_DELAY).await;
+        let (nodes, copy) = (cluster.load_latest_map().nodes.clone(), cluster.add_host());
+        let original = cluster.list_first_shard_hosts(NAME).remove(0);
+        (simulation.get_network()).block_link(&copy.machine, &original.machine);
+        reboot_from_image(&copy, &original.machine.get_disk().save_image());
+        for _ in 0..10 {
+            sleep(GUARANTEE_TIMEOUT).await;
+            assert!(workload.count_keys(&copy, None).await.is_err());
+            assert_eq!(cluster.load_latest_map().nodes, nodes);
+        }
+        write_key(&workload, &original).await;
+        copy.machine.kill_process();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn original_exits_if_its_copy_has_taken_over() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 3).await;
+        let (original, copy) = (cluster.get_host(1), cluster.add_host());
+        original.machine.cut_power();
+        reboot_from_image(&copy, &original.machine.get_disk().save_image());
+        sleep(2 * REBUILD_DELAY).await;
+        let nodes = cluster.load_latest_map().nodes.clone();
+        assert_eq!(
+            nodes[&copy.get_node_id()].location.peer_address,
+            "host3:7000"
+        );
+        original.restart_process();
+        wait_for_duplicate_exit(&original).await;
+        assert_eq!(cluster.load_latest_map().nodes, nodes);
+        write_key(&workload, &copy).await;
+    });
+}
+
+#[test]
+fn copies_of_a_waiting_node_get_different_ids() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::new(&simulation, 3);
+        let [founder, template, copy] = [0, 1, 2].map(|index| cluster.get_host(index));
+        template.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        reboot_from_image(&copy, &template.machine.get_disk().save_image());
+        founder.restart_process();
+        sleep(2 * REBUILD_DELAY).await;
+        assert_eq!(cluster.load_latest_map().nodes.len(), 3);
+        cluster.wait_for_convergence().await;
+    });
+}
+
+/// Returns a stopped host with the only copy of a map version that creates `NAME`, a host whose disk
+/// has forgotten that version, and a host that missed it.
+async fn roll_back_metadata_voter(cluster: &TestCluster) -> [Host; 3] {
+    let [intact, old, lagging] = [0, 1, 2].map(|index| cluster.get_host(index));
+    sleep(GUARANTEE_TIMEOUT).await;
+    lagging.machine.kill_process();
+    sleep(GUARANTEE_TIMEOUT).await;
+    let image = old.machine.get_disk().save_image();
+    Workload::create_collection(cluster, NAME, 1, 1).await;
+    sleep(GUARANTEE_TIMEOUT).await;
+    intact.machine.cut_power();
+    reboot_from_image(&old, &image);
+    lagging.restart_process();
+    sleep(REBUILD_DELAY).await;
+    [intact, old, lagging]
+}
+
+#[test]
+fn join_without_a_metadata_majority_is_not_announced() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let [intact, _, lagging] = roll_back_metadata_voter(&cluster).await;
+        let image = intact.machine.get_disk().save_image();
+        // A first waiver would only make the old disk request the reports in a higher term.
+        for _ in 0..2 {
+            lagging.machine.pause_process();
+            intact.restart_with_empty_disk();
+            sleep(REBUILD_DELAY).await;
+            intact.machine.cut_power();
+            sleep(REBUILD_DELAY).await;
+            lagging.machine.resume_process();
+            sleep(GUARANTEE_TIMEOUT).await;
+        }
+        let read = lagging
+            .run_request(async |node| node.get_cluster().unwrap().read_linearizable_map().await);
+        assert_error_contains(read.await, "The metadata group is unavailable");
+        reboot_from_image(&intact, &image);
+        wait_until(RECOVERY_TIMEOUT, || {
+            lagging.load_map().unwrap().resolve_name(NAME).is_some()
+        })
+        .await;
+    });
+}
+
+#[test]
+fn voter_completes_an_abandoned_join_on_which_it_has_relied() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let [intact, old, lagging] = roll_back_metadata_voter(&cluster).await;
+        let node_id = intact.get_node_id();
+        // The join is announced, but the member that admits it never submits it.
+        let submission = (lagging.machine.get_failpoints()).hold_failpoint("cluster.submit_join");
+        intact.update_options(|options| {
+            options.cluster.bootstrap = false;
+            options.cluster.join_addresses = vec!["host2:7000".into()];
+        });
+        let image = start_without_disk(&intact);
+        submission.wait_for_hits(1).await;
+        intact.machine.cut_power();
+        sleep(REBUILD_DELAY).await;
+        lagging.restart_process();
+        drop(submission);
+        sleep(REBUILD_DELAY).await;
+        assert!(old.load_map().unwrap().is_node_removed(node_id));
+
+        reboot_from_image(&intact, &image);
+        wait_until(RECOVERY_TIMEOUT, || {
+            intact.is_ready()
+                && intact.get_node_id() != node_id
+                && intact.load_map() == old.load_map()
+        })
+        .await;
+    });
+}

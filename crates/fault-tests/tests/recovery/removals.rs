@@ -1,0 +1,120 @@
+//! A removal takes no copy that a shard needs, whichever command commits first.
+
+use futures::future::join_all;
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, create_collection_request};
+use liveshard_model::{NodeId, Result, Service, ShardId, ShardOperation};
+use liveshard_shard_map::{Command, TransferEvent};
+use tokio::time::sleep;
+
+use super::*;
+
+async fn remove_node(coordinator: &Host, node_id: NodeId, force: bool) -> Result<()> {
+    (coordinator.run_request(async move |node| node.remove_node(node_id, force).await)).await
+}
+
+pub(super) async fn request_move(source: &Host, target: &Host) {
+    let operation = ShardOperation::Move {
+        from_node_id: source.get_node_id(),
+        to_node_id: target.get_node_id(),
+    };
+    let request =
+        source.run_request(async move |node| node.change_shard(NAME, ShardId(0), operation).await);
+    request.await.unwrap();
+}
+
+/// Returns the hosts without a replica of `NAME`.
+pub(super) fn list_free_hosts(cluster: &TestCluster) -> Vec<Host> {
+    let mut hosts = cluster.list_hosts();
+    hosts.retain(|host| host.find_replica(get_shard_key(cluster)).is_none());
+    hosts
+}
+
+#[test]
+fn one_of_three_concurrent_forced_removals_succeeds() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 6).await;
+        let workload = load_collection(&cluster, 3).await;
+        let coordinator = list_free_hosts(&cluster).remove(0);
+        let node_ids = cluster.get_collection(NAME).shards[0].list_node_ids();
+        let removals = (node_ids.iter()).map(|&id| remove_node(&coordinator, id, true));
+        let mut results = join_all(removals).await;
+        results.retain(Result::is_err);
+        assert_eq!(results.len(), 2);
+        for result in results {
+            assert_error_contains(result, "would lose its majority");
+        }
+        sleep(GUARANTEE_TIMEOUT).await;
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn forced_removal_of_the_last_live_replica_is_refused() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        let workload = load_collection(&cluster, 3).await;
+        let coordinator = list_free_hosts(&cluster).remove(0);
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        hosts[1..]
+            .iter()
+            .for_each(|host| host.machine.kill_process());
+        sleep(GUARANTEE_TIMEOUT).await;
+        let removal = remove_node(&coordinator, hosts[0].get_node_id(), true);
+        assert_error_contains(removal.await, "would lose its majority");
+        hosts[1..].iter().for_each(Host::restart_process);
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn collection_avoids_a_node_whose_removal_commits_after_the_placement() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        let node_id = cluster.get_host(4).get_node_id();
+        let requests = cluster.get_host(1);
+        let requests = requests.run_request(async move |node| {
+            let cluster = node.get_cluster().unwrap();
+            let request = create_collection_request(5, 1);
+            let creation = cluster.plan_collection(NAME, request).await?;
+            let force = false;
+            (cluster.submit_command(Command::RemoveNode { node_id, force })).await?;
+            cluster.submit_command(creation).await
+        });
+        assert_error_contains(requests.await, "removed while collection");
+    });
+}
+
+#[test]
+fn move_does_not_complete_to_a_removed_target() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        let workload = load_collection(&cluster, 1).await;
+        let source = cluster.list_first_shard_hosts(NAME).remove(0);
+        let target = list_free_hosts(&cluster).remove(0);
+        let completion = (target.machine.get_failpoints()).hold_failpoint("transfer.complete");
+        request_move(&source, &target).await;
+        completion.wait_for_hits(1).await;
+
+        // The target's completion follows the removal in the log, before the controller's abort.
+        let shard = cluster.get_collection(NAME).shards[0].clone();
+        let commands = [
+            Command::RemoveNode {
+                node_id: target.get_node_id(),
+                force: true,
+            },
+            Command::AdvanceTransfer {
+                shard_key: shard.key,
+                transfer_id: shard.transfer.as_ref().unwrap().id,
+                event: TransferEvent::Complete,
+            },
+        ];
+        let submissions = source.run_request(async |node| {
+            let cluster = node.get_cluster().unwrap();
+            Ok(join_all(commands.map(|command| cluster.submit_command(command))).await)
+        });
+        let results = submissions.await.unwrap();
+        assert!(results[0].is_ok() && results[1].is_err(), "{results:?}");
+        sleep(GUARANTEE_TIMEOUT).await;
+        workload.finish_and_check().await;
+    });
+}

@@ -1,0 +1,27 @@
+# An abandoned join forked the shard map
+
+**Found by** an independent, model-run test of consensus.
+
+**How it showed.** Voters A and B commit an alias while C is down. B is rolled back. A starts without its volume while C is
+paused, so its join never commits. B and C then commit a collection, and A returns with its disk. Two maps had one version,
+and only A knew the alias.
+
+**Cause.** The join was announced although the metadata group had no majority without A, so B stopped waiting for A. Unlike
+a forced removal, a join was not completed by the voter that had relied on it.
+
+**Fix.** A join is announced only after [its check](join-evicts-needed-node.md), so B keeps waiting and the alias survives.
+From cluster version 3, the announcement carries the join, and a voter that has continued because of it commits it. A's disk
+then finds a successor at its address, and rejoins without an operator. A plain removal would have made it exit.
+
+**Tests.** `join_without_a_metadata_majority_is_not_announced` and
+`voter_completes_an_abandoned_join_on_which_it_has_relied`.
+
+**Cost.** One peer message, `cluster.announce_join`.
+
+**Still open.** A fork needs an old disk on one of three voters, and an accepted join or a forced removal of the only other
+voter with the lost versions. It remains possible if that node returns before the completion commits, if the voter restarts
+before then, or if a node without a vote has the lost versions. Two repairs were considered and not built:
+
+- A node that finds its map different from the leader's gives up its id. Nodes fetch a higher version from any peer, so all
+  of them can have the other map before the first difference shows, and all would leave.
+- Versions include the Raft term. That orders the two maps, but both would still allocate the same collection and replica ids.
