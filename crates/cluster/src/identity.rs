@@ -2,7 +2,7 @@
 
 use std::{io, path::Path, sync::Arc};
 
-use liveshard_model::{ClusterId, ClusterVersion, ContentHash, NodeId};
+use liveshard_model::{ClusterId, ClusterVersion, ContentHash, Error, NodeId, Result};
 use liveshard_runtime::{FileFormat, Runtime};
 use liveshard_shard_map::{JoinToken, ShardMap};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,30 @@ const FORMAT: FileFormat = FileFormat {
     magic: *b"LSHDNODE",
     version: ClusterVersion::LATEST.0,
 };
+
+/// The entries of a new file system, and those of a first start that ended before it wrote `PATH`.
+const INITIAL_ENTRY_NAMES: [&str; 4] = ["lock", "lost+found", "node.tmp", "quota-probe"];
+
+/// Fails unless the data directory has a valid identity or no content. It must precede every change
+/// of the directory.
+pub async fn check_data_directory(runtime: &Runtime) -> Result<()> {
+    if Identity::read_file(runtime).await?.is_some() {
+        return Ok(());
+    }
+    let disk = runtime.get_disk();
+    for entry in disk.list_directory(Path::new("")).await? {
+        let name = entry.name.as_str();
+        if !INITIAL_ENTRY_NAMES.contains(&name)
+            && (!entry.is_directory || !disk.list_directory(Path::new(name)).await?.is_empty())
+        {
+            return Err(Error::InvalidInput(format!(
+                "The data directory contains `{name}`, but no identity file `{PATH}`. Restore that \
+                 file from a copy of this directory, or start a new node with an empty --data-dir"
+            )));
+        }
+    }
+    Ok(())
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Identity {

@@ -21,7 +21,7 @@ use tokio::time::{Instant, timeout};
 use crate::{
     ClusterOptions, InitReceiver,
     discovery::{Announcement, PROBE_INTERVAL, Probe, ProbeResponse, probe_address},
-    identity::JoinIntent,
+    identity::{Identity, JoinIntent},
     metadata::Checkpoint,
 };
 
@@ -115,6 +115,7 @@ impl Joiner {
         let mut init_request = None;
         let mut backoff = Backoff::for_foreground();
         loop {
+            self.check_identity_file().await?;
             if init_request.is_none()
                 && let Ok(request) = init_receiver.0.try_recv()
             {
@@ -172,7 +173,23 @@ impl Joiner {
         }
     }
 
+    /// Fails if the identity file is no longer the one that this process has read, as after a mount.
+    pub async fn check_identity_file(&self) -> Result<()> {
+        let peer_address = &self.options.location.peer_address;
+        if let Some(Identity::Joining(stored)) =
+            Identity::read_file(self.transport.get_runtime()).await?
+            && stored.bind_to_address(peer_address).join_token == self.intent.join_token
+        {
+            return Ok(());
+        }
+        Err(Error::InvalidInput(
+            "The data directory was replaced while the node waited to join. Start the node again"
+                .into(),
+        ))
+    }
+
     async fn found_cluster(&self, runtime: &Runtime) -> Result<Arc<ShardMap>> {
+        self.check_identity_file().await?;
         let cluster_id = ClusterId(runtime.generate_random_u64());
         tracing::info!(%cluster_id, "founding a cluster");
         let location = self.options.location.clone();
@@ -239,6 +256,7 @@ impl Joiner {
     }
 
     async fn request_join(&self, address: &str, member: &Announcement) -> Result<Arc<ShardMap>> {
+        self.check_identity_file().await?;
         let request = JoinRequest {
             cluster_id: member.cluster_id,
             join: JoinNode {

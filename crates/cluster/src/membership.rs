@@ -71,6 +71,7 @@ pub async fn join_cluster(
             let joiner = (responders.joiner)
                 .get_or_init(|| Joiner::new(options.clone(), transport.clone(), intent.clone()));
             let map = joiner.obtain_membership(runtime, init_receiver).await?;
+            joiner.check_identity_file().await?;
             let node_id = map
                 .find_node_by_token(intent.join_token)
                 .expect("the node has joined")

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use liveshard_backup::{BackupOptions, Repository};
-use liveshard_cluster::{Cluster, ClusterOptions, InitReceiver, join_cluster};
+use liveshard_cluster::{
+    Cluster, ClusterOptions, InitReceiver, check_data_directory, join_cluster,
+};
 use liveshard_model::{Error, Result};
 use liveshard_replication::{Replication, ReplicationOptions};
 use liveshard_runtime::Runtime;
@@ -69,6 +71,8 @@ pub(crate) async fn start_components(
     options: NodeOptions,
     init_receiver: InitReceiver,
 ) -> Result<Option<Arc<Context>>> {
+    check_data_directory(&runtime).await?;
+    runtime.get_reclaimer().resume_removals();
     let address = &options.peer_listen_address;
     let transport = Transport::start(runtime.clone(), address)
         .await

@@ -50,6 +50,12 @@ impl Reclaimer {
         Self { trash, requests }
     }
 
+    /// Deletes what earlier processes have left in `trash/`. Call it only once the data directory is
+    /// known to belong to this node.
+    pub fn resume_removals(&self) {
+        self.enqueue_removal(TRASH_DIRECTORY.into());
+    }
+
     /// Removes a file or a directory tree later; callable from `Drop`. This process must never
     /// create `path` again. A crash discards the request. A missing path is ignored.
     pub fn enqueue_removal(&self, path: PathBuf) {
@@ -97,8 +103,6 @@ struct Trash {
 impl Trash {
     async fn serve_requests(self, mut requests: mpsc::UnboundedReceiver<Request>) {
         let mut failed_paths = BTreeSet::new();
-        self.attempt_removal(TRASH_DIRECTORY.into(), &mut failed_paths)
-            .await;
         let mut backoff = Backoff::for_bulk_io();
         let mut retry_time = Instant::now();
         loop {

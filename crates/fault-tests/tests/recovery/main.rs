@@ -11,6 +11,7 @@ mod founding;
 mod full_disk;
 mod joins;
 mod majority_loss;
+mod missing_identity;
 mod node_majority;
 mod old_disk;
 mod operations;

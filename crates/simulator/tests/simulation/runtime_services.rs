@@ -103,10 +103,9 @@ fn restart_resumes_deletion_of_trash() {
                 .unwrap();
             node.cut_power();
             assert_eq!(node.get_disk().list_files("trash").len(), 2);
-            node.restart_process()
-                .get_reclaimer()
-                .wait_until_idle()
-                .await;
+            let runtime = node.restart_process();
+            runtime.get_reclaimer().resume_removals();
+            runtime.get_reclaimer().wait_until_idle().await;
             assert_eq!(node.get_disk().list_files(""), [Path::new("kept")]);
         });
     }
