@@ -228,8 +228,14 @@ impl Cluster {
                 ConflictEffect::ReportOnly,
                 "One of them has the other's address in its shard map or in --join",
             ),
+            Some(_) if !is_unchanged && !map.has_had_collection() => (
+                ConflictEffect::RefusesRequests,
+                "Both clusters list this peer's address, and this one has never had a collection. To \
+                 move its peers there, stop them all, and start them with empty data directories and \
+                 that node in --join. To keep this peer here, remove its address from the other cluster",
+            ),
             Some(other) if !is_unchanged => (
-                match other.has_quorum && map.nodes.len() == 1 {
+                match other.has_quorum {
                     true => ConflictEffect::NotReady,
                     false => ConflictEffect::ReportOnly,
                 },

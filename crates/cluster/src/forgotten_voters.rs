@@ -38,6 +38,14 @@ impl MapEvidence for CurrentMap {
             == Some(member)
     }
 
+    fn list_shard_peers(&self, member: Member) -> Vec<NodeId> {
+        (self.membership.load_map().iter_node_members(member.node_id))
+            .filter(|(_, _, replica)| to_member(*replica) == member)
+            .flat_map(|(_, shard, _)| shard.iter_members().map(|other| other.node_id))
+            .filter(|&node_id| node_id != member.node_id)
+            .collect()
+    }
+
     fn is_replica_current(&self, replica_id: ReplicaId) -> bool {
         let map = self.membership.store.load_received_map();
         // A metadata replica is deleted only once the cached map has retired it.

@@ -244,11 +244,15 @@ impl Cluster {
         map
     }
 
-    /// Whether the metadata replica waits for a voter, and its disk may be old.
+    /// Whether the metadata replica waits for the witness of its stop, or for a voter while its disk
+    /// may be old.
     fn needs_removal_evidence(&self) -> bool {
         let map = self.membership.store.load_received_map();
         (map.metadata_group.find_member(self.get_node_id()))
             .and_then(|member| self.client.replication.find_group(member.replica_id))
-            .is_some_and(|group| group.is_awaiting_voter() && !group.is_disk_current())
+            .is_some_and(|group| {
+                group.find_awaited_witness().is_some()
+                    || (group.is_awaiting_voter() && !group.is_disk_current())
+            })
     }
 }

@@ -17,6 +17,10 @@ pub trait MapEvidence: Send + Sync + 'static {
     /// Whether the local replica `member` may rely on the removal of `node_id`.
     fn is_node_removed(&self, member: Member, node_id: NodeId) -> bool;
 
+    /// Returns the other nodes with a member of the shard of the local replica `member`, including
+    /// the target and the losing replica of a transfer.
+    fn list_shard_peers(&self, member: Member) -> Vec<NodeId>;
+
     /// Whether no process can have deleted the log of `replica_id` after its retirement.
     fn is_replica_current(&self, replica_id: ReplicaId) -> bool;
 }
@@ -40,8 +44,16 @@ impl Replication {
     pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
         let mut node_ids = BTreeSet::new();
         for group in self.list_groups() {
-            let voters = group.0.driver.lock().raft.list_blocking_voters();
-            node_ids.extend(voters.iter().map(|voter| voter.node_id));
+            node_ids.extend(group.find_awaited_witness());
+            let (member, raft) = (group.0.member, &group.0.driver.lock().raft);
+            node_ids.extend(
+                raft.list_blocking_voters()
+                    .iter()
+                    .map(|voter| voter.node_id),
+            );
+            if raft.list_awaited_voters() == [member] {
+                node_ids.extend(self.list_silent_transfer_peers(member));
+            }
         }
         node_ids
     }
@@ -94,8 +106,9 @@ impl Replication {
     fn classify_absence(&self, group: &Group, voter: Member) -> Option<Absence> {
         let (context, member) = (&self.0.context, group.0.member);
         if voter == member {
-            return (!context.is_wal_truncated.load(Ordering::SeqCst))
-                .then_some(Absence::SoleVoter);
+            return (!context.is_wal_truncated.load(Ordering::SeqCst)
+                && self.list_silent_transfer_peers(member).is_empty())
+            .then_some(Absence::SoleVoter);
         }
         let is_down = context.transport.get_peer_status(voter.node_id).is_down;
         if is_down && self.is_node_removed(member, voter.node_id) {
@@ -106,6 +119,17 @@ impl Replication {
             && !context.stamps.has_verdict(voter.node_id)
             && group.0.start_time.elapsed() < context.options.rebuild_delay;
         (!is_verdict_pending).then_some(Absence::Temporary)
+    }
+
+    /// An old log of the sole voter `member` may lack a joint configuration. The other replica of that
+    /// transfer then has later writes, and its node rejects the stamp of this process.
+    fn list_silent_transfer_peers(&self, member: Member) -> Vec<NodeId> {
+        let stamps = &self.0.context.stamps;
+        (self.0.map_evidence.get().into_iter())
+            .filter(|_| !stamps.is_replica_intact(member.replica_id))
+            .flat_map(|map| map.list_shard_peers(member))
+            .filter(|&id| !stamps.has_verdict(id) && !self.is_node_removed(member, id))
+            .collect()
     }
 
     pub(crate) fn is_node_removed(&self, member: Member, node_id: NodeId) -> bool {

@@ -70,6 +70,13 @@ impl Driver {
 }
 
 impl Group {
+    /// Returns the node that must hear this process before the replica can be part of a quorum.
+    pub fn find_awaited_witness(&self) -> Option<NodeId> {
+        let stop = self.0.driver.lock().fences.witnessed_stop?;
+        let process_id = self.0.context.stamps.get_own_stamp().process_id;
+        (stop.process_id != process_id).then_some(stop.witness_id)
+    }
+
     /// Whether [`Self::add_fence`] would add one.
     pub fn needs_fence(&self, is_stopping: bool) -> bool {
         (self.select_recipients(&self.0.driver.lock(), is_stopping)).is_some()

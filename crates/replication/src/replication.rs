@@ -138,10 +138,7 @@ impl Replication {
         let may_lack_fence = vote_floor.is_some()
             && self.is_shard_replica(member)
             && !context.stamps.is_replica_intact(replica_id);
-        let fences = match context.options.assumes_current_disk {
-            true => Fences::default(),
-            false => Fences::new(stored.fences, may_lack_fence),
-        };
+        let fences = Fences::new(stored.fences, may_lack_fence);
         let driver = Driver::new(raft, fences, &stored.state, stored.checkpoint_index);
         let group = Group::new(member, context.clone(), driver);
         let applier = Applier::new(group.clone(), Box::new(state_machine), stored.state);

@@ -36,6 +36,9 @@ const FILE_FORMAT: FileFormat = FileFormat {
 };
 /// A peer that restarts forgets the stamps of at most this period.
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a replica with other evidence of a current disk also waits for the verdicts of all live
+/// peers. A peer that is still reading its WAL sends none.
+const VERDICT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Stamp {
@@ -114,11 +117,19 @@ impl PeerRecord {
     }
 }
 
+struct Delivery {
+    durable_sequence: WalSequence,
+    /// A later generation means that the announcement was lost, or that the peer has restarted.
+    connection_generation: u64,
+    is_accepted: bool,
+}
+
 #[derive(Default)]
 struct Verification {
     /// The peers that have accepted this process's stamp, each with its latest verdict.
     witnesses: BTreeMap<NodeId, Verdict>,
-    announced_sequence: WalSequence,
+    /// The latest announcement to each peer.
+    deliveries: BTreeMap<NodeId, Delivery>,
     /// Whether a replica may have relied on the stamps instead of a voter's report.
     has_waived_node: bool,
 }
@@ -242,18 +253,35 @@ impl Stamps {
         false
     }
 
-    /// Sends the own stamp to each peer that has not accepted one yet. Sends it to all peers if
-    /// `is_audit` and the peers may have news or lack some.
+    /// Sends the own stamp to each peer that has not accepted one yet. If `is_audit`, also sends it
+    /// to each peer that may have news or lack some.
     pub fn announce_stamp(&self, is_audit: bool, has_recovering_replica: impl FnOnce() -> bool) {
         let stamp = self.get_own_stamp();
+        let needs_verdicts = is_audit && has_recovering_replica();
         let mut recipients = self.transport.list_peers();
         let mut verification = self.verification.lock();
-        let has_news = stamp.durable_sequence > verification.announced_sequence;
-        if is_audit && (has_news || has_recovering_replica()) {
-            verification.announced_sequence = stamp.durable_sequence;
-        } else {
-            recipients.retain(|node_id| !verification.witnesses.contains_key(node_id));
-        }
+        recipients.retain(|&node_id| {
+            let delivery = Delivery {
+                durable_sequence: stamp.durable_sequence,
+                connection_generation: self
+                    .transport
+                    .get_peer_status(node_id)
+                    .connection_generation,
+                is_accepted: false,
+            };
+            let is_informed = verification.deliveries.get(&node_id).is_some_and(|last| {
+                last.is_accepted
+                    && last.durable_sequence == delivery.durable_sequence
+                    && last.connection_generation == delivery.connection_generation
+            });
+            let is_due = needs_verdicts
+                || (is_audit && !is_informed)
+                || !verification.witnesses.contains_key(&node_id);
+            if is_due {
+                verification.deliveries.insert(node_id, delivery);
+            }
+            is_due
+        });
         drop(verification);
         let announcement = Announcement {
             stamp,
@@ -308,8 +336,9 @@ impl Stamps {
             return;
         }
         if !verdict.is_behind {
-            let witnesses = &mut self.verification.lock().witnesses;
-            witnesses.insert(from, verdict);
+            let mut verification = self.verification.lock();
+            verification.witnesses.insert(from, verdict);
+            (verification.deliveries.entry(from)).and_modify(|last| last.is_accepted = true);
         } else if self.rollback.lock().is_none() {
             tracing::error!(peer = %from, self.start_sequence, "the WAL is older than one that this node used before");
             if has_required_voter() && self.disable_waivers() {
@@ -329,12 +358,14 @@ impl Stamps {
         let mut verification = self.verification.lock();
         let mut silent_peers = peers.clone();
         silent_peers.retain(|peer| !verification.witnesses.contains_key(peer));
+        let have_live_peers_answered =
+            (silent_peers.iter()).all(|&peer| self.transport.get_peer_status(peer).is_down);
         let is_accepted = if node_id == self.transport.get_node_id() {
             // To an isolated node all peers are down, so their silence alone proves nothing.
-            2 * silent_peers.len() <= peers.len() + 1
-                && (silent_peers.iter()).all(|&peer| self.transport.get_peer_status(peer).is_down)
+            2 * silent_peers.len() <= peers.len() + 1 && have_live_peers_answered
         } else {
             2 * silent_peers.len() <= peers.len()
+                && (have_live_peers_answered || self.start_time.elapsed() >= VERDICT_TIMEOUT)
         };
         let is_waived = is_accepted && !self.found_behind.is_cancelled() && !self.is_catching_up();
         verification.has_waived_node |= is_waived;

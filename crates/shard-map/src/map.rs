@@ -228,6 +228,11 @@ impl ShardMap {
         })
     }
 
+    /// Whether a collection exists or has existed.
+    pub fn has_had_collection(&self) -> bool {
+        self.last_ids.collection > 0
+    }
+
     pub fn get_last_replica_id(&self) -> ReplicaId {
         ReplicaId(self.last_ids.replica)
     }

@@ -222,3 +222,41 @@ fn init_requires_all_join_addresses_and_succeeds_once() {
         }
     });
 }
+
+#[test]
+fn second_cluster_of_several_nodes_stops_serving_the_clients_of_the_first() {
+    for has_collection in [false, true] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, 5).await;
+            let workload = load_collection(&cluster, 5).await;
+            let seeds = [cluster.get_host(0), cluster.get_host(1)];
+            (simulation.get_network()).isolate_nodes(seeds.iter().map(|host| &host.machine));
+            for host in &seeds {
+                host.update_options(|options| options.cluster.join_addresses.truncate(2));
+                host.restart_with_empty_disk();
+            }
+            sleep(ISOLATION_DURATION).await;
+            if has_collection {
+                create_other_collection(&seeds[0]).await.unwrap();
+            }
+            simulation.get_network().heal_partitions();
+            sleep(ISOLATION_DURATION).await;
+            for host in seeds.iter().cycle().take(400) {
+                assert!(!host.is_ready());
+                match list_collections(host).await {
+                    result if has_collection => assert_eq!(result.unwrap(), ["other"]),
+                    result => assert_error_contains(result, CONFLICT_TEXT),
+                }
+                sleep(Duration::from_millis(100)).await;
+            }
+            seeds.iter().for_each(|host| host.machine.kill_process());
+            for host in &seeds {
+                host.update_options(|options| {
+                    options.cluster.join_addresses = vec!["host2:7000".into()]
+                });
+                host.restart_with_empty_disk();
+            }
+            workload.finish_and_check().await;
+        });
+    }
+}

@@ -19,6 +19,7 @@ mod pinned_wal;
 mod readiness;
 mod removals;
 mod replica_health;
+mod rollback_evidence;
 mod transfer_progress;
 mod truncated_wal;
 mod unstored_maps;

@@ -21,8 +21,8 @@ use crate::{Body, Configuration, LogId, Member, Report, configuration::is_majori
 
 const POLL_INTERVAL_TICKS: u32 = 4;
 /// Exceeds the number of consecutive campaigns in which a candidate wins the pre-vote, and no
-/// reporter receives its vote request.
-const TERM_GAP: u64 = 1000;
+/// reporter receives its vote request: at one campaign per tick, they would take years.
+const TERM_GAP: u64 = 1 << 32;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Recovery {
