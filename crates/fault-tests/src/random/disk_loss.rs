@@ -84,7 +84,7 @@ impl Run {
         self.list_links(|source, target| source == host.index || target == host.index)
     }
 
-    fn is_loss_tolerated(&self, node_id: NodeId) -> bool {
+    pub(super) fn is_loss_tolerated(&self, node_id: NodeId) -> bool {
         let map = self.cluster.load_latest_map();
         let mut voter_sets = vec![map.metadata_group.voters.clone()];
         voter_sets.extend(

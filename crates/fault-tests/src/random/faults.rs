@@ -224,7 +224,7 @@ impl Run {
         }
     }
 
-    async fn crash_host(&self, host: &Host) {
+    pub(super) async fn crash_host(&self, host: &Host) {
         let is_power_loss = self.simulation.generate_bool(0.7);
         tracing::info!(host = host.index, is_power_loss, "crash");
         if is_power_loss {

@@ -9,10 +9,12 @@ mod names;
 mod operator;
 mod partitions;
 mod reboots;
+mod removals;
 mod restore_writes;
 mod snapshots;
 mod stalls;
 mod supervisor;
+mod unmounted_disks;
 
 use std::{
     cell::{Cell, RefCell},
@@ -252,5 +254,9 @@ impl Run {
         self.workload.finish_and_check().await;
         self.check_lasting_fault().await;
         self.check_final_reboot().await;
+        match self.simulation.generate_bool(0.5) {
+            true => self.check_unmounted_disks().await,
+            false => self.check_concurrent_removals().await,
+        }
     }
 }
