@@ -37,3 +37,6 @@ leaves an unused id, which an operator removes.
 `test_cluster_version_1_selects_the_same_points_as_release_0_1_0` starts a second copy of an archived cluster while the first
 runs. If the first had drawn the archived ports, the second attacked it. With the fix it would exit, and the test would still
 fail. The Python tests therefore never listen on an archived port, which `test_archived_ports.py` checks for every archive.
+
+The process token also shifted the random delays of `write_that_races_with_a_restore_is_never_lost`. No write was lost, but none
+of its 16 runs let a write win the race, which it requires. It has four more runs without a delay.

@@ -128,7 +128,9 @@ fn written_collections_and_shards_are_refused() {
 
 #[test]
 fn write_that_races_with_a_restore_is_never_lost() {
-    let outcomes = (0..16).map(|seed| {
+    // Few random delays let a write precede the seal, so the last runs have none.
+    let delays_ms = [1000; 16].into_iter().chain([0; 4]);
+    let outcomes = (0..).zip(delays_ms).map(|(seed, max_delay_ms)| {
         run_simulation(seed, async |simulation| {
             let fixture = Fixture::start(&simulation, 3, 50).await;
             let cluster = &fixture.cluster;
@@ -138,7 +140,7 @@ fn write_that_races_with_a_restore_is_never_lost() {
                 cluster.choose_host(),
                 snapshot.to_location(),
             ));
-            cluster.sleep_random_duration(1000).await;
+            cluster.sleep_random_duration(max_delay_ms).await;
             let (mut acknowledged_ids, mut key) = (Vec::new(), 0);
             while acknowledged_ids.len() < 30 {
                 if upsert_points(&cluster.choose_host(), TARGET, [key])
