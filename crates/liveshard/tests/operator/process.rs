@@ -163,7 +163,7 @@ async fn node_serves_with_an_unwritable_log() -> Result<()> {
     for script in [
         r#"exec "$@" 2>/dev/full"#,
         // A pipe that is open for reading, full and never read.
-        r#"mkfifo log; exec 2<>log; dd if=/dev/zero of=log oflag=nonblock 2>&1; exec "$@""#,
+        r#"cd ..; mkfifo log; exec 2<>log; dd if=/dev/zero of=log oflag=nonblock 2>&1; exec "$@""#,
     ] {
         let mut harness = Harness::start_with_script(script).await?;
         harness.create_products().await;
