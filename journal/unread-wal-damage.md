@@ -6,8 +6,8 @@ once a probe had delayed each start by a few milliseconds.
 **How it showed.** One fault damages all WAL files. The node repairs itself, and at its next start still finds a corrupt WAL
 and is rebuilt under a new id.
 
-**Cause.** Only the files up to the one whose read had failed were retired. No reader visited the damaged header of the next.
+**Cause.** Only the files up to the one whose read had failed were retired. No reader visited the damaged header of the spare file.
 
-**Fix.** A failed read retires all files up to the active one.
+**Fix.** A failed read retires all existing files. The first attempt ended at the active file, and 43 of 200 seeds still failed.
 
 **Cost.** After a failed read, every replica with entries in those files writes a checkpoint.

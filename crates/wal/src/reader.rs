@@ -88,7 +88,7 @@ impl ReadPlan {
                 let (file_number, mut state) = (span.file_number, state.lock());
                 if state.damaged_file_number < Some(file_number) {
                     // The same fault may have damaged parts of later files that no reader visits.
-                    state.damaged_file_number = Some(state.active_file_number);
+                    state.damaged_file_number = state.files.keys().last().copied();
                     drop(state);
                     tracing::error!(file_number, %error, "a WAL file is damaged; checkpoints will replace its entries");
                 }

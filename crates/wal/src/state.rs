@@ -103,7 +103,7 @@ pub(crate) struct State {
     pub active_file_number: u64,
     /// The `first_file_number` of the latest checkpoint record.
     pub first_required_file_number: u64,
-    /// The file that was active when a read last failed. It and all older files exceed every budget.
+    /// The newest file at the time of the last failed read. It and all older files exceed every budget.
     pub damaged_file_number: Option<u64>,
     /// Whether recent batches are so large that extending a file costs less than preallocating it.
     pub has_large_batches: bool,

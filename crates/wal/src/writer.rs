@@ -135,7 +135,7 @@ impl Writer {
         if state.has_large_batches && !state.is_commit_out_of_space {
             limit_bytes = limit_bytes.max(self.shared.options.max_file_bytes);
         }
-        let is_damaged = state.damaged_file_number == Some(state.active_file_number);
+        let is_damaged = state.damaged_file_number >= Some(state.active_file_number);
         if (is_damaged || self.offset + record_bytes as u64 >= limit_bytes)
             && self.offset > FIRST_BATCH_OFFSET
             && state.has_spare_file()
