@@ -13,6 +13,9 @@ a forced removal, a join was not completed by the voter that had relied on it.
 From cluster version 3, the announcement carries the join, and a voter that has continued because of it commits it. A's disk
 then finds a successor at its address, and rejoins without an operator. A plain removal would have made it exit.
 
+The test of that completion found another gap. A's version can be as high as the cluster's, so A ignored the map that removed
+it, and waited for good. It now accepts its removal at any version, and its successor discards its cached map.
+
 **Tests.** `join_without_a_metadata_majority_is_not_announced` and
 `voter_completes_an_abandoned_join_on_which_it_has_relied`.
 

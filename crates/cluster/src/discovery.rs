@@ -289,8 +289,18 @@ impl Discovery {
                 .lock()
                 .learned_addresses
                 .extend(changed_addresses);
-            if let Some(update) = map_update {
-                self.store.receive_update(update);
+            match map_update {
+                // The others may have continued from an earlier version than this removed node has.
+                Some(MapUpdate::Snapshot(mut snapshot))
+                    if snapshot.is_node_removed(self.node_id)
+                        && !map.is_node_removed(self.node_id) =>
+                {
+                    let version = snapshot.version.max(MapVersion(map.version.0 + 1));
+                    Arc::make_mut(&mut snapshot).version = version;
+                    self.store.receive_snapshot(snapshot);
+                }
+                Some(update) => self.store.receive_update(update),
+                None => {}
             }
         }
     }

@@ -166,6 +166,10 @@ async fn roll_back_metadata_voter(cluster: &TestCluster) -> [Host; 3] {
     sleep(GUARANTEE_TIMEOUT).await;
     let image = old.machine.get_disk().save_image();
     Workload::create_collection(cluster, NAME, 1, 1).await;
+    // The lost versions outnumber those that the other two hosts create later.
+    for _ in 0..20 {
+        cluster.set_replication_factor(NAME, 1).await;
+    }
     sleep(GUARANTEE_TIMEOUT).await;
     intact.machine.cut_power();
     reboot_from_image(&old, &image);
