@@ -8,8 +8,8 @@ use std::{
 
 use futures::future::join_all;
 use liveshard_model::{
-    CollectionClusterInfo, CollectionId, CollectionInfo, CollectionStatus, MapVersion, NodeId,
-    ReplicaState, Result, ShardKey, Statistics, TransferId, TransferProgress,
+    CollectionClusterInfo, CollectionId, CollectionInfo, CollectionStatus, Error, MapVersion,
+    NodeId, ReplicaState, Result, ShardKey, Statistics, TransferId, TransferProgress,
 };
 use liveshard_shard_map::Collection;
 use liveshard_transport::{Rpc, TrafficClass};
@@ -20,7 +20,7 @@ use crate::{
     codebook::{collect_estimated_recalls, is_codebook_outgrown},
     context::Context,
     read::{CollectStatistics, read_all_shards},
-    target::{Target, TargetResult, require_collection},
+    target::{Target, TargetError, TargetResult, require_collection},
 };
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -109,7 +109,17 @@ pub(crate) async fn read_statistics(
 }
 
 pub(crate) async fn get_collection_info(context: &Context, name: &str) -> Result<CollectionInfo> {
-    let target = context.resolve_confirmed_target(name).await?;
+    loop {
+        match describe_target(context, context.resolve_confirmed_target(name).await?).await {
+            Ok(info) => return Ok(info),
+            Err(TargetError::Failed(error)) => return Err(error),
+            // The collection has been deleted meanwhile.
+            Err(TargetError::StaleMap { .. }) => {}
+        }
+    }
+}
+
+async fn describe_target(context: &Context, target: Target) -> TargetResult<CollectionInfo> {
     let collection = &target.collection;
     let node_ids = collection
         .shards
@@ -128,7 +138,10 @@ pub(crate) async fn get_collection_info(context: &Context, name: &str) -> Result
         indexing_reports,
         collect_estimated_recalls(context, collection)
     );
-    let statistics = read_statistics(context, collection).await.ok();
+    let statistics = match read_statistics(context, collection).await {
+        Err(TargetError::Failed(Error::Unavailable(_) | Error::Internal(_))) => None,
+        result => Some(result?),
+    };
     let is_training_pending = |statistics: &Statistics| {
         statistics
             .vector_counts

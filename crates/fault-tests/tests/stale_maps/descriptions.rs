@@ -60,3 +60,26 @@ fn isolated_node_describes_only_a_collection_that_a_shard_confirms() {
         assert_eq!(describe_collection(&host, "local").await, [Ok(()), Ok(())]);
     });
 }
+
+#[test]
+fn collection_that_is_deleted_during_its_description_is_not_red() {
+    run_simulation(2, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        Workload::create_collection(&cluster, "products", 1, 3).await;
+        cluster.wait_for_convergence().await;
+        // The description waits for the report of this node.
+        cluster.get_host(2).machine.pause_process();
+        let host = cluster.get_host(0);
+        let delete_collection = async {
+            sleep(Duration::from_millis(20)).await;
+            host.run_request(async |node| node.delete_collection("products", false).await)
+                .await
+        };
+        let description = host.run_request(async |node| node.get_collection_info("products").await);
+        let results = tokio::join!(description, delete_collection);
+        assert!(
+            matches!(results, (Err(Error::NotFound(_)), Ok(true))),
+            "{results:?}"
+        );
+    });
+}
