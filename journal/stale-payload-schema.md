@@ -17,8 +17,8 @@ ends a write; before, `InvalidInput` during a schema change would have dropped t
 From cluster version 3, the map records the version of the latest change, and each shard's leader commits a missing
 fence within 250 ms. That covers a coordinator that crashes and a client that never retries.
 
-A restore into a whole collection was suspected of adding indexes without a fence. By the code it has one: a restored
-group starts with the restore's version as its minimum.
+A restore into a whole collection was suspected of adding indexes without a fence. It has one: a restored
+group starts with the restore's version as its minimum. A later test of clients showed a loss there all the same, through the third cause.
 
 **Rejected on paper.** Fencing before the commit, as for an alias, would also cover the moment between the commit and
 the fence, in which the change is visible but unacknowledged. But all reads of the collection would depend on the metadata

@@ -1,8 +1,9 @@
-//! The payload indexes of a restore's target.
+//! The payload indexes and the metadata of a restore's target.
 
 use liveshard_fault_tests::{Host, Workload};
 use liveshard_model::*;
 use liveshard_simulator::{Simulation, run_simulation};
+use serde_json::json;
 
 use crate::fixture::*;
 
@@ -69,5 +70,39 @@ fn shard_restore_does_not_change_the_matches_of_other_shards() {
         assert_invalid_input(result, "payload index of `tenant`");
         set_index(&host, TARGET, FieldType::Uuid).await;
         restore_shards(&host, &snapshot, Some(0)).await.unwrap();
+    });
+}
+
+#[test]
+fn target_gains_the_metadata_keys_that_it_lacks() {
+    run_simulation(4, async |simulation| {
+        let (fixture, host, _) = create_indexed_snapshot(&simulation).await;
+        for (name, tuning) in [
+            (
+                SOURCE,
+                json!({"metadata": {"model": "v7", "owner": "source"}}),
+            ),
+            (TARGET, json!({"metadata": {"owner": "target"}})),
+        ] {
+            let update = UpdateCollection {
+                replication_factor: None,
+                tuning_patch: Payload::from_object(tuning.as_object().unwrap()),
+            };
+            let request =
+                host.run_request(async move |node| node.update_collection(name, update).await);
+            request.await.unwrap();
+        }
+        let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+        restore_shards(&host, &snapshot, None).await.unwrap();
+        let tuning = fixture
+            .cluster
+            .get_collection(TARGET)
+            .config
+            .tuning
+            .to_object();
+        assert_eq!(
+            tuning["metadata"],
+            json!({"model": "v7", "owner": "target"})
+        );
     });
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use liveshard_fault_tests::{Host, RECOVERY_TIMEOUT, assert_error_contains};
 use liveshard_model::*;
 use liveshard_simulator::{run_simulation, wait_until};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::fixture::*;
 
@@ -138,5 +138,31 @@ fn drained_node_is_not_removed_while_a_restore_needs_it() {
         wait_until(RECOVERY_TIMEOUT, || count_replicas() == 0).await;
         remove_node().await.unwrap();
         assert_eq!(fixture.read_points(TARGET).await.len(), 50);
+    });
+}
+
+#[test]
+fn restore_of_a_shard_without_open_replicas_is_refused() {
+    run_simulation(5, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 50).await;
+        let host = fixture.cluster.get_host(0);
+        let name = create_backup(host.clone()).await.unwrap().name;
+        let _publications = fixture.hold_failpoints("transfer.publish");
+        fixture
+            .cluster
+            .list_hosts()
+            .iter()
+            .for_each(Host::restart_process);
+        sleep(Duration::from_secs(10)).await;
+        for requires_snapshot_contents in [false, true] {
+            let options = RestoreOptions {
+                requires_snapshot_contents,
+                ..RestoreOptions::default()
+            };
+            let input = RestoreInput::Backup { name: name.clone() };
+            let restore = restore_scope(&host, create_scope(SOURCE, Some(0)), input, options);
+            let result = timeout(Duration::from_secs(30), restore).await.unwrap();
+            assert_error_contains(result, "into a new collection");
+        }
     });
 }

@@ -86,3 +86,51 @@ fn collection_that_a_restore_creates_is_never_writable_before_it() {
         assert_eq!(fixture.cluster.get_collection(TARGET).created_version, id);
     });
 }
+
+#[test]
+fn shard_that_is_recreated_during_its_restore_is_sealed_again() {
+    run_simulation(4, async |simulation| {
+        let fixture = Fixture::start(&simulation, 4, 50).await;
+        let (cluster, host) = (&fixture.cluster, fixture.cluster.get_host(0));
+        let name = create_backup(host.clone()).await.unwrap().name;
+        Workload::create_collection(cluster, TARGET, SHARD_COUNT, 1).await;
+        cluster.wait_for_convergence().await;
+        let shards = cluster.get_collection(TARGET).shards.clone();
+        let founder = cluster.list_first_shard_hosts(TARGET).remove(0);
+        let has_no_replica = |host: &Host| {
+            shards
+                .iter()
+                .all(|shard| host.find_replica(shard.key).is_none())
+        };
+        let lost_host = cluster
+            .list_hosts()
+            .into_iter()
+            .rfind(has_no_replica)
+            .unwrap();
+        let failpoint = (founder.machine.get_failpoints()).hold_failpoint("transfer.write_chunk");
+        let id = begin_restore(&host, RestoreInput::Backup { name }).await;
+
+        let operation = ShardOperation::Move {
+            from_node_id: founder.get_node_id(),
+            to_node_id: lost_host.get_node_id(),
+        };
+        let request = host
+            .run_request(async move |node| node.change_shard(TARGET, ShardId(0), operation).await);
+        request.await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        lost_host.machine.kill_process();
+        sleep(Duration::from_secs(3)).await;
+        cluster
+            .retry_request(|node| async move {
+                node.recover_shard(TARGET, ShardId(0), None, true).await
+            })
+            .await;
+        assert_writes_are_refused(&host).await;
+
+        // Only the seal stops a coordinator of an earlier release.
+        sleep(Duration::from_secs(3)).await;
+        let replica = cluster.list_first_shard_hosts(TARGET)[0].find_replica(shards[0].key);
+        assert_eq!(replica.unwrap().get_seal(), Some(id));
+        drop(failpoint);
+    });
+}

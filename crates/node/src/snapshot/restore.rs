@@ -15,8 +15,8 @@ use super::{
     catalog::resolve_scope,
     lease::SnapshotLease,
     location::{ResolvedInput, resolve_input},
+    restore_config::{add_missing_metadata, list_missing_indexes},
     restore_driver::wait_for_seals,
-    restore_indexes::list_missing_indexes,
     restore_progress::wait_for_restore,
     seeding::seed_local_replica,
     upload::distribute_archive,
@@ -102,6 +102,10 @@ pub(super) async fn restore_snapshot(
                 .filter(|_| scope.shard_id.is_some())
             {
                 commit_payload_index(&context, collection.clone(), key, Some(schema)).await?;
+            }
+            if scope.shard_id.is_none() {
+                let config = SnapshotIndex::from_bytes(&contents.index)?.config;
+                add_missing_metadata(&context, collection.id, &config).await?;
             }
             begin_restore(&context, collection.id, scope.shard_id, contents).await?
         }
@@ -209,6 +213,7 @@ async fn plan_own_shard(
         .get(&key.collection_id)
         .cloned();
     let collection = collection.ok_or_else(create_deletion_error)?;
+    count_target_points(context, scope, &collection, &[key.shard_id]).await?;
     let shard = &collection.shards[key.shard_id.0 as usize];
     // A recovery creates a group with one founder.
     if shard.founding_replicas.len() > 1 && shard.restored_version.is_none() {
@@ -242,12 +247,30 @@ async fn check_emptiness(
     collection: &Arc<Collection>,
     shard_ids: &[ShardId],
 ) -> Result<()> {
+    match count_target_points(context, scope, collection, shard_ids).await? {
+        0 => Ok(()),
+        _ => Err(Error::from_written_target(scope)),
+    }
+}
+
+/// Fails if a shard has no serving quorum, without which it can be neither sealed nor copied.
+async fn count_target_points(
+    context: &Context,
+    scope: &SnapshotScope,
+    collection: &Arc<Collection>,
+    shard_ids: &[ShardId],
+) -> Result<u64> {
     let target = Target::from_collection(collection.clone());
     let outputs = read_shards(context, &target, shard_ids, CollectStatistics(Vec::new())).await;
-    match (outputs.iter().flatten()).any(|statistics| statistics.point_count > 0) {
-        true => Err(Error::from_written_target(scope)),
-        false => Ok(()),
-    }
+    let outputs = outputs.map_err(|error| {
+        Error::Unavailable(format!(
+            "Cannot restore into {scope}. Retry once it can be read, or restore into a new collection. {error}"
+        ))
+    })?;
+    Ok(outputs
+        .iter()
+        .map(|statistics| statistics.point_count)
+        .sum())
 }
 
 fn select_holders(context: &Context, placement: Placement) -> BTreeMap<ShardId, NodeId> {

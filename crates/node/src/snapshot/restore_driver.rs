@@ -33,7 +33,8 @@ pub(super) async fn drive_restore(context: Arc<Context>, restore: Arc<Restore>) 
         context: &context,
         restore: &restore,
         start_time: Instant::now(),
-        is_sealed: false,
+        sealed_founders: Vec::new(),
+        seal_deadline: Instant::now() + MAJORITY_TIMEOUT,
     };
     loop {
         let id = restore.id;
@@ -55,10 +56,36 @@ struct Driver<'a> {
     context: &'a Context,
     restore: &'a Restore,
     start_time: Instant,
-    is_sealed: bool,
+    /// The founders of the groups that have been sealed. A recovery founds an unsealed group.
+    sealed_founders: Vec<Replica>,
+    seal_deadline: Instant,
 }
 
 impl Driver<'_> {
+    /// Returns whether the current group of each shard is sealed.
+    async fn ensure_seals(&mut self) -> Result<bool> {
+        let (context, restore) = (self.context, self.restore);
+        let founders: Vec<_> = (context
+            .cluster
+            .load_map()
+            .collections
+            .get(&restore.collection_id)
+            .iter())
+        .flat_map(|collection| &collection.shards)
+        .filter(|shard| restore.replicas.contains_key(&shard.key.shard_id))
+        .flat_map(|shard| shard.founding_replicas.iter().copied())
+        .collect();
+        if founders == self.sealed_founders || try_seal_shards(context, restore).await? {
+            (self.sealed_founders, self.seal_deadline) =
+                (founders, Instant::now() + MAJORITY_TIMEOUT);
+            return Ok(true);
+        }
+        match Instant::now() < self.seal_deadline {
+            true => Ok(false),
+            false => Err(create_seal_error(restore, MAJORITY_TIMEOUT)),
+        }
+    }
+
     /// Returns `None` if the restore is not ready, and an error if it must be aborted.
     async fn plan_completion(&mut self) -> Result<Option<SnapshotCommand>> {
         let Self {
@@ -83,8 +110,7 @@ impl Driver<'_> {
                 "The majority of a shard's peers has been removed, or unreachable for {MAJORITY_TIMEOUT:?}"
             )));
         }
-        self.is_sealed = self.is_sealed || try_seal_shards(context, restore).await?;
-        if !self.is_sealed {
+        if !self.ensure_seals().await? {
             return Ok(None);
         }
         let replicas: Vec<_> = restore.iter_replicas().collect();
@@ -95,7 +121,10 @@ impl Driver<'_> {
             !is_installed(replica)
                 && !is_silent(context, replica.node_id, start_time, SILENCE_TIMEOUT)
         };
-        if !has_majorities(&is_installed) || replicas.iter().any(is_awaited) {
+        if !has_majorities(&is_installed)
+            || replicas.iter().any(is_awaited)
+            || !self.ensure_seals().await?
+        {
             return Ok(None);
         }
         let SnapshotIndex {
@@ -121,6 +150,13 @@ impl Driver<'_> {
             codebooks,
         }))
     }
+}
+
+fn create_seal_error(restore: &Restore, timeout: Duration) -> Error {
+    Error::Unavailable(format!(
+        "A shard of {} had no quorum for {timeout:?}. Start its peers, and repeat the restore",
+        restore.scope
+    ))
 }
 
 /// Returns false if a shard is unavailable, and an error if one has been written.
@@ -163,10 +199,7 @@ pub(super) async fn wait_for_seals(context: &Context, id: RestoreId) -> Result<(
                 continue;
             }
             Ok(Err(error)) => error,
-            Ok(Ok(false)) | Err(_) => Error::Unavailable(format!(
-                "A shard of {} had no quorum for {SEAL_TIMEOUT:?}. Start its peers, and repeat the restore",
-                restore.scope
-            )),
+            Ok(Ok(false)) | Err(_) => create_seal_error(&restore, SEAL_TIMEOUT),
         };
         let command = SnapshotCommand::AbortRestore { id, error };
         match context.cluster.submit_command(command.into()).await {

@@ -1,11 +1,48 @@
-//! Makes filters match the same points in a restore's target as in its source.
+//! Combines the payload indexes and the metadata of a snapshot with those of an existing target.
 
 use std::sync::Arc;
 
-use liveshard_model::{Error, FieldType, PayloadSchema, Result, SnapshotScope};
-use liveshard_shard_map::Collection;
+use liveshard_model::{
+    CollectionConfig, CollectionId, Error, FieldType, JsonObject, Payload, PayloadSchema, Result,
+    SnapshotScope, UpdateCollection,
+};
+use liveshard_shard_map::{Collection, Command};
 
 use crate::{context::Context, status::read_statistics};
+
+/// The key of `CollectionConfig::tuning` that has the client's own data.
+const METADATA_KEY: &str = "metadata";
+
+fn get_metadata(config: &CollectionConfig) -> JsonObject {
+    let tuning = config.tuning.to_object();
+    let metadata = tuning.get(METADATA_KEY).and_then(|value| value.as_object());
+    metadata.cloned().unwrap_or_default()
+}
+
+pub(super) async fn add_missing_metadata(
+    context: &Context,
+    collection_id: CollectionId,
+    snapshot_config: &CollectionConfig,
+) -> Result<()> {
+    let mut metadata = get_metadata(snapshot_config);
+    if let Some(collection) = context.cluster.load_map().collections.get(&collection_id) {
+        let existing_metadata = get_metadata(&collection.config);
+        metadata.retain(|key, _| !existing_metadata.contains_key(key));
+    }
+    if metadata.is_empty() {
+        return Ok(());
+    }
+    let patch = JsonObject::from_iter([(METADATA_KEY.into(), metadata.into())]);
+    let update = UpdateCollection {
+        replication_factor: None,
+        tuning_patch: Payload::from_object(&patch),
+    };
+    let command = Command::UpdateCollection {
+        collection_id,
+        update,
+    };
+    context.cluster.submit_command(command).await.map(drop)
+}
 
 /// Returns the indexes of `snapshot_schema` that `collection` lacks. Fails if it has a conflicting
 /// one, or if a new one would change the matches among the points of its other shards.
