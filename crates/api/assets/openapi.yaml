@@ -378,6 +378,7 @@ components:
         pinned_peer_ids: { type: array, items: { type: integer } }
         size_bytes: { type: integer }
         waiting_copy_count: { type: integer }
+        critical_rack: { type: [string, "null"] }
         impaired_replicas:
           type: array
           items:

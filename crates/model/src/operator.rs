@@ -171,6 +171,9 @@ pub struct ShardOverview {
     /// The replicas whose condition is not `ReplicaCondition::Healthy`.
     #[serde(default)]
     pub impaired_replicas: Vec<ImpairedReplica>,
+    /// A rack whose failure would take the shard's majority, although another placement has none.
+    #[serde(default)]
+    pub critical_rack: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -184,7 +187,8 @@ pub struct ImpairedReplica {
 #[serde(rename_all = "snake_case")]
 pub enum ShardHealth {
     Healthy,
-    /// Fewer replicas are `ReplicaCondition::Healthy` than the shard should have.
+    /// Fewer replicas are `ReplicaCondition::Healthy` than the shard should have, or it has a
+    /// `ShardOverview::critical_rack` and no pins.
     Degraded,
     /// No majority of the replicas satisfies `ReplicaCondition::is_operational`.
     Unavailable,

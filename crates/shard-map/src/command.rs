@@ -190,6 +190,9 @@ pub enum OperationCommand {
         started_version: MapVersion,
         is_completed: bool,
     },
+    /// Like `CancelTransfers`, but fails unless the transfer is queued or running. Requires cluster
+    /// version 3.
+    CancelUndecidedTransfer(TransferId),
 }
 
 impl Command {

@@ -29,6 +29,9 @@ pub(super) fn build_overview(
                 planner.count_required_copies(shard)
             },
             impaired_replicas: list_impaired_replicas(planner, shard),
+            critical_rack: planner
+                .find_avoidable_critical_rack(shard)
+                .map(str::to_owned),
         });
         placement_problems.extend(problem);
     }

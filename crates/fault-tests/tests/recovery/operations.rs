@@ -1,11 +1,14 @@
 //! Maintenance mode and the fill of new nodes.
 
 use liveshard_fault_tests::{REBUILD_DELAY, RECOVERY_TIMEOUT, TestCluster, Workload};
-use liveshard_model::{ClusterOperation, OperatorService};
+use liveshard_model::{ClusterOperation, OperatorService, Service, ShardId, ShardOperation};
 use liveshard_simulator::{Simulation, wait_until};
 use tokio::time::sleep;
 
-use crate::{NAME, STATIC_POINT_COUNT, finish_without_errors, load_collection, run_seeds};
+use crate::{
+    NAME, STATIC_POINT_COUNT, finish_without_errors, load_collection, run_seeds,
+    transfer_progress::run_operation,
+};
 
 /// Returns whether a replica copies a checkpoint after a long downtime with many writes.
 async fn reboot_node(simulation: Simulation, host_count: usize, uses_maintenance: bool) -> bool {
@@ -45,6 +48,50 @@ async fn reboot_node(simulation: Simulation, host_count: usize, uses_maintenance
 #[test]
 fn reboot_during_maintenance_copies_no_shard() {
     run_seeds(async |simulation| assert!(!reboot_node(simulation, 4, true).await));
+}
+
+#[test]
+fn reboot_during_maintenance_copies_no_shard_after_a_move_of_the_leader() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 4).await;
+        let workload = load_collection(&cluster, 3).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        let is_spare = |index: &usize| hosts.iter().all(|host| host.index != *index);
+        let to_node_id = cluster
+            .get_host((0..4).find(is_spare).unwrap())
+            .get_node_id();
+        let maintenance = ClusterOperation::StartMaintenance {
+            peer_ids: [hosts[2].get_node_id()].into(),
+            max_downtime_seconds: 3600,
+        };
+        run_operation(&hosts[1], maintenance).await;
+        hosts[2].machine.kill_process();
+        workload.load_static_points(STATIC_POINT_COUNT).await;
+        let operation = ShardOperation::Move {
+            from_node_id: hosts[0].get_node_id(),
+            to_node_id,
+        };
+        let request = hosts[1]
+            .run_request(async move |node| node.change_shard(NAME, ShardId(0), operation).await);
+        request.await.unwrap();
+        // Exceeds the delay after which leadership returns to the preferred replica.
+        sleep(10 * REBUILD_DELAY).await;
+        assert_eq!(
+            cluster.list_first_shard_hosts(NAME)[0].get_node_id(),
+            to_node_id
+        );
+
+        hosts[2].restart_process();
+        let installs = (hosts[2].machine.get_failpoints()).count_hits("transfer.fetch_manifest");
+        workload.finish_and_check().await;
+        assert_eq!(installs.get_hit_count(), 0);
+        let target = cluster.find_host(to_node_id).unwrap();
+        let replica = target.find_replica(crate::get_shard_key(&cluster)).unwrap();
+        wait_until(RECOVERY_TIMEOUT, || {
+            replica.get_group().get_status().is_leader
+        })
+        .await;
+    });
 }
 
 #[test]

@@ -64,6 +64,26 @@ fn f01_replica_is_seeded_from_an_old_snapshot_and_catches_up() {
 }
 
 #[test]
+fn seeded_replica_replaces_the_one_in_its_rack() {
+    run_simulation(4, async |simulation| {
+        let fixture = Fixture::start(&simulation, 4, 300).await;
+        let host = find_host_without_replica(&fixture);
+        let snapshot = Snapshot::create(host.clone(), Some(0)).await.unwrap();
+        seed_replica(host.clone(), snapshot.to_location()).await;
+        fixture.workload.finish_and_check().await;
+        let shard = fixture.cluster.get_collection(SOURCE).shards[0].clone();
+        let map = fixture.cluster.load_latest_map();
+        let mut racks = Vec::from_iter(
+            (shard.replicas.iter()).map(|replica| map.nodes[&replica.node_id].location.get_rack()),
+        );
+        racks.sort();
+        assert_eq!(racks, ["rack0", "rack1", "rack2"]);
+        assert!(shard.find_replica(host.get_node_id()).is_some());
+        assert!(shard.pinned_node_ids.is_empty());
+    });
+}
+
+#[test]
 fn stalled_seed_is_abandoned() {
     run_simulation(2, async |simulation| {
         let fixture = Fixture::start(&simulation, 4, 300).await;

@@ -44,6 +44,8 @@ pub struct ClusterStatus {
     disk_waits: Vec<DiskWait>,
     majority_loss: Option<MajorityLoss>,
     critical_racks: Vec<String>,
+    /// The number of shards that have each rack as their `critical_rack`.
+    rack_dependent_shard_counts: BTreeMap<String, usize>,
 }
 
 impl ClusterStatus {
@@ -99,6 +101,11 @@ impl ClusterStatus {
             disk_waits: overview.disk_waits,
             majority_loss: overview.majority_loss,
             critical_racks: overview.critical_racks,
+            rack_dependent_shard_counts: BTreeMap::from_iter(
+                (overview.shards.iter())
+                    .filter_map(|shard| shard.critical_rack.clone())
+                    .counts(),
+            ),
         }
     }
 }
@@ -153,6 +160,13 @@ impl fmt::Display for ClusterStatus {
             write!(
                 formatter,
                 "\nRacks:      a failure of rack `{}` stops all writes: the other racks have no node majority",
+                escape_text(rack)
+            )?;
+        }
+        for (rack, shard_count) in &self.rack_dependent_shard_counts {
+            write!(
+                formatter,
+                "\nRacks:      a failure of rack `{}` makes {shard_count} shards unavailable, until their replicas are separated",
                 escape_text(rack)
             )?;
         }

@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_model::{Error, Result, ShardKey, ShardOperation};
+use liveshard_model::{Error, Result, ShardKey};
 use liveshard_shard_map::{ShardMap, SnapshotContents};
 use tokio::time::{sleep, timeout};
 
@@ -24,20 +24,14 @@ pub(super) async fn seed_local_replica(
 ) -> Result<()> {
     let (seed, node_id) = (Arc::new(contents), context.cluster.get_node_id());
     context.repository.offer_seed(shard_key, &seed);
-    let source_id = {
-        let map = context.cluster.read_linearizable_map().await?;
-        let shard = map
-            .get_shard(shard_key)
-            .filter(|_| !is_replica_expected(&context, &map, shard_key));
-        let node_ids = shard.into_iter().flat_map(|shard| shard.list_node_ids());
-        node_ids.max_by_key(|&node_id| context.transport.get_peer_status(node_id).is_healthy())
-    };
-    if let Some(from_node_id) = source_id {
-        let operation = ShardOperation::Replicate {
-            from_node_id,
-            to_node_id: node_id,
-        };
-        context.cluster.change_shard(shard_key, operation).await?;
+    let (cluster, map) = (&context.cluster, context.cluster.prepare_planning().await?);
+    if is_replica_expected(&context, &map, shard_key) {
+        drop(map);
+    } else {
+        let plan = cluster.observe_and_plan(map, move |planner| {
+            planner.plan_seeded_replica(shard_key, node_id)
+        });
+        cluster.submit_command(plan.await?).await?;
     }
     let task = context.runtime.clone().spawn_task(async move {
         let result = timeout(SEEDING_TIMEOUT, wait_for_replica(&context, shard_key)).await;

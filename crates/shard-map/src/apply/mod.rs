@@ -7,6 +7,7 @@ mod names;
 mod nodes;
 mod operations;
 mod recovery;
+mod replica_counts;
 mod snapshots;
 mod transfers;
 mod upgrade;
@@ -77,7 +78,12 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
         Command::UpdateCollection {
             collection_id,
             update,
-        } => collections::update_collection(edit_collection(map, *collection_id)?, update),
+        } => {
+            if update.replication_factor.is_some() {
+                replica_counts::supersede_requests(map, *collection_id)?;
+            }
+            collections::update_collection(edit_collection(map, *collection_id)?, update)
+        }
         Command::SetPayloadIndex {
             collection_id,
             key,

@@ -58,6 +58,17 @@ pub fn apply_operation(map: &mut ShardMap, command: &OperationCommand) -> Result
             started_version,
             is_completed,
         } => map.end_majority_change(*started_version, *is_completed)?,
+        OperationCommand::CancelUndecidedTransfer(transfer_id) => {
+            if (map.list_undecided_transfers().iter()).all(|(id, _)| id != transfer_id) {
+                return Err(Error::NotFound(format!(
+                    "Transfer {transfer_id} is neither queued nor running"
+                )));
+            }
+            apply_operation(
+                map,
+                &OperationCommand::CancelTransfers([*transfer_id].into()),
+            )?;
+        }
         OperationCommand::CancelTransfers(transfer_ids) => {
             for (transfer_id, request) in map.list_undecided_transfers() {
                 if transfer_ids.contains(&transfer_id) {

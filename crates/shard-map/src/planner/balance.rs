@@ -133,7 +133,7 @@ impl Planner<'_> {
 
     /// Returns by how much a move reduces the pairs of `node_ids` that share a rack.
     fn compute_rack_gain(&self, node_ids: &[NodeId], from_id: NodeId, to_id: NodeId) -> isize {
-        let get_rack = |id| self.map.nodes.get(&id).map(|node| node.location.get_rack());
+        let get_rack = |id| self.find_rack(id);
         let (from_rack, to_rack) = (get_rack(from_id), get_rack(to_id));
         (node_ids.iter().filter(|&&id| id != from_id))
             .map(|&id| get_rack(id))

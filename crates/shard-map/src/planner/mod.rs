@@ -6,6 +6,7 @@ mod collections;
 mod counted_nodes;
 mod forecast;
 mod members;
+mod racks;
 mod replica_health;
 mod scheduler;
 mod transfers;

@@ -56,7 +56,10 @@ impl Planner<'_> {
             .count();
         if !has_majority(&node_ids, |id| get_condition(id).is_operational()) {
             ShardHealth::Unavailable
-        } else if healthy_count < self.get_expected_replica_count(shard) {
+        } else if healthy_count < self.get_expected_replica_count(shard)
+            || shard.pinned_node_ids.is_empty()
+                && self.find_avoidable_critical_rack(shard).is_some()
+        {
             ShardHealth::Degraded
         } else {
             ShardHealth::Healthy

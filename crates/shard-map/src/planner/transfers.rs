@@ -57,6 +57,44 @@ impl Planner<'_> {
             source_node_id,
             cause: TransferCause::Operator,
         };
+        self.plan_queued_request(shard, request)
+    }
+
+    /// Plans a replica on `node_id`, for the restore of a snapshot into its live shard. It replaces
+    /// another replica if the shard would otherwise begin to depend on one rack, or if one is unreachable.
+    pub fn plan_seeded_replica(&self, shard_key: ShardKey, node_id: NodeId) -> Result<Command> {
+        let shard = self.map.require_shard(shard_key)?;
+        let mut node_ids = shard.list_node_ids();
+        node_ids.sort_by_key(|&id| {
+            (
+                self.get_replica_condition(id, shard_key),
+                self.get_downtime(id),
+            )
+        });
+        let is_complete = node_ids.len() >= self.get_expected_replica_count(shard);
+        let critical_rack = (self.find_critical_rack(&[&node_ids[..], &[node_id]].concat()))
+            .filter(|_| self.find_critical_rack(&node_ids).is_none());
+        let is_replaceable = |&id: &NodeId| match critical_rack {
+            Some(_) => self.find_rack(id) == critical_rack,
+            None => !self.is_reachable(id),
+        };
+        let removed_node_id =
+            (node_ids.iter().copied().rfind(is_replaceable)).filter(|_| is_complete);
+        let request = TransferRequest {
+            shard_key,
+            added_node_id: Some(node_id),
+            removed_node_id,
+            source_node_id: Some(node_ids[0]),
+            // Only an operator's transfer raises the replica count, and pins the shard.
+            cause: match removed_node_id {
+                Some(_) => TransferCause::ReplicationFactor,
+                None => TransferCause::Operator,
+            },
+        };
+        self.plan_queued_request(shard, request)
+    }
+
+    fn plan_queued_request(&self, shard: &Shard, request: TransferRequest) -> Result<Command> {
         self.check_feasibility(&request)?;
         self.check_liveness(shard, &request)?;
         Ok(Command::QueueTransfer(request))
@@ -77,6 +115,11 @@ impl Planner<'_> {
                     shard_key.shard_id
                 ))
             })?;
+        if self.map.cluster_version >= ClusterVersion::V3 {
+            return Ok(Command::Operation(
+                OperationCommand::CancelUndecidedTransfer(transfer_id),
+            ));
+        }
         Ok(Command::abort_transfer(
             shard_key,
             transfer_id,

@@ -126,6 +126,29 @@ fn operator_changes_are_not_undone() {
 }
 
 #[test]
+fn a_later_replication_factor_overrides_a_queued_or_running_request() {
+    let replicate = ShardOperation::Replicate {
+        from_node_id: NodeId(1),
+        to_node_id: NodeId(4),
+    };
+    for (operation, replication_factor) in [(replicate, 2), (create_drop(1), 4)] {
+        for is_running in [true, false] {
+            let mut fixture = Fixture::new(5, 1).with_collection(1, 3);
+            fixture.request_operation(0, operation).unwrap();
+            if is_running {
+                fixture.run_controller();
+            }
+            fixture.set_replication_factor(replication_factor);
+            fixture.run_until_idle();
+            assert_eq!(
+                fixture.get_shard(0).replicas.len() as u32,
+                replication_factor
+            );
+        }
+    }
+}
+
+#[test]
 fn requests_over_the_limit_queue_and_can_be_aborted() {
     let mut fixture = Fixture::new(1, 1).with_collection(21, 1);
     fixture.join_node(create_location(1, 0));

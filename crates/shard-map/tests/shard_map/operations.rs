@@ -226,6 +226,24 @@ fn cancelled_fill_does_not_start_again() {
 }
 
 #[test]
+fn aborted_fill_does_not_start_again() {
+    let mut fixture = Fixture::new(1, 1).with_collection(2, 1);
+    add_nodes(&mut fixture, 1..2, 1);
+    run_until_fill_is_queued(&mut fixture);
+    fixture.run_controller();
+    let (_, request) = fixture.map.list_undecided_transfers()[0];
+    let abort = ShardOperation::AbortTransfer {
+        from_node_id: NodeId(1),
+        to_node_id: NodeId(2),
+    };
+    fixture
+        .request_operation(request.shard_key.shard_id.0 as usize, abort)
+        .unwrap();
+    fixture.run_until_idle();
+    assert_eq!(fixture.count_replicas().get(&2), None);
+}
+
+#[test]
 fn maintenance_defers_only_the_rebuild_of_its_node() {
     let mut fixture = Fixture::new(7, 1).with_collection(7, 5);
     let max_downtime = Duration::from_secs(3600);

@@ -57,3 +57,28 @@ fn a_queued_drop_selects_the_surplus_replica() {
     fixture.run_until_idle();
     assert!(fixture.count_replicas().keys().eq(&[2, 3]));
 }
+
+#[test]
+fn a_shard_that_depends_on_one_rack_is_degraded_until_its_rack_repair() {
+    let get_health = |fixture: &Fixture| {
+        fixture
+            .get_planner()
+            .get_shard_health(&fixture.get_shard(0))
+    };
+    let mut fixture = Fixture::new(6, 3);
+    for node_id in [1, 4] {
+        fixture.set_downtime(NodeId(node_id), BRIEF_DOWNTIME);
+    }
+    let mut fixture = fixture.with_collection(1, 3);
+    fixture.observations.unreachable_durations.clear();
+    assert_eq!(get_health(&fixture), ShardHealth::Degraded);
+    fixture.run_command(fixture.get_planner().plan_rack_repair().unwrap());
+    fixture.run_until_idle();
+    assert_eq!(get_health(&fixture), ShardHealth::Healthy);
+
+    // No placement of these shards tolerates the failure of each rack.
+    for (rack_count, replication_factor) in [(1, 3), (2, 3), (3, 1), (3, 2), (3, 4)] {
+        let fixture = Fixture::new(6, rack_count).with_collection(1, replication_factor);
+        assert_eq!(get_health(&fixture), ShardHealth::Healthy);
+    }
+}

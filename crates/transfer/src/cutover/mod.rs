@@ -1,5 +1,7 @@
 //! The steps that a running replica takes to make its group's configuration follow the map.
 
+mod maintenance;
+
 use std::{convert::Infallible, future::pending, pin::pin, time::Duration};
 
 use liveshard_model::TransferId;
@@ -29,6 +31,7 @@ pub(crate) async fn follow_map(context: &Context, replica: &ShardReplica) -> Inf
     let mut current_step = None;
     let mut execution = pin!(repeat_step(context, replica, None));
     let mut stall_detection = pin!(abort_stalled_cutovers(context, replica));
+    let mut handovers = pin!(maintenance::yield_to_older_replicas(context, replica));
     loop {
         let step = apply_map(context, replica);
         if step != current_step {
@@ -41,6 +44,7 @@ pub(crate) async fn follow_map(context: &Context, replica: &ShardReplica) -> Inf
             _ = statuses.changed() => {}
             never = &mut execution => match never {},
             never = &mut stall_detection => match never {},
+            never = &mut handovers => match never {},
         }
     }
 }
@@ -158,10 +162,12 @@ async fn execute_step(
             };
             cluster.submit_command(command).await?;
         }
-        Step::RestorePreferredLeader(Member {
-            replica_id,
-            node_id,
-        }) => {
+        Step::RestorePreferredLeader(
+            preferred @ Member {
+                replica_id,
+                node_id,
+            },
+        ) => {
             let get_connection = || {
                 let status = transport.get_peer_status(node_id);
                 status.is_reachable.then_some(status.connection_generation)
@@ -171,7 +177,11 @@ async fn execute_step(
             sleep(Duration::from_millis(HANDOVER_DELAY_MS + jitter_ms)).await;
             let is_active = (cluster.load_map().nodes.get(&node_id))
                 .is_some_and(|node| node.state == NodeState::Active);
-            if is_active && connection.is_some() && connection == get_connection() {
+            if is_active
+                && connection.is_some()
+                && connection == get_connection()
+                && !maintenance::is_log_required(context, replica, preferred)
+            {
                 replica
                     .get_group()
                     .transfer_leadership(Some(replica_id))

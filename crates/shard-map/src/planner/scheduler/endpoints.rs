@@ -203,13 +203,7 @@ impl Scheduler<'_> {
         node_id: NodeId,
         removed_node_id: Option<NodeId>,
     ) -> usize {
-        let get_rack = |id| {
-            self.planner
-                .map
-                .nodes
-                .get(&id)
-                .map(|node| node.location.get_rack())
-        };
+        let get_rack = |id| self.planner.find_rack(id);
         let rack = get_rack(node_id);
         (shard.replicas.iter().map(|replica| replica.node_id))
             .filter(|&id| Some(id) != removed_node_id && get_rack(id) == rack)

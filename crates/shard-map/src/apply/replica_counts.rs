@@ -1,0 +1,30 @@
+//! Orders a new `replication_factor` after the operators' requests that have not completed.
+
+use liveshard_model::{ClusterVersion, CollectionId, Result};
+
+use super::edit_shard;
+use crate::{ShardMap, TransferCause};
+
+/// Keeps the collection's undecided additions and drops from setting `replica_count_override` at their
+/// completion. They still run, and their nodes are pinned. Has no effect below cluster version 3.
+pub fn supersede_requests(map: &mut ShardMap, collection_id: CollectionId) -> Result<()> {
+    if map.cluster_version < ClusterVersion::V3 {
+        return Ok(());
+    }
+    for (transfer_id, request) in map.list_undecided_transfers() {
+        if request.shard_key.collection_id == collection_id
+            && request.cause == TransferCause::Operator
+            && let Some(node_id) = request.added_node_id.xor(request.removed_node_id)
+        {
+            let shard = edit_shard(map, request.shard_key)?;
+            shard.pinned_node_ids.insert(node_id);
+            match &mut shard.transfer {
+                Some(transfer) if transfer.id == transfer_id => {
+                    transfer.cause = TransferCause::ReplicationFactor
+                }
+                _ => map.queued_transfers[&transfer_id].cause = TransferCause::ReplicationFactor,
+            }
+        }
+    }
+    Ok(())
+}
