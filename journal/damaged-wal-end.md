@@ -32,7 +32,7 @@ after any lost record. One of those tests still failed, because its only replica
 ## Tests
 
 `fault-tests/tests/recovery/truncated_wal.rs` has the three cases. `wal/tests/wal/summary.rs` damages each header byte of each
-batch, and expects an error exactly if the batch holds a retained entry.
+batch, and expects an error exactly if the batch holds a retained entry. All fail with the two checks disabled.
 
 ## Cost and limits
 

@@ -14,7 +14,8 @@ every other survivor, unless some commit position has decided that entry. Empty 
 survivor qualifies, the recovery refuses, and `--source-peer-id` selects one. No rule can do better: the same two logs result whether
 the lost majority went on to commit one branch or the other.
 
-**Tests.** `fault-tests/tests/recovery/divergent_survivors.rs` builds both schedules, and `raft/src/log_summary.rs` has the table of cases.
+**Tests.** `fault-tests/tests/recovery/divergent_survivors.rs` builds both schedules, and fails with the former ranking.
+`raft/src/log_summary.rs` has the table of cases.
 
 **Cost.** A deposed leader's unacknowledged writes can now require the operator's choice, if the other survivor has restarted
 without a checkpoint of its later term. A survivor of release 0.2.0 reports only its last entry, so different last terms can
