@@ -167,7 +167,8 @@ impl Run {
     }
 
     /// A collection that is created on fewer than three nodes, after one of them has lost its disk
-    /// and before the cluster knows, never has a majority. The operator deletes it.
+    /// and before the cluster knows, never has a majority. The operator deletes it, and removes the
+    /// lost nodes if the refusal asks for that.
     pub(super) async fn delete_collections_founded_on_lost_disks(&self) {
         self.remove_irreplaceable_nodes().await;
         // A creation with an unknown outcome can commit once the metadata group has a leader again.
@@ -185,7 +186,17 @@ impl Run {
                 self.cluster
                     .retry_request(|node| {
                         let name = collection.name.clone();
-                        async move { node.delete_collection(&name, true).await }
+                        let mut lost_ids = Vec::from_iter(map.nodes.keys().copied());
+                        lost_ids.retain(|&id| self.monitor.has_lost_disk(id));
+                        async move {
+                            let result = node.delete_collection(&name, true).await;
+                            if matches!(&result, Err(error) if error.to_string().contains("liveshard remove")) {
+                                for node_id in lost_ids {
+                                    node.remove_node(node_id, true).await?;
+                                }
+                            }
+                            result
+                        }
                     })
                     .await;
             }
