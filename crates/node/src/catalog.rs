@@ -2,10 +2,15 @@
 
 use std::sync::Arc;
 
-use liveshard_model::{AliasOperation, Error, FieldSchema, JsonPath, Result, UpdateCollection};
+use liveshard_model::{
+    AliasOperation, Error, FieldSchema, JsonPath, MapVersion, Result, UpdateCollection,
+};
 use liveshard_shard_map::{Collection, Command};
 
-use crate::{context::Context, map_fences::fence_collection, rebind::rebind_names};
+use crate::{
+    context::Context, map_fences::fence_collection, rebind::rebind_names,
+    snapshot::find_restore_of_index,
+};
 
 pub(crate) async fn update_collection(
     context: &Context,
@@ -34,24 +39,44 @@ pub(crate) async fn set_payload_index(
     if let Some(schema) = &schema {
         collection.config.validate_payload_index(&key, schema)?;
     }
-    commit_payload_index(context, collection, key, schema).await
+    let (collection_id, is_deletion) = (collection.id, schema.is_none());
+    let find_conflict = || {
+        let id = find_restore_of_index(&context.cluster.load_map(), collection_id, &key)?;
+        is_deletion.then(|| {
+            format!(
+                "Restore {id} would add the index of `{key}` again. Delete it after that restore"
+            )
+        })
+    };
+    if let Some(message) = find_conflict() {
+        return Err(Error::Unavailable(message));
+    }
+    let command = Command::SetPayloadIndex {
+        collection_id,
+        key: key.clone(),
+        schema,
+    };
+    commit_index_command(context, collection, command).await?;
+    // A restore may have begun meanwhile.
+    find_conflict().map_or(Ok(()), |message| Err(Error::UnknownOutcome(message)))
 }
 
 /// Returns once no new request can use the previous payload schema.
-pub(crate) async fn commit_payload_index(
+pub(crate) async fn commit_index_command(
     context: &Context,
     collection: Arc<Collection>,
-    key: JsonPath,
-    schema: Option<FieldSchema>,
+    command: Command,
 ) -> Result<()> {
-    let version = context
+    let command_version = context.cluster.submit_command(command).await?;
+    // The recorded version is that of the latest real change, so repetitions refuse no request.
+    let version = match context
         .cluster
-        .submit_command(Command::SetPayloadIndex {
-            collection_id: collection.id,
-            key,
-            schema,
-        })
-        .await?;
+        .load_map()
+        .get_minimum_map_version(collection.id)
+    {
+        MapVersion(0) => command_version,
+        version => version,
+    };
     // Coordinators copy the schema into requests, so none may keep using an older map. A request
     // that changes nothing fences too, because it may be the retry of one that could not.
     match fence_collection(context, collection, version).await.first() {

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use liveshard_model::{Error, MapVersion};
 use liveshard_replication::StateMachine;
-use liveshard_storage::{ReplicaStore, WriteOutcome};
+use liveshard_storage::{ReplicaStore, ShardWrite, WriteOutcome};
 use parking_lot::Mutex;
 
 use crate::{
@@ -41,6 +41,16 @@ impl ShardState {
     }
 }
 
+/// A group with a version offset repeats no version. Its `read_index` lacks the offset until a
+/// loaded view has been written, and would then make every version ambiguous.
+fn mark_versions_as_unique(write: &mut ShardWrite) {
+    match write {
+        ShardWrite::ChangeVersions { read_index, .. } => *read_index = u64::MAX,
+        ShardWrite::WithValueLimit(write) => mark_versions_as_unique(write),
+        _ => {}
+    }
+}
+
 pub(crate) struct ShardStateMachine(pub Arc<ShardState>);
 
 #[async_trait]
@@ -61,7 +71,10 @@ impl StateMachine for ShardStateMachine {
                     "The shard refuses writes while it is being restored".into(),
                 ))
             }
-            ShardCommand::Write { write, .. } => {
+            ShardCommand::Write { mut write, .. } => {
+                if self.0.version_offset.is_some() {
+                    mark_versions_as_unique(&mut write);
+                }
                 let outcome = self
                     .0
                     .store

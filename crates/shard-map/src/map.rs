@@ -151,11 +151,15 @@ impl ShardMap {
     pub fn find_name_binding(&self, name: &str) -> Option<NameBinding> {
         let collection_id = self.resolve_name(name)?.id;
         // Only an alias can return to a collection.
-        let needs_map_version = self.aliases.contains_key(name)
+        let is_alias = self.aliases.contains_key(name);
+        let needs_map_version = is_alias
             && (self.cluster_version < ClusterVersion::V3 || self.is_rebind_pending(collection_id));
         Some(NameBinding {
             collection_id,
-            minimum_map_version: self.get_minimum_map_version(collection_id),
+            minimum_map_version: match is_alias {
+                true => self.get_minimum_map_version(collection_id),
+                false => MapVersion::default(),
+            },
             map_version: needs_map_version.then_some(self.version),
         })
     }

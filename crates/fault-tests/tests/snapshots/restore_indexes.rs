@@ -106,3 +106,39 @@ fn target_gains_the_metadata_keys_that_it_lacks() {
         );
     });
 }
+
+#[test]
+fn shard_restore_keeps_an_index_that_was_created_during_its_upload() {
+    run_simulation(5, async |simulation| {
+        let (fixture, host, snapshot) = create_indexed_snapshot(&simulation).await;
+        let failpoints = fixture.hold_failpoints("restore.begin");
+        let create_index = async {
+            wait_for_hit(&failpoints).await;
+            set_index(&host, TARGET, FieldType::Keyword).await;
+            drop(failpoints);
+        };
+        let (result, ()) = tokio::join!(restore_shards(&host, &snapshot, Some(0)), create_index);
+        assert_invalid_input(result, "payload index of `tenant` is Keyword");
+    });
+}
+
+#[test]
+fn index_that_a_running_restore_would_add_again_cannot_be_deleted() {
+    run_simulation(6, async |simulation| {
+        let (fixture, host, snapshot) = create_indexed_snapshot(&simulation).await;
+        let delete_index = |key: &'static str| {
+            host.run_request(async move |node| {
+                node.set_payload_index(TARGET, key.parse().unwrap(), None)
+                    .await
+            })
+        };
+        let failpoints = fixture.hold_failpoints("restore.decide");
+        begin_restore(&host, snapshot.to_location()).await;
+        let result = delete_index("tenant").await;
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        delete_index("other").await.unwrap();
+        drop(failpoints);
+        fixture.cluster.wait_for_convergence().await;
+        delete_index("tenant").await.unwrap();
+    });
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use liveshard_fault_tests::{Host, RECOVERY_TIMEOUT, assert_error_contains};
 use liveshard_model::*;
-use liveshard_simulator::{run_simulation, wait_until};
+use liveshard_simulator::{DiskOperation, run_simulation, wait_until};
 use tokio::time::{sleep, timeout};
 
 use crate::fixture::*;
@@ -164,5 +164,39 @@ fn restore_of_a_shard_without_open_replicas_is_refused() {
             let result = timeout(Duration::from_secs(30), restore).await.unwrap();
             assert_error_contains(result, "into a new collection");
         }
+    });
+}
+
+#[test]
+fn first_write_to_a_restored_shard_does_not_log_its_large_filter() {
+    const OPERAND_COUNT: i64 = 50_000;
+    run_simulation(6, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 0).await;
+        let host = fixture.cluster.get_host(0);
+        upsert_points(&host, SOURCE, 0..10).await.unwrap();
+        let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+        restore_target(host.clone(), snapshot.to_location())
+            .await
+            .unwrap();
+        let filter = Filter::from(Condition::Field {
+            key: "upsert_id".parse().unwrap(),
+            predicate: Predicate::MatchAny(
+                (0..OPERAND_COUNT)
+                    .map(|index| MatchValue::Integer(index << 40))
+                    .collect(),
+            ),
+        });
+        let request = WriteRequest::Change {
+            selector: PointSelector::Filter(filter),
+            change: PointChange::Delete,
+        };
+        let count_written_bytes = || host.machine.get_disk().get_byte_count(DiskOperation::Write);
+        let initial_bytes = count_written_bytes();
+        host.run_request(async |node| node.write_points(TARGET, request).await)
+            .await
+            .unwrap();
+        fixture.check_target(&[]).await;
+        let written_bytes = count_written_bytes() - initial_bytes;
+        assert!(written_bytes < 8 * OPERAND_COUNT as u64, "{written_bytes}");
     });
 }

@@ -251,3 +251,15 @@ fn partly_applied_write_continues_with_the_new_schema() {
         });
     }
 }
+
+#[test]
+fn request_that_changes_no_index_refuses_no_map() {
+    run_simulation(6, async |simulation| {
+        let (host, stale_host) =
+            start_hosts(&simulation, ClusterVersion::LATEST, PREFIX_TYPE).await;
+        let _failpoint = hold_map(&stale_host);
+        set_index(&host, Some(PREFIX_TYPE)).await;
+        sleep(Duration::from_secs(1)).await;
+        upsert_points(&stale_host, 0..10, "cat").await;
+    });
+}

@@ -18,6 +18,7 @@ mod validation;
 use std::sync::Arc;
 
 pub(crate) use lease::LeasedNames;
+pub(crate) use restore_config::find_restore_of_index;
 pub(crate) use restore_progress::ServedRestores;
 
 use crate::context::Context;

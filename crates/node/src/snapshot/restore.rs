@@ -15,7 +15,7 @@ use super::{
     catalog::resolve_scope,
     lease::SnapshotLease,
     location::{ResolvedInput, resolve_input},
-    restore_config::{add_missing_metadata, list_missing_indexes},
+    restore_config::{add_missing_metadata, list_missing_indexes, prepare_indexes},
     restore_driver::wait_for_seals,
     restore_progress::wait_for_restore,
     seeding::seed_local_replica,
@@ -23,7 +23,6 @@ use super::{
     validation::validate_upload,
 };
 use crate::{
-    catalog::commit_payload_index,
     context::Context,
     read::{CollectStatistics, read_shards},
     target::Target,
@@ -36,7 +35,7 @@ enum Destination {
     NewCollection(Box<Command>),
     UnwrittenCollection {
         collection: Arc<Collection>,
-        missing_indexes: PayloadSchema,
+        required_indexes: PayloadSchema,
     },
     LiveShard(ShardKey),
 }
@@ -94,15 +93,9 @@ pub(super) async fn restore_snapshot(
         }
         Destination::UnwrittenCollection {
             collection,
-            missing_indexes,
+            required_indexes,
         } => {
-            // `CompleteRestore` fences only the groups that it replaces.
-            for (key, schema) in missing_indexes
-                .into_iter()
-                .filter(|_| scope.shard_id.is_some())
-            {
-                commit_payload_index(&context, collection.clone(), key, Some(schema)).await?;
-            }
+            prepare_indexes(&context, &scope, collection.id, &required_indexes).await?;
             if scope.shard_id.is_none() {
                 let config = SnapshotIndex::from_bytes(&contents.index)?.config;
                 add_missing_metadata(&context, collection.id, &config).await?;
@@ -182,17 +175,18 @@ async fn plan_destination(
     }
     check_emptiness(context, scope, &collection, &shard_ids).await?;
     // The collection's own index changes since the snapshot remain in effect.
-    let missing_indexes = match is_own_snapshot {
+    let required_indexes = match is_own_snapshot {
         true => PayloadSchema::new(),
-        false => list_missing_indexes(context, scope, &collection, &actual.payload_schema).await?,
+        false => actual.payload_schema.clone(),
     };
+    list_missing_indexes(context, scope, &collection, &required_indexes).await?;
     let placement = shard_ids
         .into_iter()
         .map(|id| (id, collection.shards[id.0 as usize].list_node_ids()));
     Ok((
         Destination::UnwrittenCollection {
             collection: collection.clone(),
-            missing_indexes,
+            required_indexes,
         },
         placement.collect(),
     ))
@@ -236,7 +230,7 @@ async fn plan_own_shard(
     check_emptiness(context, scope, &collection, &[key.shard_id]).await?;
     Ok(Destination::UnwrittenCollection {
         collection,
-        missing_indexes: PayloadSchema::new(),
+        required_indexes: PayloadSchema::new(),
     })
 }
 

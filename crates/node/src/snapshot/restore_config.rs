@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use liveshard_backup::SnapshotIndex;
 use liveshard_model::{
-    CollectionConfig, CollectionId, Error, FieldType, JsonObject, Payload, PayloadSchema, Result,
-    SnapshotScope, UpdateCollection,
+    ClusterVersion, CollectionConfig, CollectionId, Error, FieldType, JsonObject, JsonPath,
+    Payload, PayloadSchema, RestoreId, Result, SnapshotScope, UpdateCollection,
 };
-use liveshard_shard_map::{Collection, Command};
+use liveshard_shard_map::{Collection, Command, ShardMap};
 
-use crate::{context::Context, status::read_statistics};
+use crate::{catalog::commit_index_command, context::Context, status::read_statistics};
 
 /// The key of `CollectionConfig::tuning` that has the client's own data.
 const METADATA_KEY: &str = "metadata";
@@ -42,6 +43,65 @@ pub(super) async fn add_missing_metadata(
         update,
     };
     context.cluster.submit_command(command).await.map(drop)
+}
+
+/// Returns the running restore whose completion adds an index of `key` if there is none.
+pub(crate) fn find_restore_of_index(
+    map: &ShardMap,
+    collection_id: CollectionId,
+    key: &JsonPath,
+) -> Option<RestoreId> {
+    let restore = (map.restores.values()).find(|restore| {
+        restore.collection_id == collection_id && restore.scope.shard_id.is_none()
+    })?;
+    let config = SnapshotIndex::from_bytes(&restore.contents.index)
+        .ok()?
+        .config;
+    config
+        .payload_schema
+        .contains_key(key)
+        .then_some(restore.id)
+}
+
+/// Repeats the checks of `list_missing_indexes`, because an upload can take long. A shard restore
+/// also adds the indexes, because `CompleteRestore` fences only the groups that it replaces.
+pub(super) async fn prepare_indexes(
+    context: &Context,
+    scope: &SnapshotScope,
+    collection_id: CollectionId,
+    snapshot_schema: &PayloadSchema,
+) -> Result<()> {
+    // Each round adds one index, and the last one only checks.
+    for _ in 0..=snapshot_schema.len() {
+        let Some(collection) = context
+            .read_current_map()
+            .await?
+            .collections
+            .get(&collection_id)
+            .cloned()
+        else {
+            break;
+        };
+        let mut indexes =
+            list_missing_indexes(context, scope, &collection, snapshot_schema).await?;
+        let Some((key, schema)) = indexes.pop_first().filter(|_| scope.shard_id.is_some()) else {
+            break;
+        };
+        let command = match context.runtime.get_cluster_version() >= ClusterVersion::V3 {
+            true => Command::AddPayloadIndex {
+                collection_id,
+                key,
+                schema,
+            },
+            false => Command::SetPayloadIndex {
+                collection_id,
+                key,
+                schema: Some(schema),
+            },
+        };
+        commit_index_command(context, collection, command).await?;
+    }
+    Ok(())
 }
 
 /// Returns the indexes of `snapshot_schema` that `collection` lacks. Fails if it has a conflicting

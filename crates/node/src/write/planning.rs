@@ -52,6 +52,13 @@ pub(super) fn is_atomic(work: &PendingWork) -> bool {
     matches!((steps.next(), steps.next()), (Some(Step::Write(_)), None))
 }
 
+impl PendingWork {
+    pub fn has_outdated_filter(&self, target: &Target) -> bool {
+        (self.bound_schema.as_ref())
+            .is_some_and(|schema| *schema != target.collection.config.payload_schema)
+    }
+}
+
 pub(super) async fn plan_write(
     context: &Context,
     target: &Target,
@@ -79,8 +86,7 @@ pub(super) async fn update_plan(
     work: &mut PendingWork,
 ) -> Result<()> {
     check_restores(context, target, work).await?;
-    let schema = &target.collection.config.payload_schema;
-    if (work.bound_schema.as_ref()).is_none_or(|bound_schema| bound_schema == schema) {
+    if !work.has_outdated_filter(target) {
         return Ok(());
     }
     // The division into steps does not depend on the schema.

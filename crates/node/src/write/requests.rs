@@ -32,18 +32,35 @@ pub(crate) async fn write_points(
     // 0 until a part of the request has been applied.
     let max_index = AtomicU64::new(0);
     let initial_bytes = get_reserved_bytes();
-    // A request of which no shard has applied a part starts again in each newer map.
+    // While no shard has applied a part, the request starts again in another collection or schema.
+    let mut refused_work = None;
     let (mut work, mut minimum_version) = loop {
-        let error = match plan_write(context, &target, &request).await {
+        let plan = match refused_work.take() {
+            Some(mut work) => {
+                update_plan(context, &target, &request, &mut work).await?;
+                Ok(work)
+            }
+            None => plan_write(context, &target, &request).await,
+        };
+        let error = match plan {
             Ok(mut work) => match execute_work(context, &target, &mut work, &max_index).await? {
                 None => return Ok(max_index.load(Relaxed)),
                 Some(version) if max_index.load(Relaxed) > 0 => break (work, version),
-                Some(minimum_version) => TargetError::StaleMap { minimum_version },
+                Some(minimum_version) => {
+                    refused_work = Some(work);
+                    TargetError::StaleMap { minimum_version }
+                }
             },
             Err(error) => error,
         };
-        release_memory_above(initial_bytes);
+        let previous_id = target.collection.id;
         target = context.refresh_target(name, &target, error).await?;
+        if previous_id != target.collection.id
+            || (refused_work.as_ref()).is_none_or(|work| work.has_outdated_filter(&target))
+        {
+            refused_work = None;
+            release_memory_above(initial_bytes);
+        }
     };
     // From here on only the refused parts are repeated, because the others would apply twice.
     loop {

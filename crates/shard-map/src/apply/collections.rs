@@ -124,12 +124,28 @@ pub fn set_payload_index(
     schema: Option<&FieldSchema>,
 ) -> Result<()> {
     let payload_schema = &mut edit_collection(map, collection_id)?.config.payload_schema;
-    match schema {
+    let previous_schema = match schema {
         Some(schema) => payload_schema.insert(key.clone(), schema.clone()),
         None => payload_schema.remove(key),
     };
-    raise_minimum_map_version(map, collection_id, map.version);
+    // Without a recorded version, the latest change is from an earlier cluster version.
+    if previous_schema.as_ref() != schema
+        || map.get_minimum_map_version(collection_id) == MapVersion::default()
+    {
+        raise_minimum_map_version(map, collection_id, map.version);
+    }
     Ok(())
+}
+
+pub fn add_payload_index(
+    map: &mut ShardMap,
+    collection_id: CollectionId,
+    key: &JsonPath,
+    schema: &FieldSchema,
+) -> Result<()> {
+    let payload_schema = &map.require_collection(collection_id)?.config.payload_schema;
+    let schema = payload_schema.get(key).unwrap_or(schema).clone();
+    set_payload_index(map, collection_id, key, Some(&schema))
 }
 
 pub fn raise_minimum_map_version(map: &mut ShardMap, id: CollectionId, version: MapVersion) {
