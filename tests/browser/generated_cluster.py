@@ -35,6 +35,7 @@ def generate_overview(collection_name: str) -> dict:
             "peer_address": f"node-{peer_id}.example:6335",
             "rack": f"rack-{(peer_id - 1) % RACK_COUNT + 1}",
             "is_reachable": is_reachable(peer_id),
+            "relay_peer_id": None,
             "is_metadata_voter": peer_id <= 5,
             "is_draining": peer_id == 13,
             "is_fill_pending": peer_id == NODE_COUNT,
@@ -52,4 +53,8 @@ def generate_overview(collection_name: str) -> dict:
         "shards": shards,
         "transfers": transfers,
         "placement_problems": [],
+        "cluster_conflicts": [],
+        "critical_racks": [],
+        "disk_waits": [],
+        "majority_loss": None,
     }

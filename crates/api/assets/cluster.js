@@ -18,7 +18,13 @@ import {
  * @property {Shard[]} shards
  * @property {Transfer[]} transfers
  * @property {{collection_name: string, shard_id: number, reason: string}[]} placement_problems
+ * @property {string[]} cluster_conflicts
+ * @property {string[]} critical_racks
+ * @property {(Wait & {waiting_peer_ids: number[]})[]} disk_waits
+ * @property {(Wait & {unreachable_peer_ids: number[]}) | null} majority_loss
  */
+
+/** @typedef {{advice: string, remedy: {command: string, risk: string} | null}} Wait */
 
 /**
  * @typedef {object} Peer
@@ -80,8 +86,8 @@ export function renderOverview(overview, selectedPeerId) {
   renderRacks(overview.nodes, selectedPeerId);
   renderShards(shards, new Set(overview.transfers.map(formatShard)));
   renderTransfers(transfers);
-  const problems = overview.placement_problems.map((problem) =>
-    createElement("li", { class: "warning" }, [`${formatShard(problem)}: ${problem.reason}`]),
+  const problems = listProblems(overview).map((text) =>
+    createElement("li", { class: "warning" }, [text]),
   );
   updateChildren("problems", problems);
   const throttle = overview.throttle_bytes_per_second;
@@ -89,6 +95,34 @@ export function renderOverview(overview, selectedPeerId) {
     ? `limited to ${formatBytes(throttle)}/s per node`
     : "";
   updateChildren("selection", peer ? [createSpan("", describePeer(peer))] : []);
+}
+
+/**
+ * @param {Overview} overview
+ * @returns {string[]}
+ */
+function listProblems(overview) {
+  return [
+    ...overview.cluster_conflicts,
+    ...(overview.majority_loss ? [overview.majority_loss] : []).map(
+      (loss) =>
+        `Writes are refused without peers ${loss.unreachable_peer_ids.join(", ")}. ${formatAdvice(loss)}`,
+    ),
+    ...overview.disk_waits.map(
+      (wait) =>
+        `The disks of peers ${wait.waiting_peer_ids.join(", ")} are unconfirmed. ${formatAdvice(wait)}`,
+    ),
+    ...overview.critical_racks.map((rack) => `A failure of rack ${rack} stops all writes.`),
+    ...overview.placement_problems.map((problem) => `${formatShard(problem)}: ${problem.reason}`),
+  ];
+}
+
+/**
+ * @param {Wait} wait
+ * @returns {string}
+ */
+function formatAdvice({ advice, remedy }) {
+  return remedy ? `${advice} Command: ${remedy.command} Risk: ${remedy.risk}` : advice;
 }
 
 /**
@@ -149,15 +183,15 @@ function renderSummary({ nodes, shards, transfers, map_version, metadata_leader_
 function renderRacks(nodes, selectedPeerId) {
   const groups = groupByName(nodes, (node) => node.rack).map(([rack, peers]) => {
     const tiles = peers.map((peer) => {
-      const state = getPeerState(peer);
+      const states = listPeerStates(peer);
       const attributes = {
         id: `peer-${peer.peer_id}`,
         value: `${peer.peer_id}`,
-        class: `tile ${state}`,
+        class: `tile ${states.join(" ") || "up"}`,
         title: describePeer(peer),
         "aria-pressed": `${peer.peer_id === selectedPeerId}`,
       };
-      const detail = state === "up" ? formatCount(peer.replica_count, "replica") : state;
+      const detail = states.join(", ") || formatCount(peer.replica_count, "replica");
       return createElement("button", attributes, [
         `peer ${peer.peer_id}`,
         createElement("small", {}, [detail]),
@@ -191,7 +225,9 @@ function renderShards(allShards, transferringShards) {
       return createElement("div", { class: `tile ${state}`, title }, content);
     });
     const sizeBytes = shards.reduce((sum, shard) => sum + shard.size_bytes, 0);
-    return createGroup(name, `${formatCount(shards.length, "shard")}, ${formatBytes(sizeBytes)}`, [
+    const prefix = shards.some((shard) => shard.health === "unavailable") ? "at least " : "";
+    const size = prefix + formatBytes(sizeBytes);
+    return createGroup(name, `${formatCount(shards.length, "shard")}, ${size}`, [
       createElement("div", { class: isCompact ? "tiles compact" : "tiles" }, tiles),
     ]);
   });
@@ -230,13 +266,18 @@ function renderTransfers(transfers) {
 
 /**
  * @param {Peer} peer
- * @returns {string}
+ * @returns {string[]} The states of `liveshard nodes`, except "up".
  */
-function getPeerState(peer) {
-  if (peer.max_downtime_seconds !== null) return "maintenance";
-  if (!peer.is_reachable || peer.is_disk_hung) return "unreachable";
-  if (peer.is_draining) return "draining";
-  return peer.is_fill_pending ? "filling" : "up";
+function listPeerStates(peer) {
+  const states = [
+    !peer.is_reachable && "unreachable",
+    peer.is_disk_hung && "disk hung",
+    peer.relay_peer_id !== null && "relayed",
+    peer.is_draining && (peer.replica_count === 0 ? "drained" : "draining"),
+    peer.max_downtime_seconds !== null && "maintenance",
+    peer.is_fill_pending && !peer.is_draining && "new",
+  ];
+  return states.filter((state) => typeof state === "string");
 }
 
 /**

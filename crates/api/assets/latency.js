@@ -11,8 +11,10 @@ import { createElement, createGroup, createSpan, updateChildren } from "./dom.js
  */
 
 /**
- * One interval between scrapes. Its quantiles are in seconds, or null without requests.
+ * One interval between scrapes. Its quantiles are in seconds, or null without requests. A failed
+ * request counts as infinitely slow.
  * @typedef {object} Sample
+ * @property {number} startTimeMs
  * @property {number} timeMs
  * @property {number} requestsPerSecond
  * @property {number} failuresPerSecond
@@ -20,6 +22,8 @@ import { createElement, createGroup, createSpan, updateChildren } from "./dom.js
  * @property {number | null} p99
  */
 
+/** Older data is marked as stale, and a longer interval between scrapes is a gap. */
+export const STALE_TIMEOUT_MS = 5000;
 const WINDOW_MS = 120_000;
 const QUANTILES = /** @type {const} */ (["p50", "p99"]);
 
@@ -64,7 +68,7 @@ function parseCounters(metricsText, operation, timeMs) {
     if (boundText) {
       const bound = boundText === "+Inf" ? Infinity : Number(boundText);
       counters.buckets.set(bound, (counters.buckets.get(bound) ?? 0) + Number(value));
-    } else if (/outcome="(refused|server_error)"/.test(labels)) {
+    } else if (/outcome="(cancelled|refused|server_error)"/.test(labels)) {
       counters.failureCount += Number(value);
     }
   }
@@ -74,7 +78,7 @@ function parseCounters(metricsText, operation, timeMs) {
 /**
  * @param {Counters} previous
  * @param {Counters} current
- * @returns {Sample | null} Null if a restart of the node has reset the counters.
+ * @returns {Sample | null} Null after a gap, or if a restart of the node has reset the counters.
  */
 function computeSample(previous, current) {
   const buckets = [...current.buckets].map(([bound, count]) => ({
@@ -84,12 +88,19 @@ function computeSample(previous, current) {
   if (buckets.some((bucket) => bucket.count < 0)) return null;
   const requestCount = buckets.at(-1)?.count ?? 0;
   const elapsedSeconds = (current.timeMs - previous.timeMs) / 1000;
+  if (elapsedSeconds * 1000 > STALE_TIMEOUT_MS) return null;
+  const failureCount = current.failureCount - previous.failureCount;
+  const [p50, p99] = [0.5, 0.99].map((fraction) => {
+    const rank = fraction * requestCount;
+    return rank > requestCount - failureCount ? Infinity : interpolateRank(buckets, rank);
+  });
   return {
+    startTimeMs: previous.timeMs,
     timeMs: current.timeMs,
     requestsPerSecond: requestCount / elapsedSeconds,
-    failuresPerSecond: (current.failureCount - previous.failureCount) / elapsedSeconds,
-    p50: interpolateRank(buckets, 0.5 * requestCount),
-    p99: interpolateRank(buckets, 0.99 * requestCount),
+    failuresPerSecond: failureCount / elapsedSeconds,
+    p50,
+    p99,
   };
 }
 
@@ -115,28 +126,37 @@ function interpolateRank(buckets, rank) {
  * @returns {Element}
  */
 function createChart(title, samples, timeMs) {
-  const latest = samples.at(-1);
-  const maxSeconds = Math.max(0, ...samples.map((sample) => sample.p99 ?? 0));
+  const latest = samples.find((sample) => sample.timeMs === timeMs);
+  const durations = samples.flatMap((sample) => QUANTILES.map((name) => sample[name] ?? 0));
+  const maxSeconds = Math.max(0, ...durations.filter(Number.isFinite));
+  const positions = samples.map((sample) => 100 * (1 - (timeMs - sample.timeMs) / WINDOW_MS));
   const paths = QUANTILES.map((quantile) => {
     const commands = samples.map((sample, index) => {
       const seconds = sample[quantile];
-      if (seconds === null) return "";
-      const x = 100 * (1 - (timeMs - sample.timeMs) / WINDOW_MS);
+      if (seconds === null || seconds === Infinity) return "";
+      const [x, previous] = [positions[index], samples[index - 1]];
       const y = 100 - (90 * seconds) / maxSeconds;
-      return samples[index - 1]?.[quantile] ? `L${x} ${y}` : `M${x} ${y}h0.01`;
+      const isConnected =
+        previous?.timeMs === sample.startTimeMs && Number.isFinite(previous[quantile]);
+      return isConnected ? `L${x} ${y}` : `M${x} ${y}h0.01`;
     });
     return createElement("path", { class: quantile, d: commands.join("") });
   });
-  const failureRate = latest?.failuresPerSecond ?? 0;
-  return createGroup(title, `${(latest?.requestsPerSecond ?? 0).toFixed(1)} requests/s`, [
+  const bars = samples.map(({ failuresPerSecond, requestsPerSecond }, index) => {
+    const height = 100 * Math.min(1, failuresPerSecond / requestsPerSecond);
+    return failuresPerSecond > 0 ? `M${positions[index]} 100v${-height}` : "";
+  });
+  paths.unshift(createElement("path", { class: "failures", d: bars.join("") }));
+  const failureRate = latest?.failuresPerSecond;
+  return createGroup(title, `${latest?.requestsPerSecond.toFixed(1) ?? "–"} requests/s`, [
     createElement("div", { class: "caption" }, [
       ...QUANTILES.map((name) => createSpan(name, `${name} ${formatDuration(latest?.[name])}`)),
-      createSpan(failureRate > 0 ? "warning" : "muted", `${failureRate.toFixed(1)} failures/s`),
+      createSpan(failureRate ? "warning" : "muted", `${failureRate?.toFixed(1) ?? "–"} failures/s`),
     ]),
     createElement("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" }, paths),
     createElement("div", { class: "caption" }, [
       createSpan("muted", `last ${WINDOW_MS / 60_000} minutes`),
-      createSpan("muted", `peak p99 ${formatDuration(maxSeconds)}`),
+      createSpan("muted", `peak p99 ${formatDuration(Math.max(0, ...durations))}`),
     ]),
   ]);
 }
@@ -146,5 +166,6 @@ function createChart(title, samples, timeMs) {
  * @returns {string}
  */
 function formatDuration(seconds) {
+  if (seconds === Infinity) return "failed";
   return seconds ? `${Number((seconds * 1000).toPrecision(2))} ms` : "–";
 }

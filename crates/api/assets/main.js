@@ -2,7 +2,7 @@
 
 import { renderEvents, renderOverview } from "./cluster.js";
 import { getElement } from "./dom.js";
-import { updateLatency } from "./latency.js";
+import { STALE_TIMEOUT_MS, updateLatency } from "./latency.js";
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 15_000;
@@ -60,15 +60,23 @@ function setError(message) {
   getElement("dashboard").classList.toggle("stale", message !== "");
 }
 
+/** @returns {void} */
+function setStale() {
+  if (getElement("error").hidden) setError(`No update from ${location.host}; waiting.`);
+}
+
 /**
  * Polls until the node requires another key, and then shows the sign-in form.
  * @returns {Promise<void>}
  */
 async function pollNode() {
+  const staleTimer = setTimeout(setStale, STALE_TIMEOUT_MS - POLL_INTERVAL_MS);
   try {
     if (!document.hidden) {
       await refreshDashboard();
       setError("");
+    } else {
+      setStale();
     }
   } catch (error) {
     if (error instanceof AuthenticationError) {
@@ -80,6 +88,8 @@ async function pollNode() {
       return;
     }
     setError(`Cannot update from ${location.host}; retrying. ${error}`);
+  } finally {
+    clearTimeout(staleTimer);
   }
   setTimeout(pollNode, POLL_INTERVAL_MS);
 }

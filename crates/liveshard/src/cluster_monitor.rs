@@ -44,6 +44,11 @@ impl SubjectState {
     }
 }
 
+/// Unlike `{:?}`, this keeps the combining marks that many scripts need.
+fn quote_name(name: &str) -> String {
+    format!("\"{}\"", name.escape_debug()).replace("\\'", "'")
+}
+
 type ClusterState = BTreeMap<Subject, SubjectState>;
 
 pub async fn monitor_cluster(node: Arc<Node>, server: Arc<Server>) {
@@ -128,15 +133,19 @@ fn describe_cluster(map: &ShardMap, unreachable_ids: &[NodeId]) -> ClusterState 
         SubjectState::new(template, EventLevel::Info, state)
     };
     for (name, &collection_id) in &map.collection_names {
-        let state = describe_name(format!("collection {name:?}"), name, "was created");
+        let state = describe_name(
+            format!("collection {}", quote_name(name)),
+            name,
+            "was created",
+        );
         states.insert(Subject::Collection(collection_id), state);
     }
     for alias in map.list_aliases() {
         let (name, target) = (alias.alias_name, alias.collection_name);
         let state = describe_name(
-            format!("alias {name:?}"),
+            format!("alias {}", quote_name(&name)),
             &target,
-            &format!("refers to {target:?}"),
+            &format!("refers to {}", quote_name(&target)),
         );
         states.insert(Subject::Alias(name), state);
     }
@@ -151,7 +160,11 @@ fn describe_cluster(map: &ShardMap, unreachable_ids: &[NodeId]) -> ClusterState 
 
 fn describe_node(node: &liveshard_shard_map::Node, is_reachable: bool) -> SubjectState {
     let template = Event {
-        message: format!("peer {} in rack {:?}", node.id, node.location.rack),
+        message: format!(
+            "peer {} in rack {}",
+            node.id,
+            quote_name(&node.location.rack)
+        ),
         peer_id: Some(node.id),
         ..Event::default()
     };
@@ -171,7 +184,7 @@ fn describe_node(node: &liveshard_shard_map::Node, is_reachable: bool) -> Subjec
 fn describe_transfer(map: &ShardMap, transfer: &Transfer) -> SubjectState {
     let (id, shard_id) = (transfer.id, transfer.shard_key.shard_id);
     let name = &map.collections[&transfer.shard_key.collection_id].name;
-    let mut message = format!("transfer {id} of {name:?} shard {shard_id}");
+    let mut message = format!("transfer {id} of {} shard {shard_id}", quote_name(name));
     for (direction, replica) in [("from", transfer.removed), ("to", transfer.added)] {
         if let Some(replica) = replica {
             message += &format!(" {direction} peer {}", replica.node_id);

@@ -73,7 +73,7 @@ enum Outcome {
     /// An overload or a full disk.
     Refused,
     ServerError,
-    /// The client disconnected before the response.
+    /// The client disconnected before the response, or its request timed out with status 408.
     Cancelled,
 }
 
@@ -92,6 +92,7 @@ impl Outcome {
         }
         match response.status() {
             StatusCode::TOO_MANY_REQUESTS | StatusCode::INSUFFICIENT_STORAGE => Self::Refused,
+            StatusCode::REQUEST_TIMEOUT => Self::Cancelled,
             status if status.is_server_error() => Self::ServerError,
             status if status.is_client_error() => Self::ClientError,
             _ => Self::Ok,
