@@ -1,5 +1,5 @@
-//! Search by a score that depends on several example vectors. The vector index supplies candidates
-//! near a few anchor vectors, and their scores are exact. See `journal/application-features.md`.
+//! Search by a score that depends on several example vectors. Candidates are added until no other
+//! point can have a better score, or all points are scored. See `journal/discovery-recall.md`.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -8,7 +8,10 @@ use liveshard_model::{
     Condition, Distance, ExampleScoring, Examples, Filter, PointId, Projection, Result,
     ScoredRecord, SearchEffort, Vector, VectorName, compute_norm, limits::MAX_VECTOR_NORM,
 };
-use liveshard_runtime::{Runtime, request_scope::announce_cost};
+use liveshard_runtime::{
+    Runtime,
+    request_scope::{announce_cost, reserve_temporary_memory},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -24,14 +27,20 @@ use crate::{
 /// Up to this many matching points in the searched views are all scored.
 const MAX_SCANNED_POINT_COUNT: f64 = 4_096.0;
 
-/// How many of the lowest ids a context query scores, in successive rounds.
-const LOWEST_ID_COUNTS: [usize; 2] = [128, 1_024];
-
-/// The number of candidates per anchor beyond `limit`.
+/// The number of candidates beyond `limit` in the first round, per anchor and at the default effort.
 const EXTRA_CANDIDATE_COUNT: usize = 256;
 
-/// With a target, the best points lie at the boundaries of the pairs, away from the anchors.
-const EXTRA_DISCOVERY_CANDIDATE_COUNT: usize = 1_024;
+/// Each round has this many times the candidates of the previous one.
+const CANDIDATE_GROWTH_FACTOR: usize = 4;
+
+/// Scoring all matching points is cheaper than a round with a larger fraction of them.
+const MAX_CANDIDATE_FRACTION: f64 = 0.125;
+
+/// Bounds the memory of a round. Scoring all points holds no ids.
+const MAX_CANDIDATE_COUNT: usize = 70_000;
+
+/// The approximate memory of one candidate, in the ranking and in the filter by id.
+const CANDIDATE_BYTES: usize = 128;
 
 /// The approximate cost per byte of the examples, for the first hundred scored points.
 const COMPARED_BYTE_COST_NS: f64 = 5.0;
@@ -60,33 +69,69 @@ pub async fn search_by_examples(
         .must
         .push(Condition::HasVector(request.vector_name.clone()));
     let selection = Selection::new(runtime, views, filter).await;
-    if request.effort != SearchEffort::Exact
-        && selection.estimate.possible_count > MAX_SCANNED_POINT_COUNT
-        && let anchors = request.list_anchors()
-        && !anchors.is_empty()
-    {
-        let mut ids = BTreeSet::new();
-        // All points that satisfy the pairs of a context query tie at the best score, 0.
-        if let (ExampleScoring::Pairs, None) = (request.examples.scoring, &request.examples.target)
-        {
-            for id_count in LOWEST_ID_COUNTS {
-                let filter = request.filter.clone();
-                ids =
-                    find_lowest_ids(runtime, views, filter, &request.vector_name, id_count).await?;
-                let hits = score_ids(runtime, views, ids.clone(), request).await?;
-                if hits.len() == request.limit && hits.iter().all(|hit| hit.score == 0.0) {
-                    return Ok(hits);
-                }
+    let match_count = selection.estimate.possible_count;
+    if request.effort != SearchEffort::Exact && match_count > MAX_SCANNED_POINT_COUNT {
+        let max_count = MAX_CANDIDATE_COUNT.min((MAX_CANDIDATE_FRACTION * match_count) as usize);
+        let hits = match (request.examples.scoring, &request.examples.target) {
+            (ExampleScoring::Pairs, None) => {
+                search_lowest_ids(runtime, views, request, max_count).await?
             }
+            _ => search_near_anchors(runtime, views, request, max_count).await?,
+        };
+        if let Some(hits) = hits {
+            return Ok(hits);
         }
-        for anchor in anchors {
-            let hits = rank_points(runtime, views, request.build_search(anchor)).await?;
-            ids.extend(hits.iter().map(|hit| hit.id));
-            tokio::task::yield_now().await;
-        }
-        return score_ids(runtime, views, ids, request).await;
     }
     score_matches(&selection, request).await
+}
+
+/// All points that satisfy the pairs of a context query tie at the best score, 0. Returns `None` if
+/// too few of them are among the lowest `max_count` ids.
+async fn search_lowest_ids(
+    runtime: &Runtime,
+    views: &Views,
+    request: &ExampleRequest,
+    max_count: usize,
+) -> Result<Option<Vec<ScoredRecord>>> {
+    for id_count in request.iterate_candidate_counts(max_count) {
+        let _candidates = reserve_temporary_memory(id_count * CANDIDATE_BYTES).await?;
+        let filter = request.filter.clone();
+        let ids = find_lowest_ids(runtime, views, filter, &request.vector_name, id_count).await?;
+        let hits = score_ids(runtime, views, ids, request).await?;
+        if request.is_result_final(&hits, 0.0) {
+            return Ok(Some(hits));
+        }
+    }
+    Ok(None)
+}
+
+/// Returns `None` if a point outside `max_count` neighbors of the anchors may be among the best.
+async fn search_near_anchors(
+    runtime: &Runtime,
+    views: &Views,
+    request: &ExampleRequest,
+    max_count: usize,
+) -> Result<Option<Vec<ScoredRecord>>> {
+    let anchors = request.list_anchors();
+    let max_depth = max_count.checked_div(anchors.len()).unwrap_or(0);
+    for depth in request.iterate_candidate_counts(max_depth) {
+        let _candidates = reserve_temporary_memory(anchors.len() * depth * CANDIDATE_BYTES).await?;
+        let (mut ids, mut max_other_score) = (BTreeSet::new(), f32::NEG_INFINITY);
+        for anchor in &anchors {
+            let search = request.build_search(anchor.clone(), depth);
+            let neighbors = rank_points(runtime, views, search).await?;
+            ids.extend(neighbors.iter().map(|neighbor| neighbor.id));
+            if let Some(last) = neighbors.get(depth - 1) {
+                max_other_score = max_other_score.max(request.compute_max_score(last.score));
+            }
+            tokio::task::yield_now().await;
+        }
+        let hits = score_ids(runtime, views, ids, request).await?;
+        if request.is_result_final(&hits, max_other_score) {
+            return Ok(Some(hits));
+        }
+    }
+    Ok(None)
 }
 
 async fn score_ids(
@@ -144,13 +189,45 @@ fn compute_softsign(value: f32) -> f32 {
     value / (1.0 + value.abs())
 }
 
+fn map_to_unit_interval(similarity: f32) -> f32 {
+    (compute_softsign(similarity) + 1.0) / 2.0
+}
+
 impl ExampleRequest {
+    /// The number of candidates in each round, up to `max_count`.
+    fn iterate_candidate_counts(&self, max_count: usize) -> impl Iterator<Item = usize> + use<> {
+        let extra_count = match self.effort {
+            SearchEffort::Scaled(percent) => EXTRA_CANDIDATE_COUNT * percent.max(1) as usize / 100,
+            SearchEffort::Default | SearchEffort::Exact => EXTRA_CANDIDATE_COUNT,
+        };
+        itertools::iterate(self.limit + extra_count, |count| {
+            count * CANDIDATE_GROWTH_FACTOR
+        })
+        .take_while(move |&count| count <= max_count)
+    }
+
+    /// Whether points with at most `max_other_score` cannot improve the scores of `hits`.
+    fn is_result_final(&self, hits: &[ScoredRecord], max_other_score: f32) -> bool {
+        max_other_score <= self.score_threshold.unwrap_or(f32::NEG_INFINITY)
+            || (hits.len() == self.limit && hits.iter().all(|hit| hit.score >= max_other_score))
+    }
+
+    /// Bounds the score of a point that is no nearer to any anchor than `anchor_score`. Returns
+    /// negative infinity if the anchor's ranking is that of the scores.
+    fn compute_max_score(&self, anchor_score: f32) -> f32 {
+        let score = map_to_unit_interval(convert_to_similarity(self.distance, anchor_score));
+        match self.examples.scoring {
+            ExampleScoring::BestScore => score,
+            ExampleScoring::SumScores => f32::NEG_INFINITY,
+            ExampleScoring::Pairs => self.examples.negative.len() as f32 + score,
+        }
+    }
+
     /// The formulas are Qdrant's, so that score thresholds carry over.
     fn compute_example_score(&self, vector: &[f32]) -> f32 {
         let compute_similarity = |example: &Vector| {
             convert_to_similarity(self.distance, compute_score(self.distance, example, vector))
         };
-        let map_to_unit_interval = |similarity| (compute_softsign(similarity) + 1.0) / 2.0;
         let positive = self.examples.positive.iter().map(compute_similarity);
         let negative = self.examples.negative.iter().map(compute_similarity);
         match (self.examples.scoring, &self.examples.target) {
@@ -199,21 +276,14 @@ impl ExampleRequest {
             ExampleScoring::SumScores if self.distance.is_similarity() => {
                 vec![self.build_anchor(terms, positive.len() + negative.len())]
             }
-            ExampleScoring::SumScores if positive.len() > negative.len() => {
+            ExampleScoring::SumScores
+                if (self.distance == Distance::Euclid && positive.len() > negative.len())
+                    || (positive.len(), negative.len()) == (1, 0) =>
+            {
                 vec![self.build_anchor(terms, positive.len() - negative.len())]
             }
             ExampleScoring::SumScores => Vec::new(),
-            // The last anchor is the first, moved toward the positive side of every pair.
-            ExampleScoring::Pairs => {
-                let mut anchors = Vec::from_iter(target.iter().chain(positive).cloned());
-                if let Some(first) = anchors.first()
-                    && !negative.is_empty()
-                {
-                    let weight = 2 * negative.len();
-                    anchors.push(self.build_anchor(terms.chain([(first, weight as f64)]), weight));
-                }
-                anchors
-            }
+            ExampleScoring::Pairs => Vec::from_iter(target.clone()),
         }
     }
 
@@ -233,17 +303,13 @@ impl ExampleRequest {
         sum_weighted_vectors([(&anchor, scale)])
     }
 
-    fn build_search(&self, vector: Vector) -> SearchRequest {
-        let extra_count = match self.examples.target {
-            Some(_) => EXTRA_DISCOVERY_CANDIDATE_COUNT,
-            None => EXTRA_CANDIDATE_COUNT,
-        };
+    fn build_search(&self, vector: Vector, limit: usize) -> SearchRequest {
         SearchRequest {
             vector,
             vector_name: self.vector_name.clone(),
             distance: self.distance,
             filter: self.filter.clone(),
-            limit: self.limit + extra_count,
+            limit,
             score_threshold: None,
             effort: self.effort,
             probe_plan: None,

@@ -51,6 +51,66 @@ fn indexed_search_by_examples_finds_the_scores_of_an_exact_one() {
     }
 }
 
+/// The few points that satisfy many pairs, or avoid many negative examples, are near no example.
+#[test]
+fn recall_holds_for_any_number_of_examples() {
+    for distance in [
+        Distance::Cosine,
+        Distance::Dot,
+        Distance::Euclid,
+        Distance::Manhattan,
+    ] {
+        run_test(distance, 2, async |mut collection| {
+            collection.upsert_points(0..30_000).await;
+            collection.train_codebook().await;
+            collection.build_indexes().await;
+            let views = collection.load_views();
+            for (scoring, has_target, positive_count, negative_count) in [
+                (ExampleScoring::Pairs, true, 1, 1),
+                (ExampleScoring::Pairs, true, 8, 8),
+                (ExampleScoring::Pairs, true, 16, 16),
+                (ExampleScoring::Pairs, false, 2, 2),
+                (ExampleScoring::Pairs, false, 16, 16),
+                (ExampleScoring::BestScore, false, 3, 1),
+                (ExampleScoring::BestScore, false, 1, 30),
+                (ExampleScoring::SumScores, false, 6, 5),
+            ] {
+                let mut found_count = 0;
+                for category in 0..4 {
+                    let mut generate_vectors = |count| {
+                        Vec::from_iter((0..count).map(|_| collection.generate_vector(category)))
+                    };
+                    let mut request = ExampleRequest {
+                        examples: Examples {
+                            scoring,
+                            target: generate_vectors(usize::from(has_target)).pop(),
+                            positive: generate_vectors(positive_count),
+                            negative: generate_vectors(negative_count),
+                        },
+                        vector_name: String::new(),
+                        distance,
+                        filter: Filter::default(),
+                        limit: 10,
+                        score_threshold: None,
+                        effort: SearchEffort::Exact,
+                        projection: Projection::default(),
+                    };
+                    let expected = search_by_examples(&collection.runtime, &views, &request).await;
+                    let min_score = expected.unwrap()[9].score;
+                    request.effort = SearchEffort::Default;
+                    let hits = search_by_examples(&collection.runtime, &views, &request).await;
+                    found_count += hits.unwrap().partition_point(|hit| hit.score >= min_score);
+                }
+                assert!(
+                    found_count >= 38,
+                    "{found_count} of 40 hits for {distance:?}, {scoring:?}, {positive_count} \
+                     positive examples, has_target {has_target}"
+                );
+            }
+        });
+    }
+}
+
 #[test]
 fn samples_are_uniform_although_nodes_differ_in_size() {
     run_test(Distance::Dot, 8, async |mut collection| {
