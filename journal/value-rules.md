@@ -40,6 +40,8 @@ does not show which form it came from, so such a row keeps all its timestamps; w
 a 0.1.0 node would omit the row's other values. A 0.1.0 node that copies the file therefore gives the
 corrected answer for those rows. Its log entries have the same effect as elsewhere, since apply uses no index.
 
+`mixed-release-datetimes.md` replaces these rules for timestamps and for `order_by`.
+
 ## Comparison with Qdrant 1.18.3
 
 `tools/compare_filters.py --seed 4` sends 48,024 requests to both servers. It finds 7,274 differing results

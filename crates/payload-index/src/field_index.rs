@@ -35,6 +35,8 @@ pub struct FieldIndex {
     pub(crate) partial_rows: RowSet,
     v1_rows: RowSet,
     v2_rows: RowSet,
+    /// The `FieldValues::v1_keys` that are not empty.
+    v1_key_lists: SharedArray<Option<Arc<[Key]>>, 64>,
 }
 
 impl FieldIndex {
@@ -50,6 +52,7 @@ impl FieldIndex {
             partial_rows: RowSet::default(),
             v1_rows: RowSet::default(),
             v2_rows: RowSet::default(),
+            v1_key_lists: SharedArray::default(),
         }
     }
 
@@ -92,6 +95,7 @@ impl FieldIndex {
         FieldValues {
             terms: terms.collect(),
             flags: self.get_flags(row),
+            v1_keys: self.get_v1_keys(row).into(),
         }
     }
 
@@ -196,6 +200,10 @@ impl FieldIndex {
         registered.is_none_or(|fingerprint| fingerprint == term.fingerprint)
     }
 
+    fn get_v1_keys(&self, row: Row) -> &[Key] {
+        (self.v1_key_lists.get(row).and_then(Option::as_deref)).unwrap_or_default()
+    }
+
     fn get_flags(&self, row: Row) -> RowFlags {
         RowFlags {
             is_populated: self.populated_rows.contains(row),
@@ -216,6 +224,10 @@ impl FieldIndex {
         let mut flags = values.flags;
         flags.is_partial |= keys.len() < values.terms.len();
         self.set_columns(row, &keys, flags);
+        let v1_keys = &values.v1_keys[..];
+        if self.get_v1_keys(row) != v1_keys {
+            *self.v1_key_lists.get_mut(row) = (!v1_keys.is_empty()).then(|| v1_keys.into());
+        }
         keys
     }
 
@@ -262,6 +274,7 @@ mod tests {
                 is_populated: true,
                 ..RowFlags::default()
             },
+            v1_keys: Vec::new(),
         });
         let mut index = FieldIndex::new(FieldType::Keyword);
         index.set_row_values(0, &first);

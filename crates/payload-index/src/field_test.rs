@@ -90,7 +90,7 @@ pub(crate) fn compile_predicate(
         (Predicate::DatetimeRange(range), FieldType::Datetime) => {
             encode_integer_range(range, identity)
         }
-        // `FieldValues::into_v1` keeps all timestamps, so an outdated row can have any form too.
+        // Release 0.2.0 kept all timestamps in version 1, so an outdated row can have any form too.
         (Predicate::DatetimeRangeV1(range), FieldType::Datetime) => {
             let has_v1_forms = Expression::require_all(vec![!has_v2_terms(), !is_outdated()]);
             return Expression::require_all(vec![

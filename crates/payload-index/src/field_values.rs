@@ -75,6 +75,10 @@ pub struct FieldValues {
     /// Sorted and distinct.
     pub(crate) terms: Vec<Term>,
     pub(crate) flags: RowFlags,
+    /// Of a row with `ValueRules::V2`, the sorted keys of the numbers and datetimes that release
+    /// 0.1.0 reads too. Only cluster version 1 needs them, so files of version 2 omit them.
+    #[serde(skip)]
+    pub(crate) v1_keys: Vec<Key>,
 }
 
 impl FieldValues {
@@ -112,6 +116,7 @@ pub fn encode_values(field_type: FieldType, values: &[&Value]) -> FieldValues {
         is_null: values.iter().any(|value| value.is_null()),
         ..RowFlags::default()
     };
+    let mut v1_keys = Vec::new();
     for element in flatten_values(values) {
         flags.is_populated = true;
         flags.is_null |= element.is_null();
@@ -129,6 +134,11 @@ pub fn encode_values(field_type: FieldType, values: &[&Value]) -> FieldValues {
             terms.push(term);
             if !has_same_v1_term(field_type, element, term) {
                 flags.rules = Some(ValueRules::V2);
+            } else if matches!(
+                field_type,
+                FieldType::Integer | FieldType::Float | FieldType::Datetime
+            ) {
+                v1_keys.push(term.key);
             }
         } else {
             flags.is_partial |= !element.is_null();
@@ -136,7 +146,15 @@ pub fn encode_values(field_type: FieldType, values: &[&Value]) -> FieldValues {
     }
     terms.sort_unstable();
     terms.dedup();
-    FieldValues { terms, flags }
+    if flags.rules.is_none() {
+        v1_keys = Vec::new();
+    }
+    v1_keys.sort_unstable();
+    FieldValues {
+        terms,
+        flags,
+        v1_keys,
+    }
 }
 
 pub(crate) fn encode_value(field_type: FieldType, value: &Value) -> Option<Term> {

@@ -3,13 +3,11 @@
 //! One index serves the predicates of both releases. It marks each row whose terms hold under only
 //! one set of rules, and leaves that row undecided under the other. See `journal/value-rules.md`.
 
-use liveshard_model::{
-    ExactNumber, FieldType, MAX_EXACT_FLOAT_INTEGER, normalize_uuid, parse_datetime_v1,
-};
+use liveshard_model::{FieldType, MAX_EXACT_FLOAT_INTEGER, normalize_uuid, parse_datetime_v1};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::field_values::{FieldValues, MIN_KEY, RowFlags, Term, decode_float};
+use crate::field_values::{FieldValues, MIN_KEY, RowFlags, Term};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ValueRules {
@@ -60,29 +58,61 @@ impl FieldValues {
             is_partial: values.is_partial,
             rules: is_outdated.then_some(ValueRules::V1),
         };
-        let terms = values.terms;
-        Self { terms, flags }
+        Self {
+            terms: values.terms,
+            flags,
+            v1_keys: Vec::new(),
+        }
+    }
+
+    /// Removes the terms that release 0.1.0 lacks.
+    pub fn remove_v2_terms(&mut self) {
+        if self.flags.rules == Some(ValueRules::V2) {
+            self.terms
+                .retain(|term| self.v1_keys.binary_search(&term.key).is_ok());
+        }
     }
 
     /// A row with terms that release 0.1.0 lacks becomes partial, so that its payload is tested.
-    pub fn into_v1(self, field_type: FieldType) -> FieldValuesV1 {
-        let Self { mut terms, flags } = self;
-        let has_v2_terms = flags.rules == Some(ValueRules::V2);
-        if has_v2_terms {
-            terms.retain(|term| match field_type {
-                FieldType::Uuid => false,
-                FieldType::Float => {
-                    !ExactNumber::Float(decode_float(term.key)).is_ambiguous_as_float()
-                }
-                // A timestamp does not show its form, and `order_by` would omit a removed one.
-                _ => term.key >= MIN_KEY,
-            });
-        }
+    pub fn into_v1(mut self) -> FieldValuesV1 {
+        self.remove_v2_terms();
+        let Self { terms, flags, .. } = self;
         FieldValuesV1 {
             terms,
             is_populated: flags.is_populated,
             is_null: flags.is_null,
-            is_partial: flags.is_partial || has_v2_terms,
+            is_partial: flags.is_partial || flags.rules == Some(ValueRules::V2),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::{FieldIndex, encode_values};
+
+    #[test]
+    fn a_row_of_version_1_has_exactly_the_timestamps_that_release_0_1_0_reads() {
+        let (old_form, new_form) = ("2020-01-01", "2024-03-01 12:00:00 UTC");
+        let mut index = FieldIndex::new(FieldType::Datetime);
+        for (value, expected_value, is_partial) in [
+            (json!([new_form, old_form]), json!(old_form), true),
+            (
+                json!([new_form, "2020-01-01 00:00:00 UTC"]),
+                json!([]),
+                true,
+            ),
+            (json!(old_form), json!(old_form), false),
+        ] {
+            index.set_row_values(0, &encode_values(FieldType::Datetime, &[&value]));
+            let stored = index.get_row_values(0).into_v1();
+            let expected = encode_values(FieldType::Datetime, &[&expected_value]);
+            assert_eq!(
+                (stored.terms, stored.is_partial),
+                (expected.terms, is_partial)
+            );
         }
     }
 }

@@ -41,6 +41,11 @@ impl Shard {
                 .unwrap_or_default();
             let bytes = postcard::to_stdvec(&values).unwrap();
             index.set_row_values(row, &postcard::from_bytes(&bytes).unwrap());
+            assert_eq!(
+                postcard::to_stdvec(&index.get_row_values(row)).unwrap(),
+                bytes
+            );
+            index.set_row_values(row, &values);
             assert_eq!(index.get_row_values(row), values);
         }
         if let Some(payload) = payload {
@@ -360,7 +365,7 @@ proptest! {
             let field_type = index.get_field_type();
             let mut rows = Vec::from_iter((0..80).map(|row| (row, index.get_row_values(row))));
             for (_, values) in rows.iter_mut().step_by(3) {
-                *values = FieldValues::from_v1(values.clone().into_v1(field_type), field_type);
+                *values = FieldValues::from_v1(values.clone().into_v1(), field_type);
             }
             *index = FieldIndex::new(field_type);
             index.insert_rows(&rows);

@@ -4,8 +4,10 @@ use std::{cmp::Ordering, collections::BinaryHeap, ops::RangeInclusive, sync::Arc
 
 use itertools::Itertools;
 use liveshard_index::Candidate;
-use liveshard_model::{FieldType, Filter, JsonPath, OrderBy, PointId, Projection, Record, Result};
-use liveshard_payload_index::{FieldIndex, FieldOrder, Rank, extract_values};
+use liveshard_model::{
+    ClusterVersion, FieldType, Filter, JsonPath, OrderBy, PointId, Projection, Record, Result,
+};
+use liveshard_payload_index::{FieldIndex, FieldOrder, FieldValues, Rank, extract_values};
 use liveshard_rows::Row;
 use liveshard_runtime::{Runtime, request_scope::reserve_temporary_memory};
 use serde::{Deserialize, Serialize};
@@ -177,16 +179,30 @@ fn sort_entries(
     for (shard_index, rows) in rows.into_iter().enumerate() {
         for row in rows {
             let id = selection.views[shard_index].get_id(row);
-            entries.extend(
-                order
-                    .iterate_row_ranks(&indexes[shard_index], row)
-                    .filter(|rank| ranks.contains(rank))
-                    .map(|rank| (rank, id, Candidate { shard_index, row })),
-            );
+            let (index, candidate) = (&indexes[shard_index], Candidate { shard_index, row });
+            let to_entry = |rank| ranks.contains(&rank).then_some((rank, id, candidate));
+            if selection.cluster_version >= ClusterVersion::V2 {
+                entries.extend(order.iterate_row_ranks(index, row).filter_map(to_entry));
+            } else if !index.get_outdated_rows().contains(row) {
+                let values = index.get_row_values(row);
+                entries.extend(iterate_ranks(selection, order, values).filter_map(to_entry));
+            }
         }
     }
     entries.sort_unstable();
     entries
+}
+
+/// In cluster version 1, omits the values that nodes of release 0.1.0 omit from their shards.
+fn iterate_ranks(
+    selection: &Selection,
+    order: FieldOrder,
+    mut values: FieldValues,
+) -> impl Iterator<Item = Rank> {
+    if selection.cluster_version < ClusterVersion::V2 {
+        values.remove_v2_terms();
+    }
+    order.iterate_value_ranks(values)
 }
 
 /// Returns the first entries of the rows whose values `indexes` may lack: the outdated rows, or
@@ -220,10 +236,7 @@ async fn scan_payloads(
         for (candidate, payload) in batch {
             let id = selection.views[candidate.shard_index].get_id(candidate.row);
             let values = extract_values(key, order.field_type, &payload.to_object());
-            for rank in order
-                .iterate_value_ranks(values)
-                .filter(|&rank| rank >= start_rank)
-            {
+            for rank in iterate_ranks(selection, order, values).filter(|&rank| rank >= start_rank) {
                 entries.push((rank, id, candidate));
                 if entries.len() > limit {
                     entries.pop();

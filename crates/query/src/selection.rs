@@ -3,7 +3,7 @@
 use std::{cell::OnceCell, collections::BTreeSet, sync::Arc};
 
 use liveshard_index::Candidate;
-use liveshard_model::{Filter, Result};
+use liveshard_model::{ClusterVersion, Filter, Result};
 use liveshard_payload_index::{
     BoundFilter, CompiledFilter, Estimate, FieldIndex, Matches, RowSource,
 };
@@ -43,6 +43,8 @@ pub(crate) struct Selection {
     pub binding_cost_ns: f64,
     pub row_count: usize,
     pub filter: Filter,
+    /// That of the node at the start of the request.
+    pub cluster_version: ClusterVersion,
     compiled_filter: CompiledFilter,
     runtime: Runtime,
 }
@@ -83,6 +85,7 @@ impl Selection {
             binding_cost_ns,
             row_count,
             filter,
+            cluster_version: runtime.get_cluster_version(),
             compiled_filter,
             runtime,
         })

@@ -81,11 +81,13 @@ async fn check_facets(runtime: &Runtime, views: &Views) {
 }
 
 async fn check_field_order(runtime: &Runtime, views: &Views) {
-    for (key, field_type, value_count) in [
-        ("datetime", FieldType::Datetime, 75),
-        ("integer", FieldType::Integer, 60),
-        ("float", FieldType::Float, 60),
+    // The counts of cluster version 1 are those of release 0.1.0.
+    for (key, field_type, value_counts) in [
+        ("datetime", FieldType::Datetime, [45, 75]),
+        ("integer", FieldType::Integer, [40, 60]),
+        ("float", FieldType::Float, [45, 60]),
     ] {
+        let value_count = value_counts[runtime.get_cluster_version().0 as usize - 1];
         let request = OrderRequest {
             order_by: OrderBy {
                 key: key.parse().unwrap(),
@@ -131,11 +133,14 @@ fn reads_do_not_depend_on_the_progress_of_the_conversion() {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         assert_eq!(Vec::from_iter(views.keys().copied()), [0, 12, 28, 44, 60]);
-        for view in views.into_values() {
-            let views = Views::from([view]);
-            check_filters(&runtime, &views).await;
-            check_facets(&runtime, &views).await;
-            check_field_order(&runtime, &views).await;
+        for version in [ClusterVersion::V1, ClusterVersion::V2] {
+            runtime.raise_cluster_version(version);
+            for view in views.values() {
+                let views = Views::from([view.clone()]);
+                check_filters(&runtime, &views).await;
+                check_facets(&runtime, &views).await;
+                check_field_order(&runtime, &views).await;
+            }
         }
     });
 }

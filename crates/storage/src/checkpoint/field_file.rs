@@ -25,7 +25,7 @@ pub(super) fn encode_field_file(
     if cluster_version >= ClusterVersion::V2 {
         return FORMAT.encode_value(&Sequence(rows));
     }
-    let rows = rows.map(|(row, values)| (row, values.into_v1(index.get_field_type())));
+    let rows = rows.map(|(row, values)| (row, values.into_v1()));
     FORMAT.with_version(1).encode_value(&Sequence(rows))
 }
 
