@@ -26,4 +26,5 @@ structure in 96 dimensions, which favors the projection.
 
 ## Limit
 
-A rare topic whose tails are correlated but not longer than the others is not detected.
+A rare topic whose tails are correlated but not longer than the others is not detected here. Rescoring
+detects it; see `recall-of-correlated-tails.md`.

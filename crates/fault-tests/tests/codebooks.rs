@@ -1,13 +1,18 @@
 //! Retraining and the recall estimate, after all vectors are overwritten.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
 
 use liveshard_fault_tests::{TestCluster, create_collection_request};
 use liveshard_model::{
-    ContentHash, CreateCollection, Distance, Payload, Point, PointId, Service, Vector, VectorName,
-    VectorParams, WriteRequest,
+    ClusterVersion, ContentHash, CreateCollection, Distance, Payload, Point, PointId, QueryRequest,
+    QueryTarget, SearchEffort, Service, Vector, VectorInput, VectorName, VectorParams,
+    WriteRequest,
 };
-use liveshard_simulator::{Simulation, run_simulation};
+use liveshard_simulator::{Simulation, run_simulation, wait_until};
+use liveshard_storage::StorageOptions;
 use tokio::time::sleep;
 
 const COLLECTION: &str = "products";
@@ -15,7 +20,10 @@ const POINT_COUNT: u64 = 2400;
 const DIMENSION: usize = 64;
 
 async fn start_cluster(simulation: &Simulation, distance: Distance) -> TestCluster {
-    let cluster = TestCluster::start(simulation, 3).await;
+    create_collection(TestCluster::start(simulation, 3).await, distance).await
+}
+
+async fn create_collection(cluster: TestCluster, distance: Distance) -> TestCluster {
     let params = VectorParams {
         dimension: DIMENSION,
         distance,
@@ -38,7 +46,17 @@ async fn replace_vectors(
     delay: Duration,
     create_vector: impl Fn(u64) -> Vector,
 ) -> ContentHash {
-    let points = Vec::from_iter((0..POINT_COUNT).map(|id| Point {
+    upsert_vectors(cluster, 0..POINT_COUNT, create_vector).await;
+    sleep(delay).await;
+    get_codebook_hash(cluster)
+}
+
+async fn upsert_vectors(
+    cluster: &TestCluster,
+    ids: Range<u64>,
+    create_vector: impl Fn(u64) -> Vector,
+) {
+    let points = Vec::from_iter(ids.map(|id| Point {
         id: PointId::Integer(id),
         vectors: [(VectorName::new(), create_vector(id))].into(),
         payload: Payload::default(),
@@ -49,8 +67,6 @@ async fn replace_vectors(
         .run_request(|node| async move { node.write_points(COLLECTION, request).await }))
     .await
     .unwrap();
-    sleep(delay).await;
-    get_codebook_hash(cluster)
 }
 
 fn get_codebook_hash(cluster: &TestCluster) -> ContentHash {
@@ -88,46 +104,128 @@ fn a_change_of_scale_in_either_direction_causes_one_training() {
     });
 }
 
-/// The new vectors are as near to their centroids as the old ones, but half of them differ from
-/// their center in only two coordinates. The Euclidean order of the codes is wrong for those.
-/// Searches correct for that, so a failpoint supplies the missed neighbors.
+/// One of 200 clusters. All vectors with the same `scale` have the same length.
+fn generate_clustered_vector(id: u64, scale: f32) -> Vector {
+    let [center, first, second] =
+        [id % 200, !(2 * id), !(2 * id + 1)].map(|seed| PointId::Integer(seed).compute_hash());
+    let bits = center ^ (first & second & first.rotate_left(1));
+    let get_value = |axis: usize| if bits >> axis & 1 == 1 { scale } else { -scale };
+    // The weights avoid ties between scores.
+    (0..DIMENSION)
+        .map(|axis| get_value(axis) * (1.0 + axis as f32 / 999.0))
+        .collect()
+}
+
+/// Adds a few long vectors as soon as the codebook of the others is published, and returns its hash.
+async fn add_long_vectors_after_training(
+    simulation: &Simulation,
+    cluster_version: ClusterVersion,
+) -> (TestCluster, ContentHash) {
+    let cluster = TestCluster::start_with_options(simulation, 3, |options| {
+        options.cluster.max_cluster_version = cluster_version;
+        options.storage = StorageOptions::default();
+    });
+    let cluster = create_collection(cluster.await, Distance::Dot).await;
+    for start in (0..40_000).step_by(500) {
+        upsert_vectors(&cluster, start..start + 500, |id| {
+            generate_clustered_vector(id, 1.0)
+        })
+        .await;
+    }
+    wait_until(Duration::from_secs(60), || {
+        let collection = cluster.get_collection(COLLECTION);
+        (collection.codebooks.values()).any(|info| info.trained_vector_count > 20_100)
+    })
+    .await;
+    let hash = get_codebook_hash(&cluster);
+    upsert_vectors(&cluster, 40_000..40_200, |id| {
+        generate_clustered_vector(id, 3.5)
+    })
+    .await;
+    (cluster, hash)
+}
+
+/// Compares a client's searches with exact ones.
+async fn measure_recall(cluster: &TestCluster) -> f32 {
+    let mut results = Vec::new();
+    for effort in [SearchEffort::Default, SearchEffort::Exact] {
+        let requests = Vec::from_iter((50_000..50_050).map(|id| {
+            let query =
+                QueryTarget::Nearest(VectorInput::Vector(generate_clustered_vector(id, 1.0)));
+            QueryRequest {
+                effort,
+                ..QueryRequest::new(query, 10)
+            }
+        }));
+        let host = cluster.get_host(0);
+        let hits =
+            host.run_request(|node| async move { node.query_points(COLLECTION, requests).await });
+        results.push(hits.await.unwrap());
+    }
+    let found_counts = (results[0].iter().zip(&results[1]))
+        .map(|(hits, expected)| hits.partition_point(|hit| hit.score >= expected[9].score));
+    found_counts.sum::<usize>() as f32 / 500.0
+}
+
+/// A codebook of cluster version 2 has no list for vectors that are longer than its sample.
 #[test]
 fn a_fall_of_recall_without_drift_is_reported_and_causes_a_training() {
     run_simulation(1, async |simulation| {
-        let cluster = start_cluster(&simulation, Distance::Manhattan).await;
-        let create_signs = |seed| {
-            let bits = PointId::Integer(seed).compute_hash();
-            (0..DIMENSION).map(move |axis| if bits >> axis & 1 == 1 { 1.0 } else { -1.0 })
-        };
-        let create_vector = |id: u64, deviation: f32| -> Vec<f32> {
-            let signs = create_signs(id / 2 % 15).zip(create_signs(POINT_COUNT + id));
-            signs
-                .map(|(center, noise)| center + deviation * noise)
-                .collect()
-        };
+        let (cluster, old_hash) =
+            add_long_vectors_after_training(&simulation, ClusterVersion::V2).await;
+        let holds =
+            Vec::from_iter(cluster.list_hosts().iter().map(|host| {
+                (host.machine.get_failpoints()).hold_failpoint("node.publish_codebook")
+            }));
         let delay = Duration::from_secs(70);
-        let old_hash = replace_vectors(&cluster, delay, |id| create_vector(id, 0.26).into()).await;
-        assert_estimates(&cluster, 0.95..=1.0).await;
-
-        let holds = Vec::from_iter(cluster.list_hosts().iter().map(|host| {
-            ["node.publish_codebook", "node.miss_neighbors"]
-                .map(|name| host.machine.get_failpoints().hold_failpoint(name))
-        }));
-        replace_vectors(&cluster, delay, |id| {
-            let mut vector = create_vector(id, 0.1 * (id % 2) as f32);
-            if id % 2 == 0 {
-                for _ in 0..2 {
-                    vector[simulation.generate_in_range(0..DIMENSION)] *= -1.0;
-                }
-            }
-            vector.into()
-        })
-        .await;
-        assert_estimates(&cluster, 0.0..=0.9).await;
+        sleep(delay).await;
+        let recall = measure_recall(&cluster).await;
+        assert!(recall < 0.8, "recall is {recall} under the old codebook");
+        assert_estimates(&cluster, recall - 0.1..=recall + 0.1).await;
 
         drop(holds);
         sleep(delay).await;
         assert_ne!(get_codebook_hash(&cluster), old_hash);
         assert_estimates(&cluster, 0.91..=1.0).await;
+        let recall = measure_recall(&cluster).await;
+        assert!(recall >= 0.95, "recall is {recall} under the new codebook");
+    });
+}
+
+#[test]
+fn long_vectors_are_found_without_a_training() {
+    run_simulation(1, async |simulation| {
+        let (cluster, hash) =
+            add_long_vectors_after_training(&simulation, ClusterVersion::V3).await;
+        sleep(Duration::from_secs(70)).await;
+        let recall = measure_recall(&cluster).await;
+        assert!(recall >= 0.95, "recall is {recall}");
+        assert_estimates(&cluster, 0.95..=1.0).await;
+        assert_eq!(get_codebook_hash(&cluster), hash);
+    });
+}
+
+#[test]
+fn cluster_version_3_replaces_a_dot_codebook_without_a_length_list_once() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start_with_options(&simulation, 3, |options| {
+            if options.cluster.bootstrap {
+                options.cluster.max_cluster_version = ClusterVersion::V2;
+            }
+        });
+        let cluster = create_collection(cluster.await, Distance::Dot).await;
+        let delay = Duration::from_secs(70);
+        let create_vector = |id| generate_clustered_vector(id, 1.0);
+        let old_hash = replace_vectors(&cluster, delay, create_vector).await;
+        let host = cluster.get_host(0);
+        host.update_options(|options| options.cluster.max_cluster_version = ClusterVersion::V3);
+        host.restart_process();
+        sleep(delay).await;
+        let new_hash = get_codebook_hash(&cluster);
+        assert_ne!(new_hash, old_hash);
+        assert_eq!(
+            replace_vectors(&cluster, delay, create_vector).await,
+            new_hash
+        );
     });
 }

@@ -165,6 +165,7 @@ async fn measure_collection(options: &Options, collection: &Collection) {
                 query,
                 limit: LIMIT,
                 effort: SearchEffort::Default,
+                margin_factor: 1.0,
                 probe_plan: None,
                 scope: None,
             };

@@ -222,6 +222,7 @@ fn measure_searches(
                         query,
                         limit,
                         effort: SearchEffort::Scaled(effort),
+                        margin_factor: 1.0,
                         probe_plan: None,
                         scope: None,
                     };

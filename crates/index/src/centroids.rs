@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use liveshard_model::ClusterVersion;
 use liveshard_rows::{prefetch_slice, run_vectorized};
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +58,7 @@ impl Centroids {
     /// has unit length whatever the scale of the data, so its anchor is the nearest multiple.
     #[inline(always)]
     fn compute_anchor_factor(&self, query: &Query, group: ScoredList) -> f32 {
-        if !query.is_dot {
+        if !query.is_dot || query.search_version < ClusterVersion::V2 {
             return 1.0;
         }
         group.score / self.squared_norms[usize::from(group.list)].max(f32::MIN_POSITIVE)
@@ -68,7 +69,9 @@ impl Centroids {
         if !query.is_dot {
             return 2.0 * group.score.abs();
         }
-        (query.squared_norm - self.compute_anchor_factor(query, group) * group.score).abs()
+        let factor = self.compute_anchor_factor(query, group);
+        let squared_norm = self.squared_norms[usize::from(group.list)];
+        (query.squared_norm + factor * (factor * squared_norm - 2.0 * group.score)).abs()
     }
 
     /// The sort key of the rank of a centroid.

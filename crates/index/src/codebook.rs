@@ -67,7 +67,7 @@ impl Codebook {
 
     pub(crate) fn prepare_query(&self, vector: &[f32]) -> Query {
         let mut query = self.space.prepare_query(vector);
-        query.has_similar_lengths = query.is_dot && self.length_thresholds.is_empty();
+        query.has_similar_lengths = query.is_dot && self.length_thresholds.len() <= 1;
         query
     }
 

@@ -173,6 +173,34 @@ impl Residual {
     }
 }
 
+/// Returns a vector with the direction of a row's code, and about the length of its residual.
+pub fn decode_residual(layout: CodeLayout, primary_entry: &[u8], refinement: &[u8]) -> Vec<f32> {
+    let (plane_bytes, plane_count) = (
+        layout.get_plane_bytes(),
+        layout.get_refinement_plane_count(),
+    );
+    let mut levels = vec![[0_u64; 8]; plane_bytes / 8];
+    let planes = refinement.chunks_exact(plane_bytes).take(plane_count);
+    for plane in [&primary_entry[..plane_bytes]].into_iter().chain(planes) {
+        for (words, &bytes) in levels.iter_mut().zip(plane.as_chunks().0) {
+            for (shift, word) in words.iter_mut().enumerate() {
+                *word = *word << 1 | u64::from_le_bytes(bytes) >> shift & 0x0101_0101_0101_0101;
+            }
+        }
+    }
+    let scale = match plane_count {
+        0 => read_trailer::<EntryTrailer>(primary_entry).scale * (1.0 - SIGN_CODE_VARIANCE).sqrt(),
+        _ => read_trailer::<RefinementTrailer>(refinement).scale,
+    };
+    let max_level = f32::from((2_u8 << plane_count) - 1);
+    let levels: &[u8] = bytemuck::cast_slice(&levels);
+    Vec::from_iter(
+        levels
+            .iter()
+            .map(|&level| scale * (2.0 * f32::from(level) - max_level)),
+    )
+}
+
 /// Appends bit `bit` of each level, in the order that `sum_selected` expects.
 fn append_plane(levels: &[u8], bit: usize, output: &mut Vec<u8>) {
     for block in levels.as_chunks::<64>().0 {

@@ -30,7 +30,8 @@ pub use kernels::{compute_score, normalize_vector};
 pub use ranking::ProbePlan;
 pub use search::{
     AbandonReason, AllowedRows, Candidate, CandidateRequest, LazyFilter, PointIdLookup, Postings,
-    SearchScope, ShardPostings, find_candidates, get_row_as_id, try_find_candidates,
+    ScoreEstimate, SearchScope, ShardPostings, compute_scan_effort, find_candidates, get_row_as_id,
+    try_find_candidates,
 };
 pub use segment::PostingSegment;
 pub use training::{

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use itertools::Itertools;
 use liveshard_index::{
-    AbandonReason, AllowedRows, Candidate, CandidateRequest, LazyFilter, SearchScope,
-    ShardPostings, try_find_candidates,
+    AbandonReason, AllowedRows, Candidate, CandidateRequest, LazyFilter, ScoreEstimate,
+    SearchScope, ShardPostings, try_find_candidates,
 };
 use liveshard_model::SearchEffort;
 use liveshard_payload_index::ROW_TEST_COST_NS;
@@ -36,7 +36,7 @@ const CANDIDATES_PER_RESULT: usize = 4;
 /// The two parts are disjoint.
 pub(crate) struct CandidateSet {
     /// Chosen by the vector index. Sorted and distinct.
-    indexed: Vec<Candidate>,
+    indexed: Vec<(Candidate, Option<ScoreEstimate>)>,
     /// Shard indexes with rows that are all scored. Bitsets bound the memory of a full scan.
     scanned: Vec<(usize, RowSet)>,
 }
@@ -50,13 +50,18 @@ impl CandidateSet {
         self.scanned.iter().map(|(_, rows)| rows.len()).sum()
     }
 
+    /// `index` is a position in `iterate_candidates`.
+    pub fn get_estimate(&self, index: usize) -> Option<ScoreEstimate> {
+        self.indexed.get(index)?.1
+    }
+
     /// Yields the indexed rows first.
     pub fn iterate_candidates(&self) -> impl Iterator<Item = Candidate> + Send {
         let scanned = self
             .scanned
             .iter()
             .flat_map(|(shard_index, rows)| iterate_shard_rows(*shard_index, rows));
-        self.indexed.iter().copied().chain(scanned)
+        (self.indexed.iter().map(|&(candidate, _)| candidate)).chain(scanned)
     }
 }
 
@@ -69,6 +74,7 @@ pub(crate) async fn collect_candidates(
     matching_rows: Option<Arc<[RowSet]>>,
     limit: usize,
     scope: Option<SearchScope>,
+    margin_factor: f32,
 ) -> CandidateSet {
     let mut cost_ns = estimate_probing_cost_ns(selection, request, limit);
     if !selection.filter.is_empty() {
@@ -85,6 +91,7 @@ pub(crate) async fn collect_candidates(
             request: &request,
             limit,
             scope,
+            margin_factor,
             max_cost_ns,
             columns: iterate_columns(selection, &request).collect(),
         };
@@ -167,6 +174,7 @@ struct Planner<'a> {
     request: &'a SearchRequest,
     limit: usize,
     scope: Option<SearchScope>,
+    margin_factor: f32,
     max_cost_ns: u64,
     columns: Vec<(usize, &'a VectorColumn)>,
 }
@@ -290,7 +298,7 @@ impl Planner<'_> {
         &self,
         groups: impl Iterator<Item = GroupRows<'a>>,
         lazy_filter: Option<LazyFilter>,
-    ) -> Result<Vec<Candidate>, AbandonReason> {
+    ) -> Result<Vec<(Candidate, Option<ScoreEstimate>)>, AbandonReason> {
         let mut groups_by_codebook = BTreeMap::<_, Vec<_>>::new();
         for entry in groups {
             groups_by_codebook
@@ -306,6 +314,7 @@ impl Planner<'_> {
                 limit: self.limit,
                 effort: self.request.effort,
                 scope: self.scope,
+                margin_factor: self.margin_factor,
                 probe_plan: self
                     .request
                     .probe_plan
@@ -345,12 +354,12 @@ impl Planner<'_> {
                 filter,
                 self.max_cost_ns,
             )?;
-            candidates.extend(found.into_iter().map(|candidate| Candidate {
-                shard_index: entries[candidate.shard_index].shard_index,
-                row: candidate.row,
+            candidates.extend(found.into_iter().map(|(mut candidate, estimate)| {
+                candidate.shard_index = entries[candidate.shard_index].shard_index;
+                (candidate, estimate)
             }));
         }
-        candidates.sort_unstable();
+        candidates.sort_unstable_by_key(|&(candidate, _)| candidate);
         Ok(candidates)
     }
 

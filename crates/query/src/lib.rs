@@ -9,6 +9,7 @@
 
 mod batch_reader;
 mod candidates;
+mod estimate_errors;
 mod examples;
 mod facets;
 mod field_order;

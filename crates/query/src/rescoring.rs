@@ -10,6 +10,7 @@ use crate::{
     SearchRequest,
     batch_reader::{Batches, read_vectors},
     candidates::CandidateSet,
+    estimate_errors::ErrorSample,
     manhattan::DistanceSample,
     selection::Selection,
 };
@@ -57,14 +58,14 @@ fn compare_scores(distance: Distance, left: f32, right: f32) -> Ordering {
     }
 }
 
-/// Returns the best `limit` candidates that pass the score threshold, best first. The sample is
-/// empty unless the distance is Manhattan.
+/// Returns the best `limit` candidates that pass the score threshold, best first. The
+/// `DistanceSample` is empty unless the distance is Manhattan.
 pub(crate) async fn rescore_candidates(
     selection: &Arc<Selection>,
     request: &SearchRequest,
     candidates: &CandidateSet,
     limit: usize,
-) -> Result<(Vec<ScoredCandidate>, DistanceSample)> {
+) -> Result<(Vec<ScoredCandidate>, DistanceSample, ErrorSample)> {
     let (views, distance) = (&selection.views, request.distance);
     let compare_candidates = move |left: &ScoredCandidate, right: &ScoredCandidate| {
         compare_ranks(distance, (left.score, left.id), (right.score, right.id))
@@ -78,6 +79,7 @@ pub(crate) async fn rescore_candidates(
     let _row_sets = reserve_temporary_memory(scanned_count / 8).await?;
     let mut best = Vec::new();
     let mut sample = DistanceSample::default();
+    let mut errors = ErrorSample::default();
     let mut scored_count = 0;
     let mut batches = Batches::new(candidates.iterate_candidates());
     while let Some(batch) = batches.take_batch(|_| size_of_val(&*request.vector)).await {
@@ -91,6 +93,9 @@ pub(crate) async fn rescore_candidates(
             let score = compute_score(distance, &request.vector, &vector);
             if distance == Distance::Manhattan && scored_count < candidates.count_indexed_rows() {
                 sample.add_vector(&request.vector, &vector, score);
+            }
+            if let Some(estimate) = candidates.get_estimate(scored_count) {
+                errors.add_vector(distance, &request.vector, &vector, estimate);
             }
             scored_count += 1;
             if request
@@ -115,5 +120,9 @@ pub(crate) async fn rescore_candidates(
         best.truncate(limit);
         best
     };
-    Ok((selection.run_job(cost_ns, sort_candidates).await, sample))
+    Ok((
+        selection.run_job(cost_ns, sort_candidates).await,
+        sample,
+        errors,
+    ))
 }

@@ -183,23 +183,31 @@ async fn rank_rows(
     limit: usize,
 ) -> Result<Vec<ScoredCandidate>> {
     // Searches the index for `depth` rows, and returns the best `result_count` candidates.
-    let search_index = async |depth: usize, result_count| {
+    let search_index = async |depth: usize, result_count| -> Result<_> {
         // A ranking beyond `request.limit` needs rows that the merged results do not include.
         let scope = request.scope.filter(|_| limit == request.limit);
         let scope = scope.map(|scope| SearchScope {
             limit: scope.limit.saturating_mul(depth / limit.max(1)),
             ..scope
         });
-        let candidates =
-            collect_candidates(selection, request, matching_rows.clone(), depth, scope).await;
-        rescore_candidates(selection, request, &candidates, result_count).await
+        let search_with_margin = async |margin_factor| {
+            let rows = matching_rows.clone();
+            let candidates =
+                collect_candidates(selection, request, rows, depth, scope, margin_factor).await;
+            rescore_candidates(selection, request, &candidates, result_count).await
+        };
+        let (mut ranking, mut sample, errors) = search_with_margin(1.0).await?;
+        if let Some(margin_factor) = errors.find_margin_factor() {
+            (ranking, sample, _) = search_with_margin(margin_factor).await?;
+        }
+        Ok((ranking, sample))
     };
     if request.distance != Distance::Manhattan {
         return Ok(search_index(limit, limit).await?.0);
     }
-    let result_count = limit.max(MIN_SAMPLE_COUNT / FIRST_DEPTH_FACTOR);
+    let result_count = limit.max(MIN_SAMPLE_COUNT);
     let mut depth = result_count.saturating_mul(FIRST_DEPTH_FACTOR);
-    let mut previous_count = 0;
+    let (mut previous_count, mut previous_vector_count) = (0, 0);
     loop {
         let _candidates =
             reserve_temporary_memory((depth - limit).min(selection.row_count) * RANK_BYTES).await?;
@@ -209,11 +217,12 @@ async fn rank_rows(
             .or(request.score_threshold)
             .unwrap_or(f32::INFINITY);
         ranking.truncate(limit);
-        if sample.count_vectors() < depth {
+        let vector_count = sample.count_vectors();
+        if vector_count < depth {
             // The index returned all its rows.
             return Ok(ranking);
         }
-        let cost_ns = sample.count_vectors() as f64 * SORT_COST_NS;
+        let cost_ns = vector_count as f64 * SORT_COST_NS;
         let test_coverage = move |_: &Selection| {
             let distinct_count = sample.remove_duplicates();
             (
@@ -222,11 +231,13 @@ async fn rank_rows(
             )
         };
         let (distinct_count, is_covered) = selection.run_job(cost_ns, test_coverage).await;
-        // Without the second condition, a search near a placeholder vector would read all its copies.
-        if is_covered || distinct_count == previous_count {
+        // Without this condition, a search near a placeholder vector would read all its copies.
+        let has_only_more_copies =
+            distinct_count == previous_count && depth > 2 * previous_vector_count;
+        if is_covered || has_only_more_copies {
             return Ok(ranking);
         }
-        previous_count = distinct_count;
+        (previous_count, previous_vector_count) = (distinct_count, vector_count);
         depth *= DEPTH_GROWTH_FACTOR;
     }
 }

@@ -2,6 +2,7 @@
 
 mod centroid_range;
 mod effort;
+mod neighborhood;
 mod pool;
 mod probe;
 mod probe_table;
@@ -10,14 +11,15 @@ mod runs;
 mod scanner;
 mod sources;
 
-use liveshard_model::{PointId, SearchEffort};
+use liveshard_model::{ClusterVersion, Distance, PointId, SearchEffort};
 use liveshard_rows::Row;
 use serde::{Deserialize, Serialize};
 
-use crate::{Codebook, PostingBuffer, PostingSegment, ProbePlan};
+use crate::{Codebook, PostingBuffer, PostingSegment, ProbePlan, compute_score};
 pub use effort::Effort;
 use pool::Pool;
 use probe::Prober;
+pub use probe::compute_scan_effort;
 use scanner::Scanner;
 pub use sources::AllowedRows;
 
@@ -52,6 +54,9 @@ pub struct CandidateRequest<'a> {
     pub limit: usize,
     /// `Exact` returns every allowed row.
     pub effort: SearchEffort,
+    /// Multiplies the error bounds and the probes. It is 1 unless an earlier search for the query had
+    /// larger errors than its `ScoreEstimate`s allow.
+    pub margin_factor: f32,
     /// Must come from the same codebook and query. Without it, the search ranks the lists itself.
     pub probe_plan: Option<&'a ProbePlan>,
     /// `None` if the searched shards are all shards.
@@ -72,6 +77,26 @@ pub struct Candidate {
     /// An index into the `shards` of `find_candidates`.
     pub shard_index: usize,
     pub row: Row,
+}
+
+/// What the codes predict for a candidate: its dot product with the direction of the query, or minus
+/// half its squared Euclidean distance.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ScoreEstimate {
+    score: f32,
+    deviation: f32,
+}
+
+impl ScoreEstimate {
+    /// Returns the error for the candidate's `vector`, in the assumed standard deviations.
+    pub fn measure_error(self, distance: Distance, query: &[f32], vector: &[f32]) -> f32 {
+        let score = if distance.is_similarity() {
+            compute_score(distance, query, vector) / compute_score(distance, query, query).sqrt()
+        } else {
+            -0.5 * compute_score(Distance::Euclid, query, vector).powi(2)
+        };
+        (self.score - score) / self.deviation
+    }
 }
 
 /// A filter that is evaluated only for the rows whose codes score well.
@@ -95,6 +120,9 @@ pub fn find_candidates(
 ) -> Vec<Candidate> {
     try_find_candidates(codebook, request, shards, &get_row_as_id, None, u64::MAX)
         .expect("only a lazy filter or a cost limit abandons a search")
+        .into_iter()
+        .map(|(candidate, _)| candidate)
+        .collect()
 }
 
 /// Why `try_find_candidates` stopped without a result.
@@ -115,10 +143,10 @@ pub fn try_find_candidates(
     get_point_id: PointIdLookup,
     filter: Option<LazyFilter>,
     max_cost_ns: u64,
-) -> Result<Vec<Candidate>, AbandonReason> {
+) -> Result<Vec<(Candidate, Option<ScoreEstimate>)>, AbandonReason> {
     search_postings(
         codebook,
-        codebook.effort,
+        (codebook.effort, ClusterVersion::LATEST),
         request,
         shards,
         get_point_id,
@@ -129,13 +157,13 @@ pub fn try_find_candidates(
 
 pub fn search_postings(
     codebook: &Codebook,
-    default_effort: Effort,
+    (default_effort, search_version): (Effort, ClusterVersion),
     request: &CandidateRequest,
     shards: &[ShardPostings],
     get_point_id: PointIdLookup,
     filter: Option<LazyFilter>,
     max_cost_ns: u64,
-) -> Result<Vec<Candidate>, AbandonReason> {
+) -> Result<Vec<(Candidate, Option<ScoreEstimate>)>, AbandonReason> {
     if request.limit == 0 {
         return Ok(Vec::new());
     }
@@ -143,14 +171,22 @@ pub fn search_postings(
         SearchEffort::Scaled(percent) => percent,
         SearchEffort::Default | SearchEffort::Exact => 100,
     };
-    let query = codebook.prepare_query(request.query);
-    let effort = default_effort
-        .scale_by_percent(effort_percent)
-        .adapt_to_query(&codebook.space, request.query, &query);
+    let mut query = codebook.prepare_query(request.query);
+    query.search_version = search_version;
+    let mut effort = default_effort.scale_by_percent(effort_percent);
+    effort.confidence *= request.margin_factor;
+    if search_version >= ClusterVersion::V2 {
+        effort = effort.adapt_to_query(&codebook.space, request.query, &query);
+    }
     let sources = sources::Sources::new(shards, get_point_id);
     if request.effort == SearchEffort::Exact || sources.match_count <= request.limit {
         return match filter {
-            None => Ok(sources.list_allowed_rows()),
+            None => Ok(Vec::from_iter(
+                sources
+                    .list_allowed_rows()
+                    .into_iter()
+                    .map(|candidate| (candidate, None)),
+            )),
             Some(_) => Err(AbandonReason::FilterTooSelective),
         };
     }
@@ -173,7 +209,8 @@ pub fn search_postings(
     };
     let mut scanner = create_scanner();
     let prober = Prober::new(&mut scanner, request.probe_plan, max_cost_ns);
-    if !prober.probe_lists(effort_percent as f32 / 100.0, row_share)? {
+    let effort_factor = request.margin_factor * effort_percent as f32 / 100.0;
+    if !prober.probe_lists(request.query, effort_factor, row_share)? {
         scanner = create_scanner();
         scanner.scan_allowed_rows();
     }

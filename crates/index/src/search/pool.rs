@@ -4,6 +4,7 @@ mod copies;
 
 use std::collections::hash_map::Entry;
 
+use liveshard_model::ClusterVersion;
 use liveshard_rows::{Row, retain_branchless};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -104,9 +105,9 @@ pub struct Pool<'a> {
     /// the expected ratio between the late fractions of the sample and of those results.
     depth_correction: f32,
     /// The `limit`-th best lower bound, as of the last `prune_estimates`.
-    bound_threshold: f32,
+    pub bound_threshold: f32,
     /// The `sample_count`-th best score of distinct vectors, as of the last `prune_estimates`.
-    sample_threshold: f32,
+    pub sample_threshold: f32,
     /// The lower of the two thresholds. A row whose upper bound is below it is rejected.
     pub min_upper_bound: f32,
     /// The length after the last `prune_estimates`.
@@ -180,7 +181,7 @@ impl<'a> Pool<'a> {
     }
 
     /// Merges the estimates of each row, updates the thresholds and drops the rejected rows.
-    fn prune_estimates(&mut self) {
+    pub fn prune_estimates(&mut self) {
         if self.estimates.len() == self.pruned_len {
             return;
         }
@@ -265,7 +266,9 @@ impl<'a> Pool<'a> {
         // Tweedie's formula: where the density of estimates falls by a factor of e per `sample_lead`,
         // they exceed their scores by `1 / sample_lead`. `max` ignores the NaN of exact estimates.
         let bias = SELECTION_BIAS_FACTOR * (self.sample_lead.recip() - COVERED_SELECTION_BIAS);
-        let max_bias = if self.query.tail_weights.has_long_tail() {
+        let max_bias = if self.query.search_version < ClusterVersion::V2 {
+            0.0
+        } else if self.query.tail_weights.has_long_tail() {
             MAX_LONG_TAIL_SELECTION_BIAS
         } else {
             MAX_SELECTION_BIAS
@@ -275,6 +278,18 @@ impl<'a> Pool<'a> {
 
     fn is_in_sample(&self, estimate: &Estimate) -> bool {
         estimate.score >= self.sample_threshold && !estimate.is_duplicate
+    }
+
+    /// The best `count` rows with distinct vectors. Requires `prune_estimates`.
+    pub fn list_best_estimates(&self, count: usize) -> Vec<Estimate> {
+        let mut estimates = Vec::from_iter(
+            (self.estimates.iter().copied()).filter(|estimate| self.is_in_sample(estimate)),
+        );
+        estimates.sort_unstable_by_key(|estimate| {
+            (!to_sort_key(estimate.score), estimate.get_copy_key())
+        });
+        estimates.truncate(count);
+        estimates
     }
 
     /// Empties the pool and returns the rows that may be among the best `limit`.

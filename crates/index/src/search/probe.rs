@@ -1,11 +1,15 @@
 //! Probes lists in growing rounds, until further lists stop contributing good rows.
 
+use liveshard_model::{ClusterVersion, SearchEffort};
+
 use super::AbandonReason;
 use super::centroid_range::CentroidRange;
+use super::neighborhood::Neighborhood;
 use super::runs::RunReader;
 use super::scanner::Scanner;
 use crate::ProbePlan;
 use crate::centroids::{ListId, ScoredList};
+use crate::encoding::find_nearest_lists;
 use crate::ranking::ListRanker;
 
 const MIN_PROBE_COUNT: usize = 8;
@@ -23,6 +27,33 @@ const MAX_RANDOM_LEAD: f32 = 1.05;
 /// A row that scores like the best ones cannot be in a list whose centroid score is this far below
 /// the best, in standard deviations of an estimate times the square root of the dimension.
 const MAX_REACHABLE_GAP: f32 = 5.0;
+
+/// Above this `Neighborhood::compute_distance_ratio`, a search scans all matches. Between 1 and this,
+/// it multiplies its probes by the fourth power. Of real queries, 99% are below 1.4.
+const MAX_DISTANCE_RATIO: f32 = 2.0;
+
+/// From this `Neighborhood::compute_fraction_found_by_length`, the centroids do not lead to the best
+/// rows, and a search scans all matches.
+const MAX_FRACTION_FOUND_BY_LENGTH: f32 = 0.35;
+
+/// Among random residuals, a larger cluster raises the `Neighborhood::compute_residual_cosine` by the
+/// factor by which it lowers the `Pool::sample_lead`. Their product is about 1.9, divided by the
+/// square root of the dimension.
+const MAX_RANDOM_COSINE_LEAD: f32 = 2.6;
+
+/// The cost of reaching one match in a scan, in addition to `estimate_entry_ns`.
+const SCANNED_ROW_NS: f32 = 7.0;
+
+fn estimate_entry_ns(dimension: usize) -> f32 {
+    1.0 + dimension as f32 / 128.0
+}
+
+/// Returns an effort at which a search of `vector_count` vectors scans all their codes.
+pub fn compute_scan_effort(vector_count: u64, dimension: usize) -> SearchEffort {
+    let scan_ns = vector_count as f32 * (SCANNED_ROW_NS + estimate_entry_ns(dimension));
+    // The surplus covers the centroids, and shards of unequal sizes.
+    SearchEffort::Scaled((800.0 + 150.0 * scan_ns / FULL_SCAN_BUDGET_NS) as u32)
+}
 
 pub struct Prober<'a, 'b> {
     scanner: &'b mut Scanner<'a>,
@@ -50,10 +81,11 @@ impl<'a, 'b> Prober<'a, 'b> {
         }
     }
 
-    /// Returns false if all matches must be scanned instead. `effort_factor` is 1 at the default
-    /// effort, and the searched shards hold `row_share` of all rows.
+    /// Returns false if all matches must be scanned instead. `vector` is the unprepared query,
+    /// `effort_factor` is 1 at the default effort, and the searched shards hold `row_share` of all rows.
     pub fn probe_lists(
         mut self,
+        vector: &[f32],
         effort_factor: f32,
         row_share: f32,
     ) -> Result<bool, AbandonReason> {
@@ -64,13 +96,83 @@ impl<'a, 'b> Prober<'a, 'b> {
             if !self.probe_until_converged()? {
                 return Ok(false);
             }
+            let version = self.scanner.query.search_version;
             let unfiltered_factor = scan_factor / self.scanner.sources.get_selectivity();
-            if unfiltered_factor > effort_factor || !self.may_miss_isolated_match() {
-                return self.multiply_probes(effort_factor);
+            if unfiltered_factor > effort_factor
+                || version < ClusterVersion::V2
+                || !self.may_miss_isolated_match()
+            {
+                if version < ClusterVersion::V3 {
+                    return Ok(true);
+                }
+                self.scan_own_list(vector);
+                self.scan_length_lists();
+                if let Some(factor) = self.choose_probe_factor() {
+                    return self.multiply_probes(effort_factor * factor);
+                }
             }
         }
         self.check_cost(scan_ns)?;
         Ok(false)
+    }
+
+    /// Scans the primary list of a stored copy of `vector`. Encoding ranks the lists by Euclidean
+    /// distance, so the query's ranking can have that list anywhere.
+    fn scan_own_list(&mut self, vector: &[f32]) {
+        let codebook = self.scanner.codebook;
+        let mut lists = find_nearest_lists(&codebook.table, &codebook.space.prepare_point(vector));
+        lists.truncate(1);
+        (codebook.table.lists).compute_scores(self.scanner.query, &mut lists);
+        self.scan_list(lists[0]);
+    }
+
+    /// Scans each length list whose lengths can make a result of a row at the end of the sample.
+    fn scan_length_lists(&mut self) {
+        let Scanner {
+            codebook, query, ..
+        } = *self.scanner;
+        let lists = codebook.select_length_lists(query, codebook.get_list_count());
+        // Every search probes the first list.
+        for (&list, squared_length) in lists.iter().skip(1).zip(&codebook.length_thresholds) {
+            let (pool, max_length) = (&self.scanner.pool, squared_length.sqrt());
+            let max_gain = (pool.sample_threshold - query.zero_score).abs()
+                * (max_length / codebook.get_max_ordinary_length() - 1.0);
+            if self.is_length_excluded(max_length)
+                || max_gain < 0.5 * pool.sample_lead * pool.sample_deviation
+            {
+                return;
+            }
+            self.scan_list(list);
+        }
+    }
+
+    /// Whether no vector of up to `max_length` has a dot product among the best, in any direction.
+    fn is_length_excluded(&self, max_length: f32) -> bool {
+        max_length < self.scanner.pool.bound_threshold - self.scanner.query.zero_score
+    }
+
+    /// Convergence shows only that the probed lists are exhausted. That the others are worse follows
+    /// if the query lies among its neighbors. Returns the factor by which to multiply the probes, or
+    /// `None` if a better row may be in any list.
+    fn choose_probe_factor(&self) -> Option<f32> {
+        let Scanner {
+            codebook, query, ..
+        } = *self.scanner;
+        if self.scanner.probe_table.probes.len() == codebook.get_list_count()
+            || self.is_length_excluded(codebook.get_max_ordinary_length())
+        {
+            return Some(1.0);
+        }
+        let neighborhood = Neighborhood::new(self.scanner);
+        let distance_ratio = neighborhood.compute_distance_ratio();
+        let dimension = codebook.space.params.dimension.min(query.values.len()) as f32;
+        let has_random_neighbors = self.may_miss_isolated_match()
+            && neighborhood.compute_residual_cosine() * self.scanner.pool.sample_lead
+                < MAX_RANDOM_COSINE_LEAD / dimension.sqrt();
+        (distance_ratio < MAX_DISTANCE_RATIO
+            && neighborhood.compute_fraction_found_by_length() < MAX_FRACTION_FOUND_BY_LENGTH
+            && !has_random_neighbors)
+            .then(|| distance_ratio.max(1.0).powi(4))
     }
 
     /// Convergence assumes that a good row is near other good rows. The best rows give no evidence of
@@ -102,6 +204,14 @@ impl<'a, 'b> Prober<'a, 'b> {
             self.scan_probes(probe_count);
         }
         Ok(true)
+    }
+
+    /// Does nothing if `list` already has a probe.
+    fn scan_list(&mut self, list: ScoredList) {
+        if self.scanner.probe_table.add_probe(list) {
+            self.run_reader.scan_lists(self.scanner, &[list.list]);
+            self.scanner.pool.prune_estimates();
+        }
     }
 
     fn scan_probes(&mut self, probe_count: usize) {
@@ -167,7 +277,7 @@ impl<'a, 'b> Prober<'a, 'b> {
     }
 
     fn estimate_entry_ns(&self) -> f32 {
-        1.0 + self.scanner.codebook.space.get_padded_dimension() as f32 / 128.0
+        estimate_entry_ns(self.scanner.codebook.space.get_padded_dimension())
     }
 
     /// The cost of scanning all matches.
@@ -175,7 +285,7 @@ impl<'a, 'b> Prober<'a, 'b> {
         let entry_ns = self.estimate_entry_ns();
         let list_count = self.scanner.codebook.get_list_count() as f32;
         let match_count = self.scanner.sources.match_count as f32;
-        match_count * (7.0 + entry_ns) + entry_ns * list_count.min(3.0 * match_count)
+        match_count * (SCANNED_ROW_NS + entry_ns) + entry_ns * list_count.min(3.0 * match_count)
     }
 
     fn check_cost(&self, cost_ns: f32) -> Result<(), AbandonReason> {

@@ -14,6 +14,9 @@ const CENTROID_CONFIDENCE_FACTOR: f32 = 0.9;
 /// of that difference are not random, so only the worst-case error bounds its estimate.
 const MIN_RANDOM_STEP_COUNT: f32 = 6.0;
 
+/// Per dimension. The error of two parallel vectors is then within two standard deviations.
+const PARALLEL_VARIANCE_FACTOR: f32 = 0.25;
+
 /// The value in `ProbeTable::probe_indexes` of a list without a probe.
 const NO_PROBE: u16 = u16::MAX;
 
@@ -82,6 +85,10 @@ impl<'a> ProbeTable<'a> {
         self.probes[usize::from(self.probe_indexes[usize::from(list)])]
     }
 
+    pub fn find_probe_index(&self, list: ListId) -> Option<u16> {
+        Some(self.probe_indexes[usize::from(list)]).filter(|&index| index != NO_PROBE)
+    }
+
     /// The probe of an entry's list, with the entry's own distance from its anchor. The anchor of a
     /// vector that is longer than its centroid is shorter than any dot product query.
     #[inline(always)]
@@ -102,7 +109,20 @@ impl<'a> ProbeTable<'a> {
 
     #[inline(always)]
     fn compute_unit_deviation(&self, anchor_squared_distance: f32) -> f32 {
-        (SIGN_CODE_VARIANCE * anchor_squared_distance + self.rounding_variance).sqrt()
+        let rounding_variance = self.compute_rounding_variance(anchor_squared_distance);
+        (SIGN_CODE_VARIANCE * anchor_squared_distance + rounding_variance).sqrt()
+    }
+
+    /// `Query::get_rounding_variance` for the codes of one list. A query within one 8-bit step of the
+    /// centroid is rounded toward it, so its rounding error is parallel to its neighbors' residuals.
+    #[inline(always)]
+    pub fn compute_rounding_variance(&self, anchor_squared_distance: f32) -> f32 {
+        // The variance of a rounding error is a twelfth of the squared step.
+        if anchor_squared_distance < 12.0 * self.rounding_variance {
+            PARALLEL_VARIANCE_FACTOR * self.query.values.len() as f32 * self.rounding_variance
+        } else {
+            self.rounding_variance
+        }
     }
 
     /// Returns false if the list, whose score is exact, already has a probe.

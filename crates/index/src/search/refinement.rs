@@ -2,33 +2,40 @@
 
 use liveshard_rows::{prefetch_address, prefetch_slice};
 
-use super::Candidate;
 use super::pool::{Estimate, combine_deviations};
 use super::scanner::Scanner;
 use super::sources::Sources;
+use super::{Candidate, ScoreEstimate};
 use crate::codes::{EntryTrailer, RefinementTrailer, read_trailer};
 use crate::kernels::{RecordBatch, sum_selected};
 
 impl Scanner<'_> {
-    pub fn select_candidates(mut self) -> Vec<Candidate> {
+    pub fn select_candidates(mut self) -> Vec<(Candidate, Option<ScoreEstimate>)> {
         let mut estimates = self.pool.take_best_estimates();
         if self.codebook.get_layout().get_refinement_plane_count() > 0 {
             self.refine_estimates(&mut estimates);
             self.pool.add_estimates(estimates);
             estimates = self.pool.take_best_estimates();
         }
-        let to_candidate = |estimate: &Estimate| Candidate {
-            shard_index: self.sources.segments[estimate.source_index as usize].shard_index,
-            row: estimate.row,
+        let to_candidate = |estimate: &Estimate| {
+            let candidate = Candidate {
+                shard_index: self.sources.segments[estimate.source_index as usize].shard_index,
+                row: estimate.row,
+            };
+            let estimate = ScoreEstimate {
+                score: estimate.score - self.query.zero_score,
+                deviation: estimate.deviation + self.pool.effort.min_deviation,
+            };
+            (candidate, Some(estimate))
         };
         let mut candidates: Vec<_> = estimates.iter().map(to_candidate).collect();
-        candidates.sort_unstable();
+        candidates.sort_unstable_by_key(|&(candidate, _)| candidate);
         candidates
     }
 
     /// Returns the primary entry and the refinement of each row. Each dependent load has a loop of
     /// its own, so that the cache misses of different rows overlap.
-    fn locate_codes<'a>(
+    pub fn locate_codes<'a>(
         sources: &Sources<'a>,
         estimates: &[Estimate],
     ) -> Vec<(&'a [u8], &'a [u8])> {
@@ -71,7 +78,6 @@ impl Scanner<'_> {
             .map(|(entry, _)| read_trailer::<EntryTrailer>(entry).list);
         self.probe_table.score_exactly(lists);
 
-        let rounding_deviation = query.get_rounding_variance().sqrt();
         let rows = codes.into_iter().zip(sums.chunks(plane_count));
         for (estimate, ((entry, refinement), sums)) in estimates.iter_mut().zip(rows) {
             let entry: EntryTrailer = read_trailer(entry);
@@ -85,6 +91,9 @@ impl Scanner<'_> {
                 .fold(0.0, |dot, &sum| 2.0 * dot + query.to_sign_dot(sum));
             let probe = self.probe_table.get_entry_probe(entry);
             let code_deviation = variance.sqrt() * probe.anchor_squared_distance.sqrt();
+            let rounding_deviation = (self.probe_table)
+                .compute_rounding_variance(probe.anchor_squared_distance)
+                .sqrt();
             estimate.score = probe.centroid_score + scale * code_dot + bias;
             estimate.deviation = combine_deviations(
                 combine_deviations(code_deviation, entry.scale * rounding_deviation),

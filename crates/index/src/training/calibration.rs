@@ -186,6 +186,7 @@ impl Benchmark {
             query,
             limit: LIMIT,
             effort: SearchEffort::Default,
+            margin_factor: 1.0,
             probe_plan: None,
             scope: None,
         };
@@ -196,7 +197,7 @@ impl Benchmark {
         };
         search_postings(
             &self.codebook,
-            effort,
+            (effort, self.set.sample.cluster_version),
             &request,
             &[shard],
             &get_row_as_id,
@@ -205,7 +206,7 @@ impl Benchmark {
         )
         .into_iter()
         .flatten()
-        .map(|candidate| self.set.load_vector(candidate.row as usize))
+        .map(|(candidate, _)| self.set.load_vector(candidate.row as usize))
         .filter(|vector| {
             compute_similarity(self.set.space.params.distance, query, vector)
                 >= self.thresholds[query_index]
@@ -247,5 +248,49 @@ fn insert_similarity(best: &mut [f32; LIMIT], similarity: f32) {
     if similarity > best[0] {
         best[0] = similarity;
         best.sort_unstable_by(f32::total_cmp);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liveshard_model::{ClusterVersion, VectorParams};
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::{InlineRunner, TrainingSample, train_codebook};
+
+    /// Clusters of long vectors, whose lists release 0.1.0 ranks badly.
+    fn create_sample(cluster_version: ClusterVersion) -> TrainingSample {
+        let params = VectorParams {
+            dimension: 64,
+            distance: Distance::Dot,
+        };
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let centers = Vec::from_iter((0..50 * 64).map(|_| random.random_range(-170.0..170.0)));
+        let values = centers.iter().cycle().take(20_000 * 64);
+        let vectors =
+            Vec::from_iter(values.map(|value| value + random.random_range(-100.0..100.0)));
+        let mut sample =
+            TrainingSample::new(params, 20_000, 1).with_cluster_version(cluster_version);
+        sample.push_vectors(&vectors);
+        sample
+    }
+
+    #[tokio::test]
+    async fn only_a_codebook_of_cluster_version_1_suits_the_search_of_that_version() {
+        for version in [ClusterVersion::V1, ClusterVersion::V2] {
+            let codebook = Arc::new(train_codebook(create_sample(version), &InlineRunner).await);
+            let set = Arc::new(TrainingSet::new(create_sample(ClusterVersion::V1)));
+            let benchmark = Arc::new(Benchmark::new(codebook.clone(), set, &InlineRunner).await);
+            let recall = benchmark
+                .measure_recall(codebook.effort, &InlineRunner)
+                .await;
+            assert_eq!(
+                recall >= 0.95,
+                version == ClusterVersion::V1,
+                "recall is {recall} under a codebook of version {version}"
+            );
+        }
     }
 }

@@ -173,6 +173,7 @@ fn a_single_close_match_in_another_cluster_is_found() {
     for (vector_count, effort) in [
         (30_000, SearchEffort::Default),
         (100_000, SearchEffort::Scaled(512)),
+        (100_000, SearchEffort::Default),
     ] {
         let noise = generate_noise(vector_count, 256, 1.5, 2);
         let queries = add_centers(

@@ -1,6 +1,6 @@
 //! An indexed data set, and the checks that every search must pass.
 
-use liveshard_index::{CandidateRequest, find_candidates};
+use liveshard_index::{Candidate, CandidateRequest, ScoreEstimate, find_candidates};
 use liveshard_model::SearchEffort;
 
 use super::sharded_index::ShardedIndex;
@@ -25,9 +25,14 @@ pub fn create_request(query: &[f32], limit: usize) -> CandidateRequest<'_> {
         query,
         limit,
         effort: SearchEffort::Default,
+        margin_factor: 1.0,
         probe_plan: None,
         scope: None,
     }
+}
+
+pub fn remove_estimates(candidates: Vec<(Candidate, Option<ScoreEstimate>)>) -> Vec<Candidate> {
+    Vec::from_iter(candidates.into_iter().map(|(candidate, _)| candidate))
 }
 
 impl Fixture {

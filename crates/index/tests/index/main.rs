@@ -5,7 +5,9 @@ mod dataset;
 mod error_bounds;
 mod fixture;
 mod postings;
+mod random_recall;
 mod replicas;
+mod scenario;
 mod search;
 mod sharded_index;
 

@@ -5,6 +5,7 @@ use liveshard_model::{PointId, SearchEffort};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
+use super::fixture::remove_estimates;
 use super::sharded_index::ShardedIndex;
 use super::*;
 
@@ -59,11 +60,13 @@ impl Replica {
                 query,
                 limit,
                 effort: SearchEffort::Default,
+                margin_factor: 1.0,
                 probe_plan: None,
                 scope: None,
             };
             let indexes = self.index.to_ids(
                 &try_find_candidates(codebook, &request, &shards, &get_point_id, None, u64::MAX)
+                    .map(remove_estimates)
                     .unwrap(),
             );
             let mut ids = Vec::from_iter(

@@ -5,7 +5,7 @@ use liveshard_index::{
 };
 use liveshard_model::SearchEffort;
 
-use super::fixture::{DISTANCES, Fixture, create_request};
+use super::fixture::{DISTANCES, Fixture, create_request, remove_estimates};
 use super::sharded_index::{ShardedIndex, find_candidates_on_nodes};
 use super::*;
 
@@ -188,7 +188,7 @@ fn lazy_filter_finds_common_matches_and_gives_up_on_rare_ones() {
             Some(filter),
             u64::MAX,
         )
-        .map(|candidates| fixture.index.to_ids(&candidates))
+        .map(|candidates| fixture.index.to_ids(&remove_estimates(candidates)))
     };
     let queries = &fixture.dataset.queries;
     let results: Vec<_> = queries
@@ -284,6 +284,7 @@ fn cost_limit_abandons_only_an_expensive_search() {
             None,
             400_000,
         )
+        .map(remove_estimates)
     };
     let request = create_request(&fixture.dataset.queries[0], 10);
     assert_eq!(

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use liveshard_index::compute_scan_effort;
 use liveshard_model::{
     CollectionId, ContentHash, QueryRequest, QueryTarget, ScoredRecord, SearchEffort, VectorInput,
     VectorName,
@@ -19,16 +20,39 @@ use crate::{
     target::{Target, TargetResult},
 };
 
-/// Below this recall, the calibration of the codebook no longer fits the data.
-pub(super) const RETRAINING_RECALL: f32 = 0.91;
-pub(super) const TARGET_RECALL: f32 = 0.95;
+const TARGET_RECALL: f32 = 0.95;
+
+/// A codebook no longer fits the data once it misses this many times the neighbors of its baseline.
+/// From `TARGET_RECALL`, that is a recall of 0.91.
+const MAX_MISS_GROWTH_FACTOR: f32 = 1.8;
 
 const QUERY_COUNT: usize = 64;
 const LIMIT: usize = 10;
 
-/// Up to this many vectors, results are compared with exact ones. Above, with `REFERENCE_EFFORT`.
+/// Up to this many vectors, results are compared with exact ones. Above, with a scan of all codes:
+/// probing more lists in the same order would miss the same neighbors.
 const MAX_EXACT_VECTOR_COUNT: u64 = 10_000;
-const REFERENCE_EFFORT: SearchEffort = SearchEffort::Scaled(800);
+
+/// The recall that a new codebook is expected to reach. It is below `TARGET_RECALL` only after a
+/// training for low recall has not reached that, so that such a training is not repeated in vain.
+#[derive(Clone, Copy)]
+pub(super) struct RecallBaseline(pub f32);
+
+impl Default for RecallBaseline {
+    fn default() -> Self {
+        Self(TARGET_RECALL)
+    }
+}
+
+impl RecallBaseline {
+    pub fn is_training_due(self, recall: f32) -> bool {
+        1.0 - recall > MAX_MISS_GROWTH_FACTOR * (1.0 - self.0)
+    }
+
+    pub fn record_recall(&mut self, recall: f32) {
+        self.0 = self.0.max(recall.min(TARGET_RECALL));
+    }
+}
 
 /// The latest recall of each vector name, with the codebook under which it was measured.
 type Measurements = BTreeMap<VectorName, (ContentHash, f32)>;
@@ -81,7 +105,7 @@ pub(super) async fn refresh_recall(
 ) -> TargetResult<f32> {
     let mut recall = measure_recall(context, collection, vector_name, vector_count).await?;
     // Retraining is expensive, so one unlucky sample must not cause it.
-    if recall < RETRAINING_RECALL {
+    if RecallBaseline::default().is_training_due(recall) {
         recall = recall.max(measure_recall(context, collection, vector_name, vector_count).await?);
     }
     let measurement = (collection.codebooks[vector_name].hash, recall);
@@ -100,28 +124,25 @@ async fn measure_recall(
     vector_name: &VectorName,
     vector_count: u64,
 ) -> TargetResult<f32> {
+    let params = collection.config.vectors[vector_name];
     let reference_effort = if vector_count <= MAX_EXACT_VECTOR_COUNT {
         SearchEffort::Exact
     } else {
-        REFERENCE_EFFORT
+        compute_scan_effort(vector_count, params.dimension)
     };
-    let params = collection.config.vectors[vector_name];
     let sign = if params.distance.is_similarity() {
         1.0
     } else {
         -1.0
     };
     let vectors = collect_sample(context, collection, vector_name, QUERY_COUNT).await?;
-    let failpoints = context.runtime.get_failpoints();
-    let injected_miss_count = 20 * LIMIT * usize::from(failpoints.is_held("node.miss_neighbors"));
     let (mut missed_count, mut expected_count) = (0, 0);
     for vector in vectors.chunks(params.dimension).take(QUERY_COUNT) {
-        let search_neighbors = async |effort, offset| -> TargetResult<Vec<ScoredRecord>> {
+        let search_neighbors = async |effort| -> TargetResult<Vec<ScoredRecord>> {
             let query = QueryTarget::Nearest(VectorInput::Vector(vector.to_vec().into()));
             let request = QueryRequest {
                 vector_name: vector_name.clone(),
                 effort,
-                offset,
                 // One hit is normally the stored vector itself.
                 ..QueryRequest::new(query, LIMIT + 1)
             };
@@ -130,8 +151,8 @@ async fn measure_recall(
                 .await?
                 .remove(0))
         };
-        let expected_hits = search_neighbors(reference_effort, 0).await?;
-        let hits = search_neighbors(SearchEffort::Default, injected_miss_count).await?;
+        let expected_hits = search_neighbors(reference_effort).await?;
+        let hits = search_neighbors(SearchEffort::Default).await?;
         if let Some(last_hit) = expected_hits.get(LIMIT) {
             let worse_hits = hits
                 .iter()

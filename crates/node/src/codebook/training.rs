@@ -17,7 +17,7 @@ use liveshard_storage::StoredCodebook;
 use tokio::time::{Instant, sleep};
 
 use super::{
-    recall::{RETRAINING_RECALL, TARGET_RECALL, refresh_recall},
+    recall::{RecallBaseline, refresh_recall},
     sampling::{collect_sample, sample_vectors},
     schedule::{CheckSchedule, WriteCounters},
 };
@@ -108,8 +108,7 @@ struct Trainer<'a> {
 struct Schedules {
     drift: CheckSchedule,
     recall: CheckSchedule,
-    /// Whether the recall has not reached its target since this node's last training.
-    is_retraining_ineffective: bool,
+    recall_baseline: RecallBaseline,
 }
 
 impl Trainer<'_> {
@@ -187,7 +186,11 @@ impl Trainer<'_> {
         }
         let schedules = self.schedules.entry(vector_name.clone()).or_default();
         let start_time = Instant::now();
-        let mut is_due = is_codebook_outgrown(collection, vector_name, vector_count);
+        let cluster_version = context.runtime.get_cluster_version();
+        let mut is_due = is_codebook_outgrown(collection, vector_name, vector_count)
+            || (codebook.iter())
+                .any(|stored| stored.get_codebook().lacks_length_list(cluster_version));
+        let mut next_baseline = RecallBaseline::default();
         if !is_due && let Some(codebook) = codebook {
             // Fewer vectors than a first codebook requires are cheap to scan under any codebook.
             if schedules.drift.is_due(counters) && is_training_due(vector_count, None) {
@@ -203,15 +206,16 @@ impl Trainer<'_> {
                     .recall
                     .record_check(counters, start_time.elapsed());
                 let recall = result?;
-                is_due = recall < RETRAINING_RECALL && !schedules.is_retraining_ineffective;
-                schedules.is_retraining_ineffective &= recall < TARGET_RECALL;
+                is_due = schedules.recall_baseline.is_training_due(recall);
+                schedules.recall_baseline.record_recall(recall);
+                next_baseline = RecallBaseline(recall);
             }
         }
         if is_due {
             replace_codebook(context, collection, vector_name, vector_count).await?;
             schedules.drift.record_check(counters, Duration::ZERO);
             schedules.recall = CheckSchedule::default();
-            schedules.is_retraining_ineffective = true;
+            schedules.recall_baseline = next_baseline;
         }
         Ok(())
     }
@@ -247,7 +251,8 @@ async fn replace_codebook(
         collection.config.vectors[vector_name],
         vector_count,
         context.runtime.generate_random_u64(),
-    );
+    )
+    .with_cluster_version(context.runtime.get_cluster_version());
     let mut batches = sample_vectors(context, collection, vector_name, sample.get_target_count());
     let mut is_empty = true;
     while let Some(batch) = batches.try_next().await? {

@@ -3,6 +3,7 @@
 mod collection;
 mod fields;
 mod manhattan;
+mod projected_tails;
 mod rankings;
 
 use std::{collections::BTreeSet, ops::Bound, pin::pin};

@@ -8,7 +8,7 @@ use super::*;
 
 const DIMENSION: usize = 256;
 const POINT_COUNT: u64 = 6_000;
-const QUERY_COUNT: u64 = 50;
+const QUERY_COUNT: u64 = 300;
 
 /// Takes a point number and a coordinate index, and returns the scale of the noise.
 type ScaleFunction = fn(u64, usize) -> f32;
@@ -30,7 +30,7 @@ fn generate_vector(number: u64, get_scale: ScaleFunction) -> Vector {
         .collect()
 }
 
-async fn upsert_vectors(collection: &mut Collection, vectors: impl Iterator<Item = Vector>) {
+pub async fn upsert_vectors(collection: &mut Collection, vectors: impl Iterator<Item = Vector>) {
     for (number, vector) in (0..).zip(vectors) {
         let point = Point {
             id: create_id(number),
