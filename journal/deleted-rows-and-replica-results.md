@@ -12,7 +12,8 @@ same entries on every replica. Doing so only on replicas with deleted rows would
 would queue the rows that do not match.
 
 **Cost.** One row test per entry and one copy of the live row set per search, for shards with deleted rows and for
-materialized filters above that selectivity. The time was not measured.
+materialized filters above that selectivity. Among 200,000 96-d vectors of which 1% were deleted, a search for 10 took 400 to
+430 µs of CPU time before and 410 to 500 µs after, in three alternating runs on an overloaded machine.
 
 **Test.** `results_do_not_depend_on_rows_segments_or_deleted_rows` in `crates/index/tests/index/replicas.rs`. It had allowed
 three differing queries, and now allows none, also with half of the rows deleted. Three real nodes showed no difference

@@ -18,7 +18,22 @@ A first page of 100 must contain the first page of 10: the page at offset 100 ca
 So it also runs the shallower searches. To bound that, the depths now grow by a factor of about 3. Prefetches, grouped
 queries and `mmr` have no pages of their candidates, and take one search.
 
-A page reads up to 2.5 times as many records as it returns, so a large page reaches the size limit of a request sooner.
+A first page reads up to 2.5 times as many records as before, and more for a query by examples. So a large page reaches the
+size limit of a request sooner.
+
+These are CPU µs per query, with 200,000 clustered 96-d vectors in 6 shards on one node. Each range covers three alternating
+runs of 1,000 queries, with optimized debug builds on an overloaded machine. The first row does the same work in both
+columns, so its difference is noise.
+
+| `offset`, `limit` | Before | After |
+| --- | --- | --- |
+| 0, 10 | 460 to 530 | 350 to 390 |
+| 0, 24 | 590 to 640 | 880 to 990 |
+| 0, 50 | 830 to 920 | 2,090 to 2,310 |
+| 0, 100 | 980 to 1,380 | 1,700 to 2,270 |
+| 0, 150 | 1,530 to 1,630 | 4,650 to 4,950 |
+| 10, 10 | 750 to 980 | 810 to 1,010 |
+| 90, 10 | 2,860 to 3,500 | 1,910 to 2,000 |
 
 ## Tests
 

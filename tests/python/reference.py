@@ -35,6 +35,7 @@ GRPC_CODES = {
     409: {grpc.StatusCode.ALREADY_EXISTS},
     422: {grpc.StatusCode.INVALID_ARGUMENT},
     503: {grpc.StatusCode.UNAVAILABLE},
+    507: {grpc.StatusCode.RESOURCE_EXHAUSTED},
 }
 
 

@@ -1,7 +1,10 @@
 """The official client gets the documented status, whatever the size of the request."""
 
+import contextlib
 import os
+import shutil
 import signal
+import subprocess
 from collections.abc import Iterator
 
 import pytest
@@ -93,3 +96,35 @@ def run_minority(tmp_path_factory: pytest.TempPathFactory) -> Iterator[DevCluste
 def test_missing_majority(minority: DevCluster, protocol: str, point_count: int) -> None:
     with expect_error(503, "majority"):
         minority.connect_client(0, protocol).upsert("products", build_batch(point_count))
+
+
+@pytest.fixture(name="full_cluster", scope="module")
+def run_full_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[DevCluster]:
+    directory = tmp_path_factory.mktemp("full")
+    command = ["mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", directory]
+    if subprocess.run(command, check=False).returncode != 0:
+        pytest.skip("mounting a tmpfs requires root")
+    with contextlib.ExitStack() as stack:
+        stack.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+        cluster = DevCluster(directory / "cluster")
+        cluster.start_nodes()
+        stack.callback(cluster.kill_nodes)
+        cluster.connect_client(0, "rest").create_collection("products", VECTORS, shard_number=3)
+        with (directory / "filler").open("wb") as file:
+            # The reserve is 64 MiB.
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free - (32 << 20))
+        http = cluster.connect_http(0)
+        bodies = [{"points": [{"id": point_id, "vector": {}}]} for point_id in range(20)]
+        wait_until(
+            lambda: all(
+                http.put("/collections/products/points", json=body).status_code == 507
+                for body in bodies
+            )
+        )
+        yield cluster
+
+
+@pytest.mark.parametrize("protocol", ["rest", "grpc"])
+def test_full_disks(full_cluster: DevCluster, protocol: str, point_count: int) -> None:
+    with expect_error(507, "are full"):
+        full_cluster.connect_client(0, protocol).upsert("products", build_batch(point_count))
