@@ -63,11 +63,13 @@ impl Cluster {
             return Ok(map);
         }
         let has_quorum = self.membership.refresh_map_from_voters().await;
-        let map = self.predict_map().await;
-        let replaced_ids = list_replaced_nodes(&map, join)?;
-        for &node_id in &replaced_ids {
+        let map = self.predict_map(join.join_token).await;
+        for node_id in list_replaced_nodes(&map, join)? {
             self.require_stopped_node(&map, node_id).await?;
         }
+        // Voters also wait for a predecessor whose removal is logged, but not in their cached maps.
+        let mut replaced_ids = map.list_predecessors(join)?;
+        replaced_ids.retain(|&node_id| node_id <= map.get_last_node_id());
         match self.check_join(&map, has_quorum, join).await {
             Ok(guard) => {
                 let submission = async {

@@ -4,15 +4,11 @@
 //! replicas also rely on the request. A replica that has continued during a forced removal or a
 //! join commits it itself.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, Result};
-use liveshard_shard_map::{Command, JoinNode, NodeState, ShardMap, apply_command};
+use liveshard_shard_map::{Command, JoinNode, JoinToken, NodeState, ShardMap, apply_command};
 use liveshard_transport::{Rpc, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -136,7 +132,7 @@ impl Cluster {
     pub(crate) async fn announce_join<T>(
         &self,
         join: &JoinNode,
-        replaced_ids: &BTreeSet<NodeId>,
+        replaced_ids: &[NodeId],
         is_refused: bool,
         request: impl Future<Output = T>,
     ) -> T {
@@ -225,7 +221,7 @@ impl Cluster {
 
     /// Returns the map that a join will probably meet. After a power loss, the cached map can lack
     /// commands that the log of a waiting metadata replica has.
-    pub(crate) async fn predict_map(&self) -> Arc<ShardMap> {
+    pub(crate) async fn predict_map(&self, join_token: JoinToken) -> Arc<ShardMap> {
         let map = self.load_map();
         if self.needs_removal_evidence()
             && let Ok(Some(checkpoint)) = Checkpoint::read_file(&self.membership.runtime).await
@@ -236,6 +232,10 @@ impl Cluster {
                 if let Ok(command) = postcard::from_bytes(&command)
                     && let Ok(next_map) = apply_command(&logged_map, &command)
                 {
+                    // A later map no longer has the nodes that this join replaces.
+                    if next_map.find_node_by_token(join_token).is_some() {
+                        break;
+                    }
                     logged_map = Arc::new(next_map);
                 }
             }

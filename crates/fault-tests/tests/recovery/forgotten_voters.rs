@@ -277,6 +277,29 @@ fn refused_joins_of_two_metadata_voters_do_not_end_the_wait_of_a_third() {
 }
 
 #[test]
+fn join_that_is_logged_but_not_cached_completes_after_a_power_loss_of_all_nodes() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        sleep(GUARANTEE_TIMEOUT).await;
+        let hold_map =
+            |host: &Host| (host.machine.get_failpoints()).hold_failpoint("cluster.publish_map");
+        let failpoints = Vec::from_iter(hosts[..2].iter().map(hold_map));
+        hosts[2].restart_with_empty_disk();
+        wait_until(RECOVERY_TIMEOUT, || {
+            failpoints
+                .iter()
+                .all(|failpoint| failpoint.get_hit_count() > 0)
+        })
+        .await;
+        hosts.iter().for_each(|host| host.machine.cut_power());
+        drop(failpoints);
+        hosts.iter().for_each(Host::restart_process);
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
 fn deleted_log_of_a_retired_metadata_voter_is_no_report() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 4).await;
