@@ -82,3 +82,38 @@ fn recovery_does_not_continue_on_a_removed_survivor() {
     };
     assert_only_guard_refuses(&mut fixture, command);
 }
+
+#[test]
+fn unforced_removal_keeps_the_holder_of_a_new_snapshot() {
+    let mut fixture = Fixture::new(5, 1).with_collection(1, 1);
+    let (node_id, name) = (NodeId(5), "snapshot".to_owned());
+    let id = fixture.run_command(
+        SnapshotCommand::BeginSnapshot {
+            name: name.clone(),
+            owner_node_id: node_id,
+        }
+        .into(),
+    );
+    let publication = SnapshotPublication {
+        scope: SnapshotScope {
+            collection_name: "products".into(),
+            shard_id: None,
+        },
+        info: SnapshotInfo {
+            name,
+            creation_time: Default::default(),
+            size_bytes: 0,
+            checksum: String::new(),
+        },
+        contents: SnapshotContents {
+            index: Default::default(),
+            location: FileLocation::Snapshot {
+                id,
+                holder_ids: [(ShardId(0), node_id)].into(),
+            },
+        },
+    };
+    fixture.run_command(SnapshotCommand::PublishSnapshot { id, publication }.into());
+    let force = false;
+    assert_only_guard_refuses(&mut fixture, Command::RemoveNode { node_id, force });
+}
