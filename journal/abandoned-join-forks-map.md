@@ -16,14 +16,20 @@ then finds a successor at its address, and rejoins without an operator. A plain 
 The test of that completion found another gap. A's version can be as high as the cluster's, so A ignored the map that removed
 it, and waited for good. It now accepts its removal at any version, and its successor discards its cached map.
 
-**Tests.** `join_without_a_metadata_majority_is_not_announced` and
-`voter_completes_an_abandoned_join_on_which_it_has_relied`.
+The first completion lived only in memory. After a restart of the voter, A returned and its map replaced an acknowledged
+collection in 25 of 30 seeds. A voter now stores a marker before it relies on a join or a forced removal, and its next process
+completes that removal.
 
-**Cost.** One peer message, `cluster.announce_join`.
+**Tests.** `join_without_a_metadata_majority_is_not_announced`, `voter_completes_an_abandoned_join_on_which_it_has_relied`
+and `restarted_voter_completes_the_join_on_which_it_has_relied`.
+
+**Cost.** One peer message, `cluster.announce_join`, and short-lived empty files in `metadata/removals/`. A voter that
+restarts during an announcement completes the removal even if it had not relied on it yet.
 
 **Still open.** A fork needs an old disk on one of three voters, and an accepted join or a forced removal of the only other
-voter with the lost versions. It remains possible if that node returns before the completion commits, if the voter restarts
-before then, or if a node without a vote has the lost versions. Two repairs were considered and not built:
+voter with the lost versions. It remains possible if that node returns before the completion commits, which
+`disk_that_returns_before_the_completion_forks_no_map` shows as an expected failure. By reading, it is also possible if a node
+without a vote has the lost versions. Two repairs were considered and not built:
 
 - A node that finds its map different from the leader's gives up its id. Nodes fetch a higher version from any peer, so all
   of them can have the other map before the first difference shows, and all would leave.

@@ -72,14 +72,7 @@ impl Cluster {
         replaced_ids.retain(|&node_id| node_id <= map.get_last_node_id());
         match self.check_join(&map, has_quorum, join).await {
             Ok(guard) => {
-                let submission = async {
-                    (self
-                        .membership
-                        .runtime
-                        .pass_failpoint("cluster.submit_join"))
-                    .await;
-                    (self.submit_with_guard(Command::JoinNode(join.clone()), Some(guard))).await
-                };
+                let submission = self.submit_join(join, guard);
                 (self.announce_join(join, &replaced_ids, false, submission)).await?;
                 Ok(self.load_map())
             }
@@ -113,6 +106,12 @@ impl Cluster {
     pub(crate) async fn repeat_join(&self, join: &JoinNode) -> Result<MapVersion> {
         let map = self.read_linearizable_map().await?;
         let guard = self.check_join(&map, true, join).await?;
+        self.submit_join(join, guard).await
+    }
+
+    async fn submit_join(&self, join: &JoinNode, guard: WorkingReplicas) -> Result<MapVersion> {
+        let runtime = &self.membership.runtime;
+        runtime.pass_failpoint("cluster.submit_join").await;
         (self.submit_with_guard(Command::JoinNode(join.clone()), Some(guard))).await
     }
 

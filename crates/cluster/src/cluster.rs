@@ -71,6 +71,9 @@ impl Cluster {
         runtime
             .spawn_task(cluster.clone().maintain_fences())
             .detach();
+        runtime
+            .spawn_task(cluster.clone().resume_announced_removals())
+            .detach();
         cluster.register_recovery_handlers();
         cluster.register_removal_handler();
         cluster.register_description_handler();

@@ -32,6 +32,7 @@ mod operator;
 mod options;
 mod outdated_data;
 mod rejoin;
+mod removal_markers;
 mod reports;
 mod upgrade;
 

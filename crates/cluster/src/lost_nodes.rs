@@ -79,32 +79,65 @@ impl Cluster {
     pub(crate) fn register_removal_handler(&self) {
         let (cluster, transport) = (self.clone(), &self.membership.transport);
         transport.register_handler(move |_, announcement: AnnounceRemoval| {
-            let node_id = announcement.node_id;
-            if cluster.accept_announcement(node_id, announcement.is_refused)
-                && announcement.is_forced
-            {
+            let AnnounceRemoval {
+                node_id,
+                is_forced,
+                is_refused,
+            } = announcement;
+            if is_forced {
                 let completion = cluster.clone().complete_forced_removal(node_id);
-                cluster.membership.runtime.spawn_task(completion).detach();
+                cluster.accept_and_complete(announcement, completion);
+            } else if cluster.needs_announcement(node_id) {
+                cluster.removal_requests.record_request(node_id, is_refused);
             }
             std::future::ready(())
         });
         let cluster = self.clone();
         transport.register_handler(move |_, AnnounceJoin { replaced_id, join }| {
-            if cluster.accept_announcement(replaced_id, false) {
-                let completion = cluster.clone().complete_join(replaced_id, join);
-                cluster.membership.runtime.spawn_task(completion).detach();
-            }
+            let announcement = AnnounceRemoval {
+                node_id: replaced_id,
+                is_forced: false,
+                is_refused: false,
+            };
+            cluster.accept_and_complete(
+                announcement,
+                cluster.clone().complete_join(replaced_id, join),
+            );
             std::future::ready(())
         });
     }
 
-    /// Returns whether the metadata replica may now rely on the removal of `node_id`.
-    fn accept_announcement(&self, node_id: NodeId, is_refused: bool) -> bool {
-        let is_accepted = self.needs_removal_evidence() && !self.is_node_reachable(node_id);
-        if is_accepted {
-            self.removal_requests.record_request(node_id, is_refused);
+    fn needs_announcement(&self, node_id: NodeId) -> bool {
+        self.needs_removal_evidence() && !self.is_node_reachable(node_id)
+    }
+
+    /// Lets the metadata replica rely on `announcement`, and then runs `completion`.
+    fn accept_and_complete(
+        &self,
+        announcement: AnnounceRemoval,
+        completion: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let AnnounceRemoval {
+            node_id,
+            is_forced,
+            is_refused,
+        } = announcement;
+        if !self.needs_announcement(node_id) {
+            return;
         }
-        is_accepted
+        let cluster = self.clone();
+        let task = async move {
+            let acceptance = async {
+                if cluster.needs_announcement(node_id) {
+                    cluster.removal_requests.record_request(node_id, is_refused);
+                    completion.await;
+                }
+            };
+            cluster
+                .run_with_marker(node_id, is_forced, acceptance)
+                .await;
+        };
+        self.membership.runtime.spawn_task(task).detach();
     }
 
     /// Removes an unreachable node. Meanwhile, metadata replicas do not wait for it.

@@ -1,6 +1,9 @@
 //! A join replaces no node that runs or that a group needs, and no two processes share an id (G8).
 
-use liveshard_fault_tests::{GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT};
+use liveshard_fault_tests::{
+    GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT, create_collection_request,
+};
+use liveshard_model::Service;
 use liveshard_simulator::{DiskImage, wait_until};
 use tokio::time::sleep;
 
@@ -234,4 +237,54 @@ fn voter_completes_an_abandoned_join_on_which_it_has_relied() {
         })
         .await;
     });
+}
+
+/// An old metadata voter relies on a join, and restarts before that join commits. The disk with the
+/// lost map versions returns before that voter does if `is_disk_first`.
+async fn check_interrupted_completion(simulation: &Simulation, is_disk_first: bool) {
+    let cluster = TestCluster::start(simulation, 3).await;
+    let [intact, old, lagging] = roll_back_metadata_voter(&cluster).await;
+    let submissions = [&old, &lagging]
+        .map(|host| (host.machine.get_failpoints()).hold_failpoint("cluster.submit_join"));
+    let image = start_without_disk(&intact);
+    wait_until(RECOVERY_TIMEOUT, || old.is_ready()).await;
+    let creation = lagging.run_request(async |node| {
+        let request = create_collection_request(1, 1);
+        node.create_collection("later", request).await
+    });
+    creation.await.unwrap();
+    sleep(GUARANTEE_TIMEOUT).await;
+    intact.machine.cut_power();
+    old.machine.kill_process();
+    lagging.restart_process();
+    drop(submissions);
+
+    for is_disk_next in [is_disk_first, !is_disk_first] {
+        match is_disk_next {
+            true => reboot_from_image(&intact, &image),
+            false => old.restart_process(),
+        }
+        sleep(REBUILD_DELAY).await;
+    }
+    let map = lagging.load_map().unwrap();
+    assert!(
+        map.resolve_name("later").is_some(),
+        "an acknowledged collection is lost"
+    );
+}
+
+#[test]
+fn restarted_voter_completes_the_join_on_which_it_has_relied() {
+    run_seeds(async |simulation| check_interrupted_completion(&simulation, false).await);
+}
+
+/// A known issue; see `journal/abandoned-join-forks-map.md`.
+#[test]
+#[should_panic(expected = "an acknowledged collection is lost")]
+fn disk_that_returns_before_the_completion_forks_no_map() {
+    for seed in 0..10 {
+        run_simulation(seed, async |simulation| {
+            check_interrupted_completion(&simulation, true).await
+        });
+    }
 }

@@ -1,0 +1,101 @@
+//! Lets the next process complete a removal on whose announcement the metadata replica may have
+//! relied (G8). A marker is an empty file named `<kind>-<node id>-<random number>`.
+
+use std::{io, path::Path};
+
+use liveshard_model::{NodeId, Result};
+use liveshard_runtime::Backoff;
+use liveshard_shard_map::{JoinNode, JoinToken};
+
+use crate::Cluster;
+
+const DIRECTORY: &str = "metadata/removals";
+const FORCED_KIND: &str = "forced";
+const JOIN_KIND: &str = "join";
+
+impl Cluster {
+    /// Runs `completion` while a durable marker exists. A disk error must not block the removal that
+    /// restores the quorum, so it only omits the marker.
+    pub(crate) async fn run_with_marker(
+        &self,
+        node_id: NodeId,
+        is_forced: bool,
+        completion: impl Future<Output = ()>,
+    ) {
+        let runtime = &self.membership.runtime;
+        let (disk, number) = (runtime.get_disk(), runtime.generate_random_u64());
+        let kind = if is_forced { FORCED_KIND } else { JOIN_KIND };
+        let path = Path::new(DIRECTORY).join(format!("{kind}-{node_id}-{number}"));
+        let creation = async {
+            disk.create_directory(Path::new(DIRECTORY)).await?;
+            disk.create_file(&path).await?;
+            disk.sync_parent_directory(&path).await
+        };
+        if let Err(error) = creation.await {
+            tracing::warn!(%node_id, %error, "cannot record the announced removal of the peer");
+        }
+        completion.await;
+        self.remove_marker(&path).await;
+    }
+
+    async fn remove_marker(&self, path: &Path) {
+        let reclaimer = self.membership.runtime.get_reclaimer();
+        let removal =
+            Backoff::for_background().retry_operation(|| reclaimer.move_to_trash(path), |_| true);
+        removal.await.expect("every error is retried");
+    }
+
+    /// Completes the removals whose markers an earlier process has left.
+    pub(crate) async fn resume_announced_removals(self) {
+        let disk = self.membership.runtime.get_disk();
+        let listing = Backoff::for_background().retry_operation(
+            || disk.list_directory(Path::new(DIRECTORY)),
+            |error| error.kind() != io::ErrorKind::NotFound,
+        );
+        for entry in listing.await.unwrap_or_default() {
+            if let [kind, node_id, _] = Vec::from_iter(entry.name.split('-'))[..]
+                && let Ok(node_id) = node_id.parse().map(NodeId)
+            {
+                let completion = Backoff::for_foreground().retry_operation(
+                    || self.resume_removal(node_id, kind == FORCED_KIND),
+                    |_| true,
+                );
+                completion.await.expect("every error is retried");
+            }
+            self.remove_marker(&Path::new(DIRECTORY).join(entry.name))
+                .await;
+        }
+    }
+
+    /// Fails if it must be repeated. A node that has returned stays if a shard needs it.
+    async fn resume_removal(&self, node_id: NodeId, is_forced: bool) -> Result<()> {
+        let map = self.read_linearizable_map().await?;
+        let result = if !map.is_staying(node_id) {
+            Ok(())
+        } else if is_forced {
+            self.remove_node(node_id, true).await
+        } else {
+            // With a successor at its address, the node rejoins without an operator.
+            let node = &map.nodes[&node_id];
+            let join = JoinNode {
+                join_token: JoinToken(node.join_token.0.wrapping_add(1)),
+                location: node.location.clone(),
+                predecessor_id: Some(node_id),
+                observed_version: map.version,
+            };
+            match map
+                .list_predecessors(&join)?
+                .iter()
+                .all(|&id| id == node_id)
+            {
+                true => self.repeat_join(&join).await.map(drop),
+                // Another member has taken the address.
+                false => Ok(()),
+            }
+        };
+        match result {
+            Err(_) if self.is_node_reachable(node_id) => Ok(()),
+            result => result,
+        }
+    }
+}
