@@ -15,4 +15,5 @@ score. Beyond an eighth of the matches, or 70,000 candidates, a search scores al
 **Cost.** A query that few points satisfy now costs as much as one with `exact`, plus its earlier rounds. Bounds from the
 codes were not built: by calculation, 16 pairs would take about as long as reading cached vectors.
 
-**Test.** `recall_holds_for_any_number_of_examples` found 12 of 40 hits for 8 pairs before.
+**Test.** `recall_holds_for_any_number_of_examples` found 12 of 40 hits for 8 pairs before. Through three nodes with
+120,000 MiniLM embeddings, `discover` now has a recall@10 of 0.985 with 3 pairs and 1.0 with 8, and `context` 1.0 with 16.

@@ -14,4 +14,5 @@ and `order_by` have exactly those. No format changed. A formula is evaluated on 
 not trust them, but 0.1.0 does. An `order_by` can use both rules in the moment in which the nodes learn of version 2.
 
 **Tests.** `reads_do_not_depend_on_the_progress_of_the_conversion` ordered 75 datetimes instead of 45 before.
-`a_row_of_version_1_has_exactly_the_timestamps_that_release_0_1_0_reads` covers the files.
+`a_row_of_version_1_has_exactly_the_timestamps_that_release_0_1_0_reads` covers the files. In a rolling upgrade
+and downgrade of three real nodes, a count had risen from 100 to 300. It now stays at 100.

@@ -10,4 +10,4 @@
 approximates the earlier search, and is no copy of it. Such a codebook keeps its higher effort until the next training.
 
 **Test.** `only_a_codebook_of_cluster_version_1_suits_the_search_of_that_version` checks both calibrations. The case that
-showed the bug passes with the binary of 0.1.0.
+showed the bug passes with the binary of 0.1.0, as did other dot products (0.972) and sparse Manhattan data (0.952).
