@@ -219,7 +219,7 @@ pub struct ServerError {
     pub message: String,
 }
 
-fn is_temporary(error: &anyhow::Error) -> bool {
+pub fn is_temporary(error: &anyhow::Error) -> bool {
     match error.downcast_ref::<ServerError>() {
         // Qdrant's error for a replica that has timed out or is unreachable.
         Some(error) if error.status == 500 => error.message.contains("read operations failed"),

@@ -1,6 +1,9 @@
 //! `liveshard restore`.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail, ensure};
+use liveshard_runtime::Backoff;
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -12,8 +15,12 @@ use super::{
 };
 use crate::{
     progress::{Progress, Unit},
+    rest_client::{RestClient, is_temporary},
     terminal::escape_text,
 };
+
+/// A restore continues through a metadata outage, during which it cannot be listed.
+const LISTING_BACKOFF: Backoff = Backoff::for_background().with_timeout(Duration::from_secs(300));
 
 #[derive(clap::Args)]
 pub struct RestoreArguments {
@@ -63,10 +70,18 @@ pub(super) async fn restore_backup(session: &Session, arguments: RestoreArgument
     output.print_result(&restore, format!("Restored collection {collection:?}."))
 }
 
+async fn fetch_restores(client: &RestClient) -> Result<Vec<Restore>> {
+    LISTING_BACKOFF
+        .retry_operation(|| client.fetch_resource(&["restores"]), is_temporary)
+        .await
+}
+
 async fn watch_restore(session: &Session, id: &Value) -> Result<Restore> {
     let mut progress = Progress::new(Unit::Bytes);
     loop {
-        let restores: Vec<Restore> = session.client.fetch_resource(&["restores"]).await?;
+        let restores = fetch_restores(&session.client)
+            .await
+            .with_context(|| format!("restore {id} may still be running; see GET /restores"))?;
         let restore = (restores.into_iter().find(|restore| *id == restore.id))
             .with_context(|| format!("the cluster no longer lists restore {id}"))?;
         if let Some(error) = &restore.error {
@@ -109,4 +124,37 @@ async fn preview_restore(session: &Session, name: &str, collection: &str) -> Res
         &json!({"backup": backup, "collection_exists": collection_exists}),
         text,
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+    use axum::{Router, http::StatusCode, routing::get};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn listing_outlasts_the_retries_of_an_ordinary_request() {
+        static REQUEST_COUNT: AtomicUsize = AtomicUsize::new(0);
+        let list_restores = async || match REQUEST_COUNT.fetch_add(1, SeqCst) {
+            0 => Err(StatusCode::SERVICE_UNAVAILABLE),
+            1 => {
+                tokio::time::sleep(Duration::from_secs(5)).await;
+                Err(StatusCode::SERVICE_UNAVAILABLE)
+            }
+            _ => Ok(r#"{"result": []}"#),
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let server = axum::serve(
+            listener,
+            Router::new().route("/restores", get(list_restores)),
+        );
+        let client = RestClient::new(url.parse().unwrap(), None, None).unwrap();
+        tokio::select! {
+            result = fetch_restores(&client) => assert!(result.unwrap().is_empty()),
+            _ = server.into_future() => unreachable!("the server does not end"),
+        }
+    }
 }
