@@ -17,13 +17,25 @@ sum differs. Each range is checked again before it is written. A first copy writ
 | A sum in a local file | The next pass may run on another machine. |
 | Closing the migration at a successful `--verify` | It must change nothing, and may be a rehearsal. |
 
-The first version also refused to finish a first copy whose state file was lost, which an existing test does. Such a
-copy, and one with a state file of format version 1, may now add points but change none. It can therefore restore a point that
-another client deleted from the unfinished copy. A write between the read and the write of one range is not detected either.
+The first version also refused to finish a first copy whose state file was lost, which an existing test does. The second let such a
+copy, and one with a state file of format version 1, add any point. Another independent test found four losses in it:
 
-**Tests.** `migration/foreign_writes.rs` and `copy_does_not_resume_in_a_recreated_target`. In one trial with Qdrant 1.18.3,
+| Loss | Cause | Fix |
+| --- | --- | --- |
+| A resumed copy deleted 1,000 of 5,000 live points, and then refused to write. Release 0.2.0 kept them. | It deleted its batches in flight after checking only the point count. | It keeps them, adds them to the sum, and compares the whole target before its first write. |
+| `--update` without the state file restored 500 deleted points of a verified copy. | Any missing point counted as not yet copied. | It may only append above the target's highest id, and only until the metadata records that the last range is being sent. |
+| A state file of format version 1 restored 500 points and dropped an index. | The same, and indexes were not checked. | It may only append, and may change no index. |
+| `--update` dropped another client's index. | Indexes were not recorded. | The metadata lists them, and during a change both the old and the new ones. |
+
+Two pairs of states are identical in the target and the file, so `migrate` repeats the write in both. One is a write in flight that never
+applied, and one that applied and that another client exactly reverted. The other is a copy without a sum that ended at some id, and one
+that went further and lost exactly its points above that id. Refusing either would end resumption. A write between the
+read and the write of one range is not detected either.
+
+**Tests.** `migration/foreign_writes.rs` and `copy_does_not_resume_in_a_recreated_target`. In one trial of the second version with Qdrant 1.18.3,
 26 passes were killed at random times, with changes of the source between them. None was wrongly refused, and the copy was equal at the end.
 
 **Cost.** An update reads the ranges that differ twice, and parses every vector of the target; that was not measured.
 The state file has format version 2, and is synced twice per range. The target gains one metadata key. A target that an
-earlier release has filled needs `--overwrite` once.
+earlier release has filled needs `--overwrite` once. So does a copy without a sum whose concurrent batches left a gap, or whose
+source has gained a lower id. A resumed copy reads the whole target, and a pass updates the metadata up to three more times.

@@ -46,7 +46,7 @@ struct Identity {
 impl Identity {
     /// One common peer suffices, because a node can have an older map.
     fn may_equal(&self, other: &Self) -> bool {
-        (&self.collection_name, self.marker) == (&other.collection_name, other.marker)
+        (&self.collection_name, &self.marker) == (&other.collection_name, &other.marker)
             && self.peers.iter().any(|peer| other.peers.contains(peer))
     }
 }

@@ -1,19 +1,25 @@
 //! The entry in the target's collection metadata that records what `migrate` has left there.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{collection::RemoteCollection, digest::Digest};
+use super::{collection::RemoteCollection, digest::Digest, schema::IndexSchemas};
 
 const METADATA_KEY: &str = "liveshard_migration";
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Marker {
     /// The unfinished pass, whose state file has a newer digest. Any other state file is outdated.
     pub pass_id: Option<i64>,
     /// Of all points, at the start of that pass, or else at the end of the last one.
     pub digest: Digest,
+    /// The pass fills an empty target and has not sent its last range, so no verification has passed.
+    #[serde(default)]
+    pub is_partial_copy: bool,
+    /// The payload indexes that `migrate` has left. While it changes them, both the old and the new ones.
+    #[serde(default)]
+    pub index_versions: Vec<IndexSchemas>,
 }
 
 impl Marker {
@@ -27,5 +33,27 @@ impl Marker {
 
     pub async fn write_to_target(self, target: &RemoteCollection) -> Result<()> {
         target.set_metadata(METADATA_KEY, &self).await
+    }
+
+    /// Fails unless the marker of `target` belongs to `pass_id`.
+    pub async fn update_in_target(
+        target: &RemoteCollection,
+        pass_id: Option<i64>,
+        update: impl FnOnce(&mut Self),
+    ) -> Result<()> {
+        let old_marker = Self::from_info(&target.fetch_info().await?)
+            .filter(|marker| marker.pass_id == pass_id)
+            .with_context(|| {
+                format!(
+                    "{:?} was replaced during the pass, or another pass has written it",
+                    target.get_location()
+                )
+            })?;
+        let mut marker = old_marker.clone();
+        update(&mut marker);
+        if marker != old_marker {
+            marker.write_to_target(target).await?;
+        }
+        Ok(())
     }
 }

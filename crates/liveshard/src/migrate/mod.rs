@@ -8,6 +8,7 @@ mod comparison;
 mod compatibility;
 mod digest;
 mod identity;
+mod indexes;
 mod marker;
 mod pass;
 mod plan;

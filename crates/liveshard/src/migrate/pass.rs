@@ -157,11 +157,13 @@ impl Migration {
             batch_size: options.batch_size,
             is_read_only: options.is_read_only(),
         });
-        let index_changes =
-            schema::list_index_changes(&source_info, target_info.as_ref().unwrap_or(&Value::Null));
         let mut summary = if options.is_read_only() {
             let mut summary = self.compare_points(&synchronizer).await?.summary;
             summary.incompatibility_count += schema_summary.incompatibility_count;
+            let index_changes = schema::list_index_changes(
+                &source_info,
+                target_info.as_ref().unwrap_or(&Value::Null),
+            );
             summary.changed_index_count = index_changes.len() as u64;
             summary.record_staleness(staleness);
             summary
@@ -169,16 +171,12 @@ impl Migration {
             let (mut state, scope) = self
                 .prepare_target(
                     &synchronizer,
+                    &source_info,
                     target_info.as_ref(),
                     creation_request,
-                    !index_changes.is_empty(),
                 )
                 .await?;
-            for &(field_name, index) in &index_changes {
-                (target.set_index(field_name, index).await)
-                    .with_context(|| format!("cannot copy the payload index of {field_name:?}"))?;
-            }
-            state.summary.changed_index_count += index_changes.len() as u64;
+            self.synchronize_indexes(&source_info, &mut state).await?;
             state.summary.record_staleness(staleness);
             self.synchronize_points(&synchronizer, state, scope).await?
         };

@@ -6,6 +6,7 @@ use anyhow::Result;
 use futures::TryStreamExt;
 
 use super::{
+    collection::PointId,
     compatibility::report_incompatible_points,
     digest::Digest,
     pass::Migration,
@@ -23,6 +24,18 @@ pub struct Plan {
     pub target_digest: Digest,
     /// Each with the digest of the target's points in it.
     pub differing_ranges: Vec<(IdRange, Digest)>,
+    first_upserted_id: Option<PointId>,
+    last_target_id: Option<PointId>,
+}
+
+impl Plan {
+    /// Whether the target equals the source up to its own highest id.
+    pub fn is_append_only(&self) -> bool {
+        self.summary.extra_point_count == 0
+            && self
+                .first_upserted_id
+                .is_none_or(|id| Some(id) > self.last_target_id)
+    }
 }
 
 impl Migration {
@@ -35,17 +48,28 @@ impl Migration {
                 let Difference {
                     upserted_points,
                     target_digest,
+                    last_target_id,
                     mut summary,
                     ..
                 } = synchronizer.compare_range(range, &ids).await?;
                 summary.incompatibility_count +=
                     report_incompatible_points(&synchronizer.schema, upserted_points.values())?;
-                anyhow::Ok((range, target_digest, summary))
+                let first_upserted_id = upserted_points.into_keys().next();
+                anyhow::Ok((
+                    range,
+                    target_digest,
+                    summary,
+                    first_upserted_id,
+                    last_target_id,
+                ))
             });
             async { task.await? }
         });
         let mut results = pin!(tasks.try_buffered(self.options.concurrency.get()));
-        while let Some((range, digest, summary)) = results.try_next().await? {
+        while let Some(result) = results.try_next().await? {
+            let (range, digest, summary, first_upserted_id, last_target_id) = result;
+            plan.first_upserted_id = plan.first_upserted_id.or(first_upserted_id);
+            plan.last_target_id = plan.last_target_id.max(last_target_id);
             plan.summary.add_point_counts(&summary);
             plan.target_digest += digest;
             match summary.has_differences() {

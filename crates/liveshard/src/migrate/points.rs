@@ -25,6 +25,7 @@ pub struct Difference {
     pub replaced_digests: BTreeMap<PointId, Digest>,
     /// Of all points that the target has in the range.
     pub target_digest: Digest,
+    pub last_target_id: Option<PointId>,
     pub summary: Summary,
 }
 
@@ -103,6 +104,7 @@ impl Synchronizer {
                     false => compute_digest(point)?,
                 };
                 difference.target_digest += digest;
+                difference.last_target_id = Some(point.id);
                 match difference.upserted_points.get(&point.id) {
                     Some(source_point) if are_points_equal(&self.schema, source_point, point) => {
                         difference.upserted_points.remove(&point.id);

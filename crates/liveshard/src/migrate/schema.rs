@@ -1,11 +1,16 @@
 //! Converts and compares the parameters and payload indexes in collection descriptions.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use itertools::Itertools;
 use liveshard_model::{VectorParams, VectorSchema};
 use liveshard_shard_map::DEFAULT_REPLICATION_FACTOR;
 use serde::Deserialize;
 use serde_json::Value;
+
+/// The `field_schema` of each indexed field.
+pub type IndexSchemas = BTreeMap<String, Value>;
 
 /// Includes unsupported features, so that they are refused by name.
 pub fn build_creation_request(
@@ -64,23 +69,37 @@ pub fn list_index_changes<'a>(
     source_info: &'a Value,
     target_info: &'a Value,
 ) -> Vec<(&'a str, Option<&'a Value>)> {
-    let get_schema = |info: &'a Value, field_name: &str| {
-        let index = info["payload_schema"].get(field_name)?;
-        index
-            .get("params")
-            .filter(|params| params.is_object())
-            .or(index.get("data_type"))
-    };
     [source_info, target_info]
         .into_iter()
         .filter_map(|info| info["payload_schema"].as_object())
         .flat_map(|indexes| indexes.keys())
         .unique()
-        .map(|field_name| (field_name.as_str(), get_schema(source_info, field_name)))
+        .map(|field_name| {
+            (
+                field_name.as_str(),
+                get_index_schema(source_info, field_name),
+            )
+        })
         .filter(|&(field_name, schema)| {
-            schema.map(remove_nulls) != get_schema(target_info, field_name).map(remove_nulls)
+            schema.map(remove_nulls) != get_index_schema(target_info, field_name).map(remove_nulls)
         })
         .collect()
+}
+
+pub fn collect_index_schemas(info: &Value) -> IndexSchemas {
+    list_entries(&info["payload_schema"])
+        .filter_map(|(name, _)| {
+            Some((name.to_owned(), remove_nulls(get_index_schema(info, name)?)))
+        })
+        .collect()
+}
+
+fn get_index_schema<'a>(info: &'a Value, field_name: &str) -> Option<&'a Value> {
+    let index = info["payload_schema"].get(field_name)?;
+    index
+        .get("params")
+        .filter(|params| params.is_object())
+        .or(index.get("data_type"))
 }
 
 /// Qdrant returns some unset index parameters as null.

@@ -16,6 +16,7 @@ use super::{
     collection::{Consistency, PointId, RemoteCollection},
     digest::{Digest, EMPTY_DIGEST, compute_digest},
     marker::Marker,
+    schema::collect_index_schemas,
     source_reader::IdRange,
     summary::Summary,
 };
@@ -64,14 +65,17 @@ impl PassState {
         }
     }
 
-    pub fn to_marker(&self) -> Marker {
+    pub fn to_marker(&self, target_info: &Value, is_partial_copy: bool) -> Marker {
         Marker {
             pass_id: self.pass_id,
             digest: self.digest,
+            is_partial_copy,
+            index_versions: vec![collect_index_schemas(target_info)],
         }
     }
 
-    /// Call it in id order, once the target has acknowledged the writes of `range`.
+    /// Call it in id order, once the target has acknowledged the writes of `range`. The last
+    /// range leaves `next_offset` at its start.
     pub fn complete_range(&mut self, range: IdRange) {
         for write in self
             .pending_writes
@@ -79,17 +83,16 @@ impl PassState {
         {
             self.digest += write.new_digest - write.old_digest;
         }
-        self.next_offset = range.end_id;
+        self.next_offset = range.end_id.or(range.start_id);
     }
 
-    /// Returns the pending writes that have taken effect in `target`.
-    pub async fn list_applied_writes(
-        &self,
+    /// Adds the pending writes that have taken effect in `target` to `digest`, and discards the others.
+    pub async fn resolve_pending_writes(
+        &mut self,
         target: &RemoteCollection,
         batch_size: NonZeroUsize,
-    ) -> Result<Vec<&PendingWrite>> {
-        let mut applied_writes = Vec::new();
-        for writes in self.pending_writes.chunks(batch_size.get()) {
+    ) -> Result<()> {
+        for writes in std::mem::take(&mut self.pending_writes).chunks(batch_size.get()) {
             let ids: Vec<_> = writes.iter().map(|write| write.id).collect();
             let mut digests = BTreeMap::new();
             for point in target
@@ -98,11 +101,13 @@ impl PassState {
             {
                 digests.insert(point.id, compute_digest(&point)?);
             }
-            applied_writes.extend(writes.iter().filter(|write| {
-                write.new_digest == *digests.get(&write.id).unwrap_or(&EMPTY_DIGEST)
-            }));
+            for write in writes {
+                if write.new_digest == *digests.get(&write.id).unwrap_or(&EMPTY_DIGEST) {
+                    self.digest += write.new_digest - write.old_digest;
+                }
+            }
         }
-        Ok(applied_writes)
+        Ok(())
     }
 
     fn from_json(content: &[u8]) -> Result<Self> {

@@ -1,10 +1,10 @@
 //! Writes the differences of a pass, and replaces only what `migrate` itself has written.
 //!
 //! The `Marker` and the state file together have the digest of the points that `migrate` has left
-//! in the target. An update compares it with the target before its first write. Each range is
-//! checked again just before it is written, against that comparison, or else against an empty range.
+//! in the target. An update or a resumed copy compares it with the target before its first write. Each
+//! range is checked again just before it is written, against that comparison, or else against an empty range.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, iter, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,10 +14,11 @@ use tokio::sync::Mutex;
 use super::{
     collection::{Consistency, PointId, RemoteCollection},
     compatibility::report_incompatible_points,
-    digest::{Digest, EMPTY_DIGEST, predict_digest},
+    digest::{Digest, EMPTY_DIGEST, compute_digest, predict_digest},
     marker::Marker,
     pass::Migration,
     points::{Difference, SOURCE_FAILURE, Synchronizer, TARGET_FAILURE},
+    schema::list_index_changes,
     source_reader::IdRange,
     state::{PassState, PendingWrite},
     summary::Summary,
@@ -26,13 +27,25 @@ use crate::progress::{Progress, Unit};
 
 /// The ids that a pass may write.
 pub enum WriteScope {
-    /// All from `PassState::next_offset` on, of which the target has none.
-    RemainingIds,
+    /// All from `PassState::next_offset` on, with the digests of those that the target has.
+    RemainingIds(BTreeMap<PointId, Digest>),
     /// `Plan::differing_ranges`.
     Ranges(Vec<(IdRange, Digest)>),
 }
 
-fn describe_foreign_writes(target: &RemoteCollection) -> String {
+/// What is known about the points that `migrate` has left in the target.
+#[derive(Clone, Copy, PartialEq)]
+enum ExpectedContent {
+    /// They have `PassState::digest`.
+    RecordedDigest,
+    /// They are the first points of the source. The state file of a partial copy is lost, or has
+    /// format version 1.
+    SourcePrefix,
+    /// The state file of a pass is lost that may have made all its writes.
+    Unknown,
+}
+
+pub fn describe_foreign_writes(target: &RemoteCollection) -> String {
     format!(
         "{:?} has writes that this migration has not recorded: those of another client, of an \
          earlier release, or of an interrupted pass with another --state-file. --dry-run counts the \
@@ -46,9 +59,9 @@ impl Migration {
     pub async fn prepare_target(
         &self,
         synchronizer: &Arc<Synchronizer>,
+        source_info: &Value,
         target_info: Option<&Value>,
         mut creation_request: Value,
-        changes_indexes: bool,
     ) -> Result<(PassState, WriteScope)> {
         let Self {
             source,
@@ -64,14 +77,16 @@ impl Migration {
         let Some(target_info) = target_info else {
             // Without the file, a repeated command would refuse the new target.
             state.save_state(&options.state_file)?;
-            state.to_marker().add_to_request(&mut creation_request);
+            state
+                .to_marker(&Value::Null, true)
+                .add_to_request(&mut creation_request);
             (target.create_collection(&creation_request).await)
                 .context("cannot create the target collection")?;
-            return Ok((state, WriteScope::RemainingIds));
+            return Ok((state, WriteScope::RemainingIds(BTreeMap::new())));
         };
 
         let marker = Marker::from_info(target_info);
-        let saved_state = saved_state.filter(|saved| match marker {
+        let saved_state = saved_state.filter(|saved| match &marker {
             Some(marker) => marker.pass_id.is_some() && marker.pass_id == saved.pass_id,
             None => saved.pass_id.is_none(),
         });
@@ -81,77 +96,88 @@ impl Migration {
             "{:?} exists. --verify compares it with the source; --update overwrites and deletes its points to make it equal",
             target.get_location()
         );
-        state.digest = marker.map_or(EMPTY_DIGEST, |marker| marker.digest);
-        // No digest describes an unfinished first copy whose state file is lost or has format version 1.
-        let is_unrecorded_copy = match &saved_state {
-            Some(saved) => saved.pass_id.is_none() && !options.update,
-            None => marker
-                .is_some_and(|marker| marker.pass_id.is_some() && marker.digest == EMPTY_DIGEST),
-        };
-        match saved_state {
-            Some(mut saved) if !options.update => {
+        self.check_index_changes(source_info, target_info)?;
+        state.digest = marker.as_ref().map_or(EMPTY_DIGEST, |marker| marker.digest);
+        let expected_content = match (saved_state, marker) {
+            (Some(mut saved), _) if !options.update => {
                 eprintln!(
                     "Resuming after {} points.",
                     saved.summary.count_compared_points()
                 );
-                self.rewind_interrupted_copy(&saved).await?;
                 if saved.pass_id.is_some() {
-                    saved.pending_writes.clear();
-                    return Ok((saved, WriteScope::RemainingIds));
+                    saved
+                        .resolve_pending_writes(target, options.batch_size)
+                        .await?;
+                    let scope = self.plan_resumption(&saved).await?;
+                    return Ok((saved, scope));
                 }
+                self.check_legacy_point_count(&saved).await?;
                 // This copy skips the equal ranges, so it has no position to resume from.
                 state.is_update = true;
+                ExpectedContent::SourcePrefix
             }
-            Some(saved) if saved.pass_id.is_some() => {
+            (Some(mut saved), Some(_)) => {
+                saved
+                    .resolve_pending_writes(target, options.batch_size)
+                    .await?;
                 (state.pass_id, state.digest) = (saved.pass_id, saved.digest);
-                for write in saved
-                    .list_applied_writes(target, options.batch_size)
-                    .await?
-                {
-                    state.digest += write.new_digest - write.old_digest;
-                }
+                ExpectedContent::RecordedDigest
             }
-            _ => {}
-        }
+            (None, Some(marker)) if marker.is_partial_copy => ExpectedContent::SourcePrefix,
+            (None, Some(marker)) if marker.pass_id.is_some() => ExpectedContent::Unknown,
+            _ => ExpectedContent::RecordedDigest,
+        };
+        let changes_indexes = !list_index_changes(source_info, target_info).is_empty();
         let scope = self
-            .plan_update(
-                synchronizer,
-                &mut state,
-                changes_indexes,
-                is_unrecorded_copy,
-            )
+            .plan_update(synchronizer, &mut state, changes_indexes, expected_content)
             .await?;
         state.save_state(&options.state_file)?;
-        state.to_marker().write_to_target(target).await?;
+        let marker = state.to_marker(target_info, matches!(scope, WriteScope::RemainingIds(_)));
+        marker.write_to_target(target).await?;
         Ok((state, scope))
     }
 
-    /// Deletes the points that the copy wrote beyond its position, and checks the number of the rest.
-    async fn rewind_interrupted_copy(&self, state: &PassState) -> Result<()> {
+    /// Reads the whole target, and fails unless it has `state.digest`.
+    async fn plan_resumption(&self, state: &PassState) -> Result<WriteScope> {
+        let (mut offset, mut target_digest) = (None, EMPTY_DIGEST);
+        let mut remaining_digests = BTreeMap::new();
+        loop {
+            let page = self
+                .target
+                .scroll_points(offset, self.options.batch_size, true);
+            let page = page.await.context(TARGET_FAILURE)?;
+            for point in &page.points {
+                let digest = compute_digest(point)?;
+                target_digest += digest;
+                if Some(point.id) >= state.next_offset {
+                    remaining_digests.insert(point.id, digest);
+                }
+            }
+            offset = page.next_page_offset;
+            if offset.is_none() {
+                break;
+            }
+        }
+        ensure!(
+            target_digest == state.digest,
+            describe_foreign_writes(&self.target)
+        );
+        Ok(WriteScope::RemainingIds(remaining_digests))
+    }
+
+    /// `state` has format version 1, which does not record the batches in flight.
+    async fn check_legacy_point_count(&self, state: &PassState) -> Result<()> {
         let Self {
             target, options, ..
         } = self;
-        let writes = state
-            .list_applied_writes(target, options.batch_size)
-            .await?;
-        let min_count = state.summary.count_compared_points() + writes.len() as u64;
-        // Format version 1 does not record the batches in flight.
-        let unrecorded_count = match state.pass_id {
-            Some(_) => 0,
-            None => options.batch_size.saturating_mul(options.concurrency).get() as u64,
-        };
+        let unrecorded_count = options.batch_size.saturating_mul(options.concurrency).get() as u64;
         let point_count = target.count_points(Consistency::One).await?;
         ensure!(
             point_count
-                .checked_sub(min_count)
+                .checked_sub(state.summary.count_compared_points())
                 .is_some_and(|count| count <= unrecorded_count),
             describe_foreign_writes(target)
         );
-        for writes in writes.chunks(options.batch_size.get()) {
-            target
-                .delete_points(&Vec::from_iter(writes.iter().map(|write| write.id)))
-                .await?;
-        }
         Ok(())
     }
 
@@ -161,22 +187,28 @@ impl Migration {
         synchronizer: &Arc<Synchronizer>,
         state: &mut PassState,
         changes_indexes: bool,
-        is_unrecorded_copy: bool,
+        expected_content: ExpectedContent,
     ) -> Result<WriteScope> {
         let Self {
             target, options, ..
         } = self;
-        if state.digest == EMPTY_DIGEST && target.count_points(Consistency::One).await? == 0 {
-            return Ok(WriteScope::RemainingIds);
+        if expected_content != ExpectedContent::Unknown
+            && state.digest == EMPTY_DIGEST
+            && target.count_points(Consistency::One).await? == 0
+        {
+            return Ok(WriteScope::RemainingIds(BTreeMap::new()));
         }
         let plan = self.compare_points(synchronizer).await?;
         plan.summary.check_compatibility()?;
-        let only_inserts = plan.summary.changed_point_count + plan.summary.extra_point_count == 0;
+        let has_expected_content = match expected_content {
+            ExpectedContent::RecordedDigest => plan.target_digest == state.digest,
+            ExpectedContent::SourcePrefix => plan.is_append_only() && !changes_indexes,
+            ExpectedContent::Unknown => false,
+        };
         ensure!(
             options.overwrite
-                || plan.target_digest == state.digest
-                || (plan.differing_ranges.is_empty() && !changes_indexes)
-                || (is_unrecorded_copy && only_inserts),
+                || has_expected_content
+                || (plan.differing_ranges.is_empty() && !changes_indexes),
             describe_foreign_writes(target)
         );
         (state.digest, state.summary) = (plan.target_digest, plan.equal_summary);
@@ -204,10 +236,15 @@ impl Migration {
         let (mut progress, point_count) =
             (Progress::new(Unit::Points), source.count_points().await?);
         let ranges = match scope {
-            WriteScope::RemainingIds => {
+            WriteScope::RemainingIds(digests) => {
+                let mut digests = digests.into_iter().peekable();
                 let ranges = synchronizer.list_ranges(writer.state.lock().await.next_offset);
                 ranges
-                    .map_ok(|(range, ids)| (range, Some(ids), EMPTY_DIGEST))
+                    .map_ok(move |(range, ids)| {
+                        let entries =
+                            iter::from_fn(|| digests.next_if(|&(id, _)| range.is_before_end(id)));
+                        (range, Some(ids), entries.map(|(_, digest)| digest).sum())
+                    })
                     .boxed()
             }
             WriteScope::Ranges(ranges) => stream::iter(ranges)
@@ -221,26 +258,22 @@ impl Migration {
         let mut results = tasks.try_buffered(options.concurrency.get());
         while let Some((range, summary)) = results.try_next().await? {
             let mut state = writer.state.lock().await;
-            state.summary.add_point_counts(&summary);
             state.complete_range(range);
             if range.end_id.is_some() {
+                state.summary.add_point_counts(&summary);
                 state.save_state(&options.state_file)?;
+            } else {
+                // A resumed copy compares and counts the last range again.
+                state.save_state(&options.state_file)?;
+                state.summary.add_point_counts(&summary);
             }
             progress.show_progress(state.summary.count_compared_points(), point_count, "");
         }
 
         let mut state = writer.state.lock().await;
-        let marker = Marker::from_info(&target.fetch_info().await?);
-        ensure!(
-            marker.is_some_and(|marker| marker.pass_id == state.pass_id),
-            "{:?} was replaced during the pass, or another pass has written it",
-            target.get_location()
-        );
-        Marker {
-            pass_id: None,
-            digest: state.digest,
-        }
-        .write_to_target(target)
+        Marker::update_in_target(target, state.pass_id, |marker| {
+            (marker.pass_id, marker.digest) = (None, state.digest);
+        })
         .await?;
         std::fs::remove_file(&options.state_file)?;
         Ok(std::mem::take(&mut state.summary))
@@ -282,6 +315,13 @@ impl RangeWriter {
             self.overwrites || difference.target_digest == expected_digest,
             describe_foreign_writes(&self.target)
         );
+        if range.end_id.is_none() {
+            let pass_id = self.state.lock().await.pass_id;
+            Marker::update_in_target(&self.target, pass_id, |marker| {
+                marker.is_partial_copy = false
+            })
+            .await?;
+        }
         if let Err(error) = self.write_difference(&difference).await {
             report_incompatible_points(schema, difference.upserted_points.values())?;
             return Err(error);

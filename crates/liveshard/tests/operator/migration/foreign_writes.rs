@@ -56,6 +56,65 @@ async fn upsert_foreign_point(harness: &Harness, id: u64) {
         .await;
 }
 
+/// Leaves the target and the state file as release 0.2.0 does.
+async fn convert_to_format_version_1(harness: &Harness) {
+    harness
+        .fetch_result(
+            "PATCH /collections/copy",
+            json!({"metadata": {"liveshard_migration": null}}),
+        )
+        .await;
+    let path = harness.directory.path().join("liveshard-migrate.json");
+    let mut state: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    (state.as_object_mut().unwrap())
+        .retain(|key, _| ["source", "target", "next_offset", "summary"].contains(&key.as_str()));
+    state["format_version"] = 1.into();
+    std::fs::write(path, state.to_string()).unwrap();
+}
+
+async fn delete_point(harness: &Harness, collection_name: &str, id: u64) {
+    let line = format!("POST /collections/{collection_name}/points/delete");
+    harness.fetch_result(&line, json!({"points": [id]})).await;
+}
+
+/// Copies all 100 points, fails before it ends the pass, and returns the command.
+/// `pending.json` is the state file as it was during the last upsert.
+async fn interrupt_copy_after_last_upsert(harness: &Harness) -> String {
+    harness.create_products().await;
+    let has_failed = Arc::new(AtomicBool::new(false));
+    let directory = harness.directory.path().to_owned();
+    let intercept_request = move |body: &mut Value| {
+        if body.pointer("/points/9/id") == Some(&json!(99)) {
+            std::fs::copy(
+                directory.join("liveshard-migrate.json"),
+                directory.join("pending.json"),
+            )
+            .unwrap();
+        }
+        body.pointer("/metadata/liveshard_migration/pass_id") != Some(&Value::Null)
+            || has_failed.swap(true, Relaxed)
+    };
+    let target_url = start_proxy(harness.get_url(), intercept_request).await;
+    let command = format!("{} --url {target_url}", format_command(&harness.get_url()));
+    harness.assert_command_fails(&command, "500").await;
+    harness.run_command(&format!("{command} --verify")).await;
+    command
+}
+
+async fn set_index(
+    harness: &Harness,
+    collection_name: &str,
+    field_name: &str,
+    schema: Option<&str>,
+) {
+    let line = match schema {
+        Some(_) => format!("PUT /collections/{collection_name}/index"),
+        None => format!("DELETE /collections/{collection_name}/index/{field_name}"),
+    };
+    let body = json!({"field_name": field_name, "field_schema": schema});
+    harness.fetch_result(&line, body).await;
+}
+
 #[tokio::test]
 async fn update_reverts_a_foreign_write_only_with_overwrite() {
     let harness = Harness::start_cluster(1).await;
@@ -151,19 +210,7 @@ async fn resumed_copy_keeps_a_foreign_write() {
     upsert_foreign_point(&harness, 45).await;
     assert_refusal(&harness, &command, REFUSAL).await;
 
-    // The same target and state, as release 0.2.0 leaves them.
-    harness
-        .fetch_result(
-            "PATCH /collections/copy",
-            json!({"metadata": {"liveshard_migration": null}}),
-        )
-        .await;
-    let path = harness.directory.path().join("liveshard-migrate.json");
-    let mut state: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-    (state.as_object_mut().unwrap())
-        .retain(|key, _| ["source", "target", "next_offset", "summary"].contains(&key.as_str()));
-    state["format_version"] = 1.into();
-    std::fs::write(path, state.to_string()).unwrap();
+    convert_to_format_version_1(&harness).await;
     assert_refusal(&harness, &command, REFUSAL).await;
 }
 
@@ -205,4 +252,127 @@ async fn partly_written_range_is_not_taken_for_a_foreign_write() {
         )
         .await;
     assert_eq!(run_pass(&harness, &command).await, [98, 0, 0, 1]);
+}
+
+#[tokio::test]
+async fn resumed_copy_changes_nothing_after_foreign_writes_that_keep_the_point_count() {
+    let harness = Harness::start_cluster(1).await;
+    let command = interrupt_copy_after_last_upsert(&harness).await;
+    delete_point(&harness, "copy", 0).await;
+    upsert_foreign_point(&harness, 100).await;
+    for flags in ["", " --state-file pending.json"] {
+        assert_refusal(&harness, &format!("{command}{flags}"), REFUSAL).await;
+    }
+}
+
+#[tokio::test]
+async fn resumed_copy_restores_no_point_of_its_last_acknowledged_batch() {
+    let harness = Harness::start_cluster(1).await;
+    let command = interrupt_copy_after_last_upsert(&harness).await;
+    delete_point(&harness, "copy", 99).await;
+    assert_refusal(&harness, &command, REFUSAL).await;
+}
+
+#[tokio::test]
+async fn resumed_copy_keeps_its_applied_writes_unless_the_source_has_changed() {
+    let harness = Harness::start_cluster(1).await;
+    let command = interrupt_copy_after_last_upsert(&harness).await + " --state-file pending.json";
+    delete_point(&harness, "products", 95).await;
+    let [equal_count, missing_count, changed_count, extra_count] =
+        run_pass(&harness, &command).await;
+    assert_eq!(
+        [equal_count + missing_count, changed_count, extra_count],
+        [99, 0, 1]
+    );
+    delete_point(&harness, "products", 96).await;
+    assert_eq!(
+        run_pass(&harness, &format!("{command} --update")).await,
+        [98, 0, 0, 1]
+    );
+}
+
+#[tokio::test]
+async fn update_without_the_state_file_restores_no_point_of_a_verified_copy() {
+    let harness = Harness::start_cluster(1).await;
+    let command =
+        interrupt_copy_after_last_upsert(&harness).await + " --update --state-file other.json";
+    for body in [
+        json!({"points": [99]}),
+        json!({"points": [0]}),
+        json!({"filter": {}}),
+    ] {
+        harness
+            .fetch_result("POST /collections/copy/points/delete", body)
+            .await;
+        assert_refusal(&harness, &command, REFUSAL).await;
+    }
+    assert_eq!(
+        run_pass(&harness, &format!("{command} --overwrite")).await,
+        [0, 100, 0, 0]
+    );
+}
+
+#[tokio::test]
+async fn update_without_the_state_file_fills_no_gap_in_an_unfinished_copy() {
+    let harness = Harness::start_cluster(1).await;
+    let command = interrupt_copy(&harness, "").await + " --update --state-file other.json";
+    delete_point(&harness, "copy", 15).await;
+    assert_refusal(&harness, &command, REFUSAL).await;
+}
+
+#[tokio::test]
+async fn state_file_of_format_version_1_reverts_no_deletion_and_no_index() {
+    for deleted_id in [Some(5), Some(35), None] {
+        let harness = Harness::start_cluster(1).await;
+        let command = interrupt_copy(&harness, "")
+            .await
+            .replace("--concurrency 1", "--concurrency 4");
+        harness
+            .run_command(&format!("{command} --update --state-file other.json"))
+            .await;
+        convert_to_format_version_1(&harness).await;
+        match deleted_id {
+            Some(id) => delete_point(&harness, "copy", id).await,
+            None => set_index(&harness, "copy", "title", Some("text")).await,
+        }
+        assert_refusal(&harness, &command, REFUSAL).await;
+    }
+}
+
+#[tokio::test]
+async fn update_reverts_a_foreign_index_change_only_with_overwrite() {
+    let harness = Harness::start_cluster(1).await;
+    harness.create_products().await;
+    set_index(&harness, "products", "price", Some("integer")).await;
+    let command = format_command(&harness.get_url()) + " --update";
+    harness.run_command(&command).await;
+    for (field_name, schema) in [
+        ("title", Some("text")),
+        ("price", Some("float")),
+        ("price", None),
+    ] {
+        set_index(&harness, "copy", field_name, schema).await;
+        assert_refusal(&harness, &command, REFUSAL).await;
+        let summary = harness
+            .run_json_command(&format!("{command} --overwrite"))
+            .await;
+        assert_eq!(summary["changed_index_count"], 1);
+    }
+}
+
+#[tokio::test]
+async fn partly_copied_indexes_are_not_taken_for_foreign_writes() {
+    let harness = Harness::start_cluster(1).await;
+    harness.create_products().await;
+    set_index(&harness, "products", "price", Some("integer")).await;
+    set_index(&harness, "products", "title", Some("text")).await;
+    let target_url = start_proxy(harness.get_url(), |body| body["field_name"] != "title").await;
+    let command = format!("{} --url {target_url}", format_command(&harness.get_url()));
+    harness
+        .assert_command_fails(&command, "cannot copy the payload index")
+        .await;
+    set_index(&harness, "products", "price", Some("float")).await;
+    set_index(&harness, "products", "title", None).await;
+    harness.run_command(&command).await;
+    harness.run_command(&format!("{command} --verify")).await;
 }
