@@ -13,8 +13,15 @@ error of the read advises `full=true`.
 Reading every shared object in each backup was rejected without a trial: an increment would read as much as a
 full backup writes. Damage that nothing has read therefore stays unknown until a verification.
 
-**Tests.** `backup_does_not_reuse_an_object_whose_read_has_failed` and
-`backup_fails_if_a_shared_object_proves_damaged_while_it_runs`.
+The first version marked only the object whose read had failed. A second independent test showed that a reader skips
+other damaged objects: a verification cannot list the files of a corrupt manifest, and ends at an I/O error. The next backup
+shared them, and was again unreadable. A marker now covers all files of one uploading backup, and a failed read, also of a
+missing object, marks every uploader in the plan. Two other fixes were rejected by reasoning. A verification that continues
+does not help a restore, which ends at its first error. Checking only the parent misses the files that it shares with
+an older backup whose own manifest is corrupt.
 
-**Cost.** Two listings and one more `HEAD` request per file in each backup. A transient read error can cause one
-needless upload, or fail a running backup. Nodes of earlier releases ignore the markers.
+**Tests.** `backup_does_not_reuse_an_object_whose_read_has_failed`,
+`backup_fails_if_a_shared_object_proves_damaged_while_it_runs` and `backup_shares_no_object_that_a_failed_verification_has_skipped`.
+
+**Cost.** Two listings and one more `HEAD` request per file in each backup. The next backup uploads all files of the damaged one again.
+A transient read error can cause that too, or fail a running backup. Nodes of earlier releases ignore the markers.

@@ -5,7 +5,8 @@
 //! - `files/<name>/<hash>` is a file that the backup uploaded. No other backup writes that key.
 //! - `completed/<name>` is written after the last file.
 //! - `deleted/<name>` is a permanent tombstone, which overrides the other objects.
-//! - `damaged/<name>/<hash>` records a failed read of that file. No later backup shares it.
+//! - `damaged/<name>` records a failed read in a backup that needs files of `name`. A reader may end
+//!   at its first error, so all those files are suspect, and no later backup shares one.
 //!
 //! A backup shares files only with its parent, and only if the parent has no tombstone after the
 //! backup's own plan is written. A deletion writes its tombstone before it reads the plans. So
@@ -288,7 +289,7 @@ impl BackupStore {
         size_bytes: u64,
         markers: &BTreeSet<Path>,
     ) -> Result<bool> {
-        Ok(!markers.contains(&get_marker_path(uploader, hash))
+        Ok(!markers.contains(&get_marker_path(uploader))
             && self
                 .find_object_size(&get_file_path(uploader, hash))
                 .await?
@@ -300,14 +301,22 @@ impl BackupStore {
         Ok(objects.into_iter().map(|(_, path)| path).collect())
     }
 
-    /// Returns `read_error`, extended with the remedy if the marker cannot be written.
-    async fn record_damage(&self, uploader: &str, hash: ContentHash, read_error: Error) -> Error {
-        let path = get_marker_path(uploader, hash);
-        let Err(write_error) = self.objects.put(&path, PutPayload::new()).await else {
+    async fn write_damage_markers(&self, plan: &BackupPlan) -> Result<()> {
+        let uploaders = BTreeSet::from_iter(plan.files.values().map(|(_, name)| name.clone()));
+        let names = &uploaders - &self.list_names(DAMAGED_PREFIX).await?;
+        let writes = stream::iter(names).map(|name| async move {
+            self.write_object(DAMAGED_PREFIX, &name, Bytes::new()).await
+        });
+        writes.buffered(PARALLEL_REQUEST_COUNT).try_collect().await
+    }
+
+    /// Returns `read_error`, extended with the remedy if a marker cannot be written.
+    async fn record_damage(&self, plan: &BackupPlan, read_error: Error) -> Error {
+        let Err(write_error) = self.write_damage_markers(plan).await else {
             return read_error;
         };
         let message = format!(
-            "{read_error}. Take the next backup with full=true, because {path} cannot be written: {write_error}"
+            "{read_error}. Take the next backup with full=true, because {DAMAGED_PREFIX}/ cannot be written: {write_error}"
         );
         match read_error {
             Error::Unavailable(_) => Error::Unavailable(message),
@@ -356,7 +365,7 @@ impl BackupStore {
             })?;
             for (hash, (_, uploader)) in plan.files {
                 needed_paths.insert(get_file_path(&uploader, hash));
-                needed_paths.insert(get_marker_path(&uploader, hash));
+                needed_paths.insert(get_marker_path(&uploader));
             }
         }
         objects.retain(|(name, path)| deleted_names.contains(name) && !needed_paths.contains(path));
@@ -486,17 +495,23 @@ impl ChunkSource for BackupSource {
                 Err(error) => error,
             },
             Err(error) => match self.store.find_object_size(&path).await? {
-                None => return Err(convert_error(error)),
+                None if self
+                    .store
+                    .has_object(DELETED_PREFIX, &self.plan.name)
+                    .await? =>
+                {
+                    return Err(convert_error(error));
+                }
                 // A range past the end of a truncated object would otherwise count as an outage.
                 Some(size_bytes) if size_bytes != file.size_bytes => Error::Internal(format!(
                     "Object {path} has {size_bytes} bytes, expected {}",
                     file.size_bytes
                 )),
-                // The store responds, so the cause may be a bad sector.
-                Some(_) => convert_error(error),
+                // The store responds, so the object is lost or has a bad sector.
+                _ => convert_error(error),
             },
         };
-        Err(self.store.record_damage(uploader, file.hash, error).await)
+        Err(self.store.record_damage(&self.plan, error).await)
     }
 }
 
@@ -505,8 +520,8 @@ fn get_file_path(uploader: &str, hash: ContentHash) -> Path {
     Path::from_iter([FILES_PREFIX, uploader, &hash.to_string()])
 }
 
-fn get_marker_path(uploader: &str, hash: ContentHash) -> Path {
-    Path::from_iter([DAMAGED_PREFIX, uploader, &hash.to_string()])
+fn get_marker_path(uploader: &str) -> Path {
+    Path::from_iter([DAMAGED_PREFIX, uploader])
 }
 
 /// The part is empty at the end of `chunks`.

@@ -112,7 +112,7 @@ fn backup_does_not_reuse_an_object_whose_read_has_failed() {
 
             let backup = create_backup(host.clone()).await.unwrap();
             assert_eq!(verify_backup(&reader, &backup).await, Ok(Vec::new()));
-            assert_eq!(backup.uploaded_bytes, object.size);
+            assert_eq!(backup.uploaded_bytes, backup.size_bytes);
             delete_backup(&host, &parent).await;
             delete_backup(&host, &backup).await;
             assert_eq!(
@@ -185,4 +185,39 @@ fn full_backup_ends_a_chain_although_an_increment_overlaps_it() {
             assert_eq!(verify_backup(&host, &backup).await, Ok(Vec::new()));
         }
     });
+}
+
+/// The verification ends at the manifests, which the latest backup does not share.
+#[test]
+fn backup_shares_no_object_that_a_failed_verification_has_skipped() {
+    for fault in [
+        None,
+        Some(Fault::UnreadableContent),
+        Some(Fault::MissingObject),
+    ] {
+        run_simulation(6, async |simulation| {
+            let fixture = Fixture::start(&simulation, 3, 300).await;
+            let host = fixture.cluster.get_host(0);
+            let store = FaultyStore::connect_host(&fixture, &host).await;
+            sleep(Duration::from_secs(10)).await;
+            let first_backup = create_backup(host.clone()).await.unwrap();
+            for object in fixture.list_objects("files").await {
+                corrupt_object(&fixture, &object).await;
+            }
+            fixture.workload.load_static_points(20).await;
+            let parent = create_backup(host.clone()).await.unwrap();
+            assert!(parent.uploaded_bytes < parent.size_bytes);
+            if let Some(fault) = fault {
+                store.set_fault(fault, "files");
+            }
+            assert_ne!(verify_backup(&host, &first_backup).await, Ok(Vec::new()));
+            store.clear_fault();
+            delete_backup(&host, &first_backup).await;
+
+            let backup = create_backup(host.clone()).await.unwrap();
+            assert_eq!(verify_backup(&host, &backup).await, Ok(Vec::new()));
+            let increment = create_backup(host.clone()).await.unwrap();
+            assert!(increment.uploaded_bytes < increment.size_bytes);
+        });
+    }
 }
