@@ -12,9 +12,11 @@ Keeping the payload as a `RawValue` was not enough: `serde_json` refuses that ke
 without naming the point.
 
 The REST server had the same mistake: it acknowledged that payload and stored `{"a": [1]}`. It now searches the text of
-a body for the key before it parses. That search misses a key that is spelled with `\u` escapes.
+a body for the key before it parses. A second independent test stored the wrong payload again by spelling `$` as `\u0024`,
+so the server also decodes each key that has such an escape and a possible length.
 
-**Tests.** `reserved_key_is_incompatible_and_the_same_text_as_a_value_is_not` and
-`payloads_that_json_cannot_restore_are_rejected`.
+**Tests.** `reserved_key_is_incompatible_and_the_same_text_as_a_value_is_not`,
+`escaped_reserved_key_is_rejected_and_the_same_value_is_not` and `payloads_that_json_cannot_restore_are_rejected`.
 
-**Cost.** One copy of each response in the commands, and one substring search of each request body in the server.
+**Cost.** One copy of each response in the commands, and two substring searches of each request body in the server.
+A body with a `\u00` escape is also split at its quotes.

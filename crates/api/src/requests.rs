@@ -29,6 +29,25 @@ pub fn check_unparsed_keys(text: &str) -> Result<()> {
             return reject_reserved_key(RESERVED_KEY);
         }
     }
+    check_escaped_keys(text)
+}
+
+/// Each character of the key has only the escape `\u00XX`, so no spelling of it contains a quote.
+fn check_escaped_keys(text: &str) -> Result<()> {
+    const ESCAPE_PREFIX: &str = r"\u00";
+    if memchr::memmem::find(text.as_bytes(), ESCAPE_PREFIX.as_bytes()).is_none() {
+        return Ok(());
+    }
+    let escaped_lengths = RESERVED_KEY.len()..=RESERVED_KEY.len() * r"\u00XX".len();
+    for (segment, suffix) in text.split('"').zip(text.split('"').skip(1)) {
+        if escaped_lengths.contains(&segment.len())
+            && suffix.trim_start().starts_with(':')
+            && segment.contains(ESCAPE_PREFIX)
+            && let Ok(key) = serde_json::from_str::<String>(&format!("\"{segment}\""))
+        {
+            reject_reserved_key(&key)?;
+        }
+    }
     Ok(())
 }
 
@@ -157,4 +176,21 @@ pub async fn run_conversion<T: Send + 'static>(
     tokio::task::spawn_blocking(convert)
         .await
         .map_err(|error| Error::Internal(format!("the conversion task failed: {error}")))?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn escaped_reserved_key_is_rejected_and_the_same_value_is_not() {
+        let escape_text =
+            |text: &str| String::from_iter(text.bytes().map(|byte| format!("\\u{byte:04X}")));
+        for index in 0..RESERVED_KEY.len() {
+            let (prefix, suffix) = RESERVED_KEY.split_at(index);
+            let key = format!("{prefix}{}", escape_text(suffix));
+            check_unparsed_keys(&format!(r#"{{"a\"": {{"{key}" : "[1]"}}}}"#)).unwrap_err();
+            check_unparsed_keys(&format!(r#"{{"a": "{key}", "b": "{key}\":"}}"#)).unwrap();
+        }
+    }
 }
