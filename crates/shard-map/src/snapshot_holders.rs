@@ -27,7 +27,8 @@ impl ShardMap {
         if let Some(first) = publications.next() {
             return Err(Error::InvalidInput(format!(
                 "Cannot remove peer {node_id}: it has the only copy of files of {} snapshots, \
-                 including `{}` of {}. Download those that you need and delete them, or set `force`",
+                 including `{}` of {}. Those can be downloaded only while the peer runs. Delete \
+                 them, or set `force`, which leaves them unreadable",
                 1 + publications.count(),
                 first.info.name,
                 first.scope

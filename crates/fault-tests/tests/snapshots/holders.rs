@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use liveshard_fault_tests::RECOVERY_TIMEOUT;
 use liveshard_model::*;
+use liveshard_shard_map::Command;
 use liveshard_simulator::{run_simulation, wait_until};
 use sha2::{Digest, Sha256};
 use tokio::time::sleep;
@@ -50,6 +51,25 @@ fn drained_node_is_not_removed_while_it_holds_a_snapshot() {
         snapshot.clone().download_archive(host.clone()).await;
         snapshot.delete_snapshot(&host).await.unwrap();
         remove_node(&fixture, holder_id).await.unwrap();
+    });
+}
+
+/// A coordinator that has paused after its own check submits the command without repeating it.
+#[test]
+fn removal_command_is_refused_if_a_snapshot_was_published_after_its_check() {
+    run_simulation(4, async |simulation| {
+        let fixture = Fixture::start(&simulation, 4, 100).await;
+        let host = fixture.cluster.get_host(0);
+        let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+        let command = Command::RemoveNode {
+            node_id: drain_holder(&fixture).await,
+            force: false,
+        };
+        let removal = host
+            .run_request(async |node| node.get_cluster().unwrap().submit_command(command).await);
+
+        assert_invalid_input(removal.await, &snapshot.info.name);
+        snapshot.download_archive(host).await;
     });
 }
 
