@@ -69,21 +69,33 @@ fn partly_applied_batch_is_not_reported_as_refused_when_the_map_is_late() {
     check_partial_write(true);
 }
 
+/// Another program takes all free space, including what the node frees in response.
+async fn keep_disk_full(host: Host) {
+    let disk = host.machine.get_disk();
+    loop {
+        disk.set_capacity(Some(disk.get_used_bytes()));
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
 #[test]
 fn batch_on_full_disks_fails_with_disk_full() {
-    run_simulation(1, async |simulation| {
+    (0..4).for_each(check_batch_on_full_disks);
+}
+
+fn check_batch_on_full_disks(seed: u64) {
+    run_simulation(seed, async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;
         let workload = Workload::create_collection(&cluster, "products", 2, 1).await;
         let keys = Vec::from_iter(0..16);
+        // A replica cannot be created on a full disk.
+        cluster.wait_for_convergence().await;
         let shards = &cluster.get_collection("products").shards;
+        let mut fill_tasks = Vec::new();
         for (shard, is_partial) in shards.iter().zip([true, false]) {
             let host = cluster.find_host(shard.replicas[0].node_id).unwrap();
-            let disk = host.machine.get_disk();
-            // The first time, the node frees space by deleting its file `reserve`.
-            for _ in 0..2 {
-                disk.set_capacity(Some(disk.get_used_bytes()));
-                sleep(Duration::from_secs(5)).await;
-            }
+            fill_tasks.push(cluster.spawn_task(keep_disk_full(host.clone())));
+            sleep(Duration::from_secs(10)).await;
             let write = Write::Upsert(workload.allocate_write_id());
             let result = workload.write_keys(&host, &keys, write).await;
             assert!(
