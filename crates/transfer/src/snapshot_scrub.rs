@@ -65,6 +65,7 @@ async fn scrub_shard(
 }
 
 async fn repair_file(context: &Context, shard_key: ShardKey, file: &StoredFile) -> Result<()> {
+    file.truncate_appended_bytes().await?;
     // Includes this node, whose replica can have the same content in another inode.
     let node_ids =
         (context.cluster.load_map().get_shard(shard_key)).map(|shard| shard.list_node_ids());

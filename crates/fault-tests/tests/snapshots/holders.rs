@@ -125,3 +125,33 @@ fn scrub_repairs_a_snapshot_from_the_replicas() {
         assert_eq!(hex::encode(Sha256::digest(archive)), snapshot.info.checksum);
     });
 }
+
+#[test]
+fn scrub_removes_appended_bytes_from_a_snapshot_file() {
+    run_simulation(5, async |simulation| {
+        let fixture = Fixture::start(&simulation, 4, 300).await;
+        Snapshot::create(fixture.cluster.get_host(0), None)
+            .await
+            .unwrap();
+        let holder = fixture
+            .cluster
+            .find_host(drain_holder(&fixture).await)
+            .unwrap();
+        let (disk, runtime) = (holder.machine.get_disk(), holder.machine.get_runtime());
+        let (path, content) = (disk.list_files("snapshots").into_iter())
+            .map(|path| (path.clone(), disk.get_file_content(path).unwrap()))
+            .find(|(_, content)| liveshard_storage::Manifest::from_bytes(content).is_err())
+            .unwrap();
+        let extended_content = [&content[..], b"appended"].concat().into();
+        (runtime
+            .get_disk()
+            .write_atomically(&path, extended_content)
+            .await)
+            .unwrap();
+
+        holder.update_options(|options| options.scrub_interval = SCRUB_INTERVAL);
+        holder.restart_process();
+        sleep(3 * SCRUB_INTERVAL).await;
+        assert_eq!(disk.get_file_content(path), Some(content));
+    });
+}
