@@ -30,3 +30,9 @@ old count remain for version 2.
 **Cost.** Two commands and a map field in cluster version 3, and two map versions whenever the counted set changes. A half
 with the lowest id but without a metadata quorum no longer writes. Spare nodes no longer help to keep the majority. After a
 split between the two steps, possibly neither side has it.
+
+## A creation before the count
+
+The fix made `test_missing_majority` fail now and then. If two of three nodes died just after the first creation, they had not begun to
+count, so the founder kept the majority alone. A creation now waits up to 2.5 s until its nodes count
+(`nodes_of_a_new_collection_count_once_its_creation_is_acknowledged`). A transfer's target still counts only just after its cutover.

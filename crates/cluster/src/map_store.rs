@@ -204,9 +204,17 @@ impl MapStore {
             runtime.pass_failpoint("cluster.publish_map").await;
             let map = received.borrow().clone();
             prepare_publication(&map);
-            self.published.store(map.clone());
-            self.publications.send_replace(map);
+            self.publish_map(map);
         }
+    }
+
+    fn publish_map(&self, map: Arc<ShardMap>) {
+        // Under the channel's lock, so that whoever loads `map` cannot then borrow an older one.
+        let mut previous_map = map.clone();
+        self.publications.send_modify(|latest_map| {
+            self.published.store(map);
+            std::mem::swap(latest_map, &mut previous_map);
+        });
     }
 
     /// Waits until the cache file has every version that has been received so far.
@@ -259,4 +267,41 @@ pub(crate) async fn wait_for_map(
 ) -> Arc<ShardMap> {
     let map = maps.wait_for(|map| is_expected(map)).await;
     map.expect("the caller keeps the map store alive").clone()
+}
+
+#[cfg(test)]
+mod tests {
+    use liveshard_model::ClusterId;
+    use liveshard_shard_map::{JoinToken, NodeLocation};
+    use liveshard_simulator::run_simulation;
+
+    use super::*;
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "the race needs two threads")]
+    fn subscription_is_never_older_than_a_loaded_map() {
+        const LAST_VERSION: MapVersion = MapVersion(100_000);
+        run_simulation(1, async |simulation| {
+            let location = NodeLocation {
+                peer_address: "a:1".into(),
+                rack: "a".into(),
+            };
+            let mut map = ShardMap::new(ClusterId::default(), JoinToken(1), location);
+            let runtime = simulation.add_node("a").get_runtime();
+            let store = MapStore::open_store(&runtime, Arc::new(map.clone())).await;
+            std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    while map.version < LAST_VERSION {
+                        map.version.0 += 1;
+                        store.publish_map(Arc::new(map.clone()));
+                    }
+                });
+                while let version = store.load_map().version
+                    && version < LAST_VERSION
+                {
+                    assert!(store.subscribe_map().borrow().version >= version);
+                }
+            });
+        });
+    }
 }

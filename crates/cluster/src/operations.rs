@@ -29,9 +29,30 @@ impl Cluster {
                 // A node of the placement may have been drained or removed.
                 Err(Error::Unavailable(_))
                     if attempt_count < MAX_PLACEMENT_COUNT && self.load_map().nodes != nodes => {}
-                result => return result.map(drop),
+                Err(error) => return Err(error),
+                Ok(_) => break,
             }
         }
+        self.wait_until_counted(name).await;
+        Ok(())
+    }
+
+    /// Waits briefly until the nodes of the collection `name` count toward the node majority. Until
+    /// then, a split could leave that majority with a minority of them.
+    async fn wait_until_counted(&self, name: &str) {
+        let counted = self.wait_for_map(|map| {
+            let collection = map
+                .collection_names
+                .get(name)
+                .map(|id| &map.collections[id]);
+            (collection
+                .iter()
+                .flat_map(|collection| collection.shards.iter()))
+            .flat_map(|shard| &shard.replicas)
+            .filter_map(|replica| map.nodes.get(&replica.node_id))
+            .all(|node| node.is_counted_in_majority)
+        });
+        let _ = timeout(METADATA_TIMEOUT / 4, counted).await;
     }
 
     /// Returns the `Command::CreateCollection` that `create_collection` would commit.
@@ -62,28 +83,38 @@ impl Cluster {
             planner.plan_operation(shard_key, operation)
         })?;
         self.submit_command(command).await?;
-        if let ShardOperation::DropReplica { node_id } = operation {
-            let has_member = |map: &ShardMap| {
-                (map.get_shard(shard_key)).is_some_and(|shard| shard.find_member(node_id).is_some())
-            };
-            let is_aborted = |map: &ShardMap| {
-                (map.get_shard(shard_key))
-                    .is_some_and(|shard| shard.find_replica(node_id).is_some())
-                    && (map.iter_undecided_transfers(shard_key))
-                        .all(|(_, request)| request.removed_node_id != Some(node_id))
-            };
-            let ended = self.wait_for_map(|map| !has_member(map) || is_aborted(map));
-            // After the timeout, the drop still waits for another transfer or for a slow replica.
-            if timeout(METADATA_TIMEOUT / 4, ended)
-                .await
-                .is_ok_and(|map| is_aborted(&map))
-            {
-                return Err(Error::Unavailable(format!(
-                    "The drop of the replica of shard {} on peer {node_id} was aborted, because the remaining replicas would have no live majority",
-                    shard_key.shard_id
-                )));
-            }
+        match operation {
+            ShardOperation::DropReplica { node_id } => self.wait_for_drop(shard_key, node_id).await,
+            _ => Ok(()),
         }
+    }
+
+    async fn wait_for_drop(&self, shard_key: ShardKey, node_id: NodeId) -> Result<()> {
+        let description = format!(
+            "The drop of the replica of shard {} on peer {node_id}",
+            shard_key.shard_id
+        );
+        let decided = self.wait_for_map(|map| {
+            (map.iter_undecided_transfers(shard_key))
+                .all(|(_, request)| request.removed_node_id != Some(node_id))
+        });
+        let map = timeout(METADATA_TIMEOUT, decided).await.map_err(|_| {
+            Error::UnknownOutcome(format!(
+                "{description} still waits for another transfer or for a replica after \
+                 {METADATA_TIMEOUT:?}. It stays listed in `liveshard transfers` until it ends"
+            ))
+        })?;
+        if (map.get_shard(shard_key)).is_some_and(|shard| shard.find_replica(node_id).is_some()) {
+            return Err(Error::Unavailable(format!(
+                "{description} was aborted, because the remaining replicas would have no live majority, \
+                 or it was cancelled"
+            )));
+        }
+        // The outcome is committed. The wait only lets a following request find the shard idle.
+        let retired = self.wait_for_map(|map| {
+            (map.get_shard(shard_key)).is_none_or(|shard| shard.find_member(node_id).is_none())
+        });
+        let _ = timeout(METADATA_TIMEOUT / 4, retired).await;
         Ok(())
     }
 

@@ -196,9 +196,9 @@ pub enum OperationCommand {
         started_version: MapVersion,
         is_completed: bool,
     },
-    /// Like `CancelTransfers`, but fails unless the transfer is queued or running. Requires cluster
+    /// Like `CancelTransfers`, but fails unless every transfer is queued or running. Requires cluster
     /// version 3.
-    CancelUndecidedTransfer(TransferId),
+    CancelUndecidedTransfers(BTreeSet<TransferId>),
 }
 
 impl Command {

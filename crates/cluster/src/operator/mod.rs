@@ -7,9 +7,11 @@ mod plans;
 
 use std::sync::Arc;
 
-use liveshard_model::{ClusterOperation, ClusterOverview, NodeId, Result, ShardKey, TransferPlan};
+use liveshard_model::{
+    ClusterOperation, ClusterOverview, Error, NodeId, Result, ShardKey, TransferPlan,
+};
 use liveshard_runtime::Pool;
-use liveshard_shard_map::{Planner, ShardMap};
+use liveshard_shard_map::{Command, OperationCommand, Planner, ShardMap};
 
 use crate::{Cluster, reports::collect_reports};
 
@@ -32,14 +34,26 @@ impl Cluster {
         operation: ClusterOperation,
         is_dry_run: bool,
     ) -> Result<TransferPlan> {
-        let map = self.prepare_planning().await?;
-        let (command, plan) = self
-            .observe_and_plan(map, |planner| plans::plan_operation(planner, operation))
-            .await?;
-        if !is_dry_run {
-            self.submit_command(command).await?;
+        loop {
+            let (map, operation) = (self.prepare_planning().await?, operation.clone());
+            let (command, plan) = self
+                .observe_and_plan(map, |planner| plans::plan_operation(planner, operation))
+                .await?;
+            if is_dry_run {
+                return Ok(plan);
+            }
+            let runtime = &self.membership.runtime;
+            runtime.pass_failpoint("cluster.submit_operation").await;
+            let is_cancellation = matches!(
+                command,
+                Command::Operation(OperationCommand::CancelUndecidedTransfers(_))
+            );
+            match self.submit_command(command).await {
+                // A transfer has been decided meanwhile, so each repetition has fewer.
+                Err(Error::NotFound(_)) if is_cancellation => {}
+                result => return result.map(|_| plan),
+            }
         }
-        Ok(plan)
     }
 
     /// Runs `plan` with fresh reports of all healthy nodes.

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use liveshard_model::{ClusterOperation, Error, NodeId, Result, TransferId, TransferPlan};
+use liveshard_model::{
+    ClusterOperation, ClusterVersion, Error, NodeId, Result, TransferId, TransferPlan,
+};
 use liveshard_shard_map::{Command, OperationCommand, Planner, TransferRequest, apply_command};
 
 use super::overview::{describe_problem, describe_request};
@@ -12,7 +14,7 @@ pub(super) fn plan_operation(
     operation: ClusterOperation,
 ) -> Result<(Command, TransferPlan)> {
     let operation_command = convert_operation(planner, operation);
-    let command = Command::Operation(operation_command.clone());
+    let mut command = Command::Operation(operation_command.clone());
     let next_map = apply_command(planner.map, &command)?;
     let plan = match operation_command {
         OperationCommand::SetDraining {
@@ -27,7 +29,12 @@ pub(super) fn plan_operation(
         )?,
         OperationCommand::QueueRebalance { requests, .. } => build_plan(planner, &requests),
         OperationCommand::CancelTransfers(transfer_ids) => {
-            plan_cancellation(planner, &transfer_ids)?
+            let transfers = list_cancellable_transfers(planner, &transfer_ids)?;
+            if planner.map.cluster_version >= ClusterVersion::V3 {
+                let ids = transfers.iter().map(|&(id, _)| id).collect();
+                command = Command::Operation(OperationCommand::CancelUndecidedTransfers(ids));
+            }
+            build_plan(planner, transfers.iter().map(|(_, request)| request))
         }
         _ => TransferPlan::default(),
     };
@@ -82,7 +89,20 @@ fn build_plan<'a>(
 }
 
 fn forecast_drain(planner: Planner, node_ids: &BTreeSet<NodeId>) -> Result<TransferPlan> {
-    let forecast = planner.forecast_transfers()?;
+    let mut forecast = planner.forecast_transfers()?;
+    // A replica waits for the target in its best rack until that node counts as lost.
+    if (node_ids.iter()).any(|&id| forecast.map.iter_node_members(id).next().is_some()) {
+        let downtimes = forecast.observations.unreachable_durations.values_mut();
+        downtimes.for_each(|downtime| *downtime = Duration::MAX);
+        let later_planner = Planner {
+            map: &forecast.map,
+            observations: &forecast.observations,
+            ..planner
+        };
+        let mut later_forecast = later_planner.forecast_transfers()?;
+        later_forecast.requests.splice(..0, forecast.requests);
+        forecast = later_forecast;
+    }
     let final_planner = Planner {
         map: &forecast.map,
         observations: &forecast.observations,
@@ -108,10 +128,10 @@ fn forecast_drain(planner: Planner, node_ids: &BTreeSet<NodeId>) -> Result<Trans
 }
 
 /// Transfers end at any time, so one cancellable transfer among `transfer_ids` suffices.
-fn plan_cancellation(
+fn list_cancellable_transfers(
     planner: Planner,
     transfer_ids: &BTreeSet<TransferId>,
-) -> Result<TransferPlan> {
+) -> Result<Vec<(TransferId, TransferRequest)>> {
     let mut transfers = planner.map.list_undecided_transfers();
     transfers.retain(|(id, _)| transfer_ids.contains(id));
     if let (Some(id), true) = (transfer_ids.first(), transfers.is_empty()) {
@@ -119,8 +139,5 @@ fn plan_cancellation(
             "Transfer {id} is neither queued nor running"
         )));
     }
-    Ok(build_plan(
-        planner,
-        transfers.iter().map(|(_, request)| request),
-    ))
+    Ok(transfers)
 }

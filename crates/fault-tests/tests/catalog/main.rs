@@ -6,6 +6,7 @@ mod corruption;
 mod crashes;
 mod membership;
 mod operations;
+mod outcomes;
 mod partial_failures;
 mod rebuilds;
 mod resources;

@@ -2,7 +2,7 @@
 
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
 use liveshard_history::Write;
-use liveshard_model::{ClusterOperation, OperatorService, Result, Service};
+use liveshard_model::{ClusterOperation, CreateCollection, OperatorService, Result, Service};
 use liveshard_simulator::wait_until;
 use tokio::time::sleep;
 
@@ -115,5 +115,28 @@ fn overview_names_a_critical_rack_and_the_remedy_for_its_failure() {
             .await
             .unwrap();
         write_after_timeout(&workload, &host).await.unwrap();
+    });
+}
+
+#[test]
+fn nodes_of_a_new_collection_count_once_its_creation_is_acknowledged() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 9).await;
+        let request = CreateCollection {
+            shard_count: Some(3),
+            replication_factor: Some(3),
+            vectors: Default::default(),
+            tuning: Default::default(),
+        };
+        let host = cluster.get_host(0);
+        let creation = host.run_request(async |node| node.create_collection("new", request).await);
+        creation.await.unwrap();
+        assert!(
+            host.load_map()
+                .unwrap()
+                .nodes
+                .values()
+                .all(|node| node.is_counted_in_majority)
+        );
     });
 }

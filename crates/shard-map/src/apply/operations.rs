@@ -58,15 +58,18 @@ pub fn apply_operation(map: &mut ShardMap, command: &OperationCommand) -> Result
             started_version,
             is_completed,
         } => map.end_majority_change(*started_version, *is_completed)?,
-        OperationCommand::CancelUndecidedTransfer(transfer_id) => {
-            if (map.list_undecided_transfers().iter()).all(|(id, _)| id != transfer_id) {
+        OperationCommand::CancelUndecidedTransfers(transfer_ids) => {
+            let undecided_ids = (map.list_undecided_transfers().into_iter())
+                .map(|(id, _)| id)
+                .collect();
+            if let Some(transfer_id) = transfer_ids.difference(&undecided_ids).next() {
                 return Err(Error::NotFound(format!(
                     "Transfer {transfer_id} is neither queued nor running"
                 )));
             }
             apply_operation(
                 map,
-                &OperationCommand::CancelTransfers([*transfer_id].into()),
+                &OperationCommand::CancelTransfers(transfer_ids.clone()),
             )?;
         }
         OperationCommand::CancelTransfers(transfer_ids) => {

@@ -117,7 +117,7 @@ impl Planner<'_> {
             })?;
         if self.map.cluster_version >= ClusterVersion::V3 {
             return Ok(Command::Operation(
-                OperationCommand::CancelUndecidedTransfer(transfer_id),
+                OperationCommand::CancelUndecidedTransfers([transfer_id].into()),
             ));
         }
         Ok(Command::abort_transfer(
