@@ -14,6 +14,9 @@ directories and the files of an interrupted first start. The reclaimer resumes i
 The same mistake had a second form: a volume that is mounted while its node waits to join would have got the new identity. A
 joining node now reads its identity file before each attempt and before it stores its id, and exits if that file has changed.
 
+An independent, model-run check of this fix copied a data directory over one whose node had started but never joined, and kept
+the newer `node`. That identity passed the check. It is now refused beside a WAL or replicas.
+
 **Tests.** `fault-tests/tests/recovery/missing_identity.rs`.
 
 **Cost.** A first start refuses a directory with other files, such as certificates or backups. A single node that has lost

@@ -9,7 +9,7 @@ use std::{
 
 use futures::future::join_all;
 use itertools::Itertools;
-use liveshard_model::{Error, MapVersion, NodeId, ReplicaCondition, Result};
+use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, ReplicaCondition, Result};
 use liveshard_shard_map::{Command, JoinNode, Replica, ShardMap, WorkingReplicas, apply_command};
 use tokio::time::timeout;
 
@@ -128,10 +128,17 @@ impl Cluster {
         if replaced_ids.is_empty() {
             return Ok(WorkingReplicas::default());
         }
-        let (reports, waits) = tokio::join!(
+        let (reports, mut waits) = tokio::join!(
             collect_reports(&self.membership, map.nodes.keys().copied().collect()),
             self.collect_peer_waits(map, &replaced_ids),
         );
+        for &node_id in reports.free_byte_counts.keys() {
+            // Release 0.1.0 reports no waits, and ends them after a timeout.
+            let status = self.membership.transport.get_peer_status(node_id);
+            if status.protocol_version == Some(ClusterVersion::V1) {
+                waits.awaited_ids.insert(node_id, replaced_ids.clone());
+            }
+        }
         let working_replicas = WorkingReplicas::from_map(map, &replaced_ids, |node_id, shard| {
             let condition = reports.find_condition(node_id, shard.key);
             // Without a metadata quorum, a node may lack the map that starts its replica.

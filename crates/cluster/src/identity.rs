@@ -22,8 +22,10 @@ const INITIAL_ENTRY_NAMES: [&str; 4] = ["lock", "lost+found", "node.tmp", "quota
 /// Fails unless the data directory has a valid identity or no content. It must precede every change
 /// of the directory.
 pub async fn check_data_directory(runtime: &Runtime) -> Result<()> {
-    if Identity::read_file(runtime).await?.is_some() {
-        return Ok(());
+    match Identity::read_file(runtime).await? {
+        Some(Identity::Member { .. }) => return Ok(()),
+        Some(Identity::Joining(intent)) => return intent.check_member_files(runtime).await,
+        None => {}
     }
     let disk = runtime.get_disk();
     for entry in disk.list_directory(Path::new("")).await? {
@@ -58,6 +60,23 @@ pub(crate) struct JoinIntent {
 }
 
 impl JoinIntent {
+    /// Fails if the data directory has files of a member, and no predecessor accounts for them.
+    pub async fn check_member_files(&self, runtime: &Runtime) -> Result<()> {
+        let disk = runtime.get_disk();
+        for name in ["replicas", "wal"] {
+            if self.predecessor.is_none()
+                && disk.has_path(Path::new(name)).await?
+                && !disk.list_directory(Path::new(name)).await?.is_empty()
+            {
+                return Err(Error::InvalidInput(format!(
+                    "The data directory contains `{name}`, but its identity file `{PATH}` is that of a \
+                     node that has never joined. Restore the file that belongs to this data"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Gives each copy of the data directory its own token, and so its own node id.
     pub fn bind_to_address(self, peer_address: &str) -> Self {
         let content = [&self.join_token.0.to_le_bytes(), peer_address.as_bytes()].concat();

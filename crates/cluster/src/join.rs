@@ -180,7 +180,7 @@ impl Joiner {
             Identity::read_file(self.transport.get_runtime()).await?
             && stored.bind_to_address(peer_address).join_token == self.intent.join_token
         {
-            return Ok(());
+            return (self.intent.check_member_files(self.transport.get_runtime())).await;
         }
         Err(Error::InvalidInput(
             "The data directory was replaced while the node waited to join. Start the node again"

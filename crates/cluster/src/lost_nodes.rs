@@ -61,6 +61,11 @@ impl RemovalRequests {
         self.0.lock().insert(node_id, (deadline, is_refused));
     }
 
+    pub fn has_accepted_request(&self, node_id: NodeId) -> bool {
+        (self.0.lock().get(&node_id))
+            .is_some_and(|(deadline, is_refused)| !is_refused && Instant::now() < *deadline)
+    }
+
     /// The node of a refused request may return with its log. Five voters tolerate one such node
     /// beside an old disk, so that request counts only while there is no other.
     pub fn has_request(&self, node_id: NodeId) -> bool {

@@ -47,7 +47,9 @@ impl Cluster {
     }
 
     async fn list_awaited_peers(self) -> Vec<AwaitedPeer> {
-        let node_ids = self.client.replication.list_awaited_nodes();
+        let mut node_ids = self.client.replication.list_awaited_nodes();
+        // The removal may need a quorum that only the admission of another node's join restores.
+        node_ids.retain(|&node_id| !self.removal_requests.has_accepted_request(node_id));
         let mut peers = node_ids.into_iter().map(AwaitedPeer::Member).collect_vec();
         if self.is_sole_voter_waiting() {
             peers.extend(self.list_objections().await);

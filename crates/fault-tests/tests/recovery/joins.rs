@@ -288,3 +288,20 @@ fn disk_that_returns_before_the_completion_forks_no_map() {
         });
     }
 }
+
+#[test]
+fn join_and_forced_removal_of_two_lost_voters_end_the_wait_together() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        let (workload, hosts) = (load_collection(&cluster, 5).await, cluster.list_hosts());
+        sleep(GUARANTEE_TIMEOUT).await;
+        hosts.iter().for_each(|host| host.machine.cut_power());
+        hosts[..3].iter().for_each(Host::restart_process);
+        hosts[4].restart_with_empty_disk();
+        sleep(REBUILD_DELAY).await;
+        let node_id = hosts[3].get_node_id();
+        let removal = hosts[0].run_request(async move |node| node.remove_node(node_id, true).await);
+        removal.await.unwrap();
+        workload.finish_and_check().await;
+    });
+}

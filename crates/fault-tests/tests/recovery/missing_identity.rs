@@ -88,3 +88,14 @@ fn volume_that_is_mounted_under_a_waiting_node_keeps_its_identity() {
         assert_error_contains(host.get_exit().unwrap(), "Start the node again");
     });
 }
+
+#[test]
+fn identity_of_a_node_that_never_joined_does_not_cover_copied_data() {
+    run_seeds(async |simulation| {
+        let host = TestCluster::new(&simulation, 1).get_host(0);
+        host.restart_process();
+        sleep(REBUILD_DELAY / 10).await;
+        write_files(&host, &["metadata/checkpoint", "replicas/2/manifest"]).await;
+        assert_start_changes_nothing(&host, "has never joined").await;
+    });
+}
