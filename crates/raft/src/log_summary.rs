@@ -38,6 +38,11 @@ impl LogSummary {
         })
     }
 
+    /// Whether the entry `id` can never commit. Also true if this log has purged the term of `id`.
+    pub fn is_excluded(&self, id: LogId) -> bool {
+        self.is_decided(id) && !(self.has_id(id) && id.index <= self.commit_id.index)
+    }
+
     /// `id` must be that of an entry in some log.
     fn has_id(&self, id: LogId) -> bool {
         (self.earlier_term_ends.iter().chain([&self.last_id]))

@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, io, sync::Arc};
 
 use liveshard_model::NodeId;
-use liveshard_replication::LogId;
+use liveshard_replication::{LogId, LogSummary};
 use liveshard_shard_map::{Command, ShardMap, apply_command};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,7 @@ impl Cluster {
         &self,
         committed_map: &ShardMap,
         survivor_ids: &BTreeSet<NodeId>,
+        survivor_logs: &[LogSummary],
     ) -> io::Result<Option<LoggedMap>> {
         let Some(checkpoint) = Checkpoint::read_file(&self.membership.runtime).await? else {
             return Ok(None);
@@ -40,6 +41,7 @@ impl Cluster {
             commands,
             committed_map,
             survivor_ids,
+            survivor_logs,
         ))
     }
 }
@@ -49,6 +51,7 @@ fn replay_commands(
     commands: Vec<(LogId, Command)>,
     committed_map: &ShardMap,
     survivor_ids: &BTreeSet<NodeId>,
+    survivor_logs: &[LogSummary],
 ) -> Option<LoggedMap> {
     let mut last_entry_id = None;
     for (entry_id, command) in commands {
@@ -61,6 +64,19 @@ fn replay_commands(
         };
         // A survivor keeps its id, and with it the replicas that may be the only copies.
         if survivor_ids.iter().any(|&id| next_map.is_node_removed(id)) {
+            break;
+        }
+        // A later leader may have overwritten a deletion and accepted writes, and a restarted
+        // survivor cannot tell. The operator can repeat a deletion, but cannot undo it.
+        if next_map.version > committed_map.version
+            && (next_map.collections.len() < map.collections.len()
+                || survivor_logs.iter().any(|log| log.is_excluded(entry_id)))
+        {
+            tracing::warn!(
+                ?entry_id,
+                ?command,
+                "the metadata replay ends before this command"
+            );
             break;
         }
         (map, last_entry_id) = (Arc::new(next_map), Some(entry_id));
@@ -109,6 +125,7 @@ mod tests {
                 commands.collect(),
                 &committed_map,
                 &[node_id].into(),
+                &[],
             );
             let rack = logged.map(|logged| logged.map.nodes[&node_id].location.rack.clone());
             assert_eq!(rack.as_deref(), expected_rack);

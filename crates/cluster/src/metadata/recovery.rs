@@ -11,7 +11,7 @@ use std::{
 use futures::future::try_join_all;
 use itertools::Itertools;
 use liveshard_model::{ClusterVersion, Error, NodeId, RecoveryOutcome, Result, ShardKey};
-use liveshard_replication::{Configuration, Stage};
+use liveshard_replication::{Configuration, LogSummary, Stage};
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, ShardMap, create_recovered_map};
 use liveshard_transport::{Rpc, TrafficClass};
@@ -90,10 +90,21 @@ impl Rpc for InspectSurvivor {
     type Response = Survivor;
 }
 
+/// Returns `None` if the replica is not running.
+#[derive(Serialize, Deserialize)]
+struct SummarizeMetadataLog(Replica);
+
+impl Rpc for SummarizeMetadataLog {
+    const NAME: &'static str = "cluster.summarize_metadata_log";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = Option<LogSummary>;
+}
+
 /// Fails while a shard replica of the node cannot report its configuration.
 #[derive(Serialize, Deserialize)]
 struct InspectLogs {
     committed_map: Arc<ShardMap>,
+    survivor_logs: Vec<LogSummary>,
 }
 
 impl Rpc for InspectLogs {
@@ -121,8 +132,11 @@ impl Cluster {
             std::future::ready(cluster.inspect_survivor())
         });
         let cluster = self.clone();
-        transport.register_handler(move |_, InspectLogs { committed_map }| {
-            cluster.clone().inspect_logs(committed_map)
+        transport.register_handler(move |_, request| cluster.clone().inspect_logs(request));
+        let replication = self.client.replication.clone();
+        transport.register_handler(move |_, SummarizeMetadataLog(replica)| {
+            let group = replication.find_group(replica.replica_id);
+            async move { Some(group?.summarize_log().await) }
         });
         let (cluster, permits) = (self.clone(), Arc::new(Semaphore::new(1)));
         transport.register_handler(move |_, request| {
@@ -173,6 +187,7 @@ impl Cluster {
         }
         let request = InspectLogs {
             committed_map: map.clone(),
+            survivor_logs: self.summarize_metadata_logs(map, reachable_ids).await?,
         };
         let calls = survivors
             .iter()
@@ -258,26 +273,45 @@ impl Cluster {
         Ok(survivors)
     }
 
+    /// The cluster version cannot rise without a quorum, so the peer's own release decides.
+    fn supports_log_inspection(&self, node_id: NodeId) -> bool {
+        let status = self.membership.transport.get_peer_status(node_id);
+        (status.protocol_version).is_none_or(|version| version >= ClusterVersion::V3)
+    }
+
+    async fn summarize_metadata_logs(
+        &self,
+        map: &ShardMap,
+        survivor_ids: &BTreeSet<NodeId>,
+    ) -> Result<Vec<LogSummary>> {
+        let mut logs = Vec::new();
+        for &node_id in survivor_ids {
+            if let Some(replica) = map.metadata_group.find_member(node_id)
+                && self.supports_log_inspection(node_id)
+            {
+                let request = SummarizeMetadataLog(replica);
+                logs.extend(self.call_survivor(node_id, &request).await?);
+            }
+        }
+        Ok(logs)
+    }
+
     async fn fetch_logs(
         &self,
         survivor: &Survivor,
         request: &InspectLogs,
     ) -> Result<(Survivor, Option<LoggedMap>)> {
-        // The cluster version cannot rise without a quorum, so the peer's own release decides.
-        let status = self.membership.transport.get_peer_status(survivor.node_id);
-        if status
-            .protocol_version
-            .is_some_and(|version| version < ClusterVersion::V3)
-        {
+        if !self.supports_log_inspection(survivor.node_id) {
             return Ok((survivor.clone(), None));
         }
         self.call_survivor(survivor.node_id, request).await?
     }
 
-    async fn inspect_logs(
-        self,
-        committed_map: Arc<ShardMap>,
-    ) -> Result<(Survivor, Option<LoggedMap>)> {
+    async fn inspect_logs(self, request: InspectLogs) -> Result<(Survivor, Option<LoggedMap>)> {
+        let InspectLogs {
+            committed_map,
+            survivor_logs,
+        } = request;
         self.membership
             .store
             .receive_snapshot(committed_map.clone());
@@ -286,7 +320,7 @@ impl Cluster {
             .retry_operation(|| self.inspect_loaded_survivor(), |_| true)
             .await?;
         let logged_map = self
-            .read_logged_map(&committed_map, &survivor.reachable_ids)
+            .read_logged_map(&committed_map, &survivor.reachable_ids, &survivor_logs)
             .await;
         // The recovery is also the remedy for a damaged metadata checkpoint.
         let logged_map = logged_map

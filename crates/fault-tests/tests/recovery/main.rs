@@ -15,6 +15,7 @@ mod missing_identity;
 mod node_majority;
 mod old_disk;
 mod operations;
+mod overwritten_commands;
 mod pinned_wal;
 mod readiness;
 mod removals;
