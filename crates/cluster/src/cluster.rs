@@ -74,6 +74,9 @@ impl Cluster {
         runtime
             .spawn_task(cluster.clone().resume_announced_removals())
             .detach();
+        runtime
+            .spawn_task(cluster.clone().replace_outdated_log())
+            .detach();
         cluster.register_recovery_handlers();
         cluster.register_removal_handler();
         cluster.register_description_handler();

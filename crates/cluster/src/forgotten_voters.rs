@@ -46,6 +46,14 @@ impl MapEvidence for CurrentMap {
             .collect()
     }
 
+    fn list_only_replicas(&self) -> Vec<ReplicaId> {
+        let map = self.membership.store.load_received_map();
+        (map.iter_node_members(self.membership.node_id))
+            .filter(|(_, shard, replica)| shard.iter_members().eq([*replica]))
+            .map(|(_, _, replica)| replica.replica_id)
+            .collect()
+    }
+
     fn is_replica_current(&self, replica_id: ReplicaId) -> bool {
         let map = self.membership.store.load_received_map();
         // A metadata replica is deleted only once the cached map has retired it.

@@ -16,6 +16,17 @@ pub fn create_init_channel() -> (InitSender, InitReceiver) {
     (InitSender(sender), InitReceiver(receiver))
 }
 
+/// Answers `request` on a node that has a predecessor, and returns the reason.
+pub(crate) fn refuse_init(request: Option<InitRequest>) -> String {
+    let reason = "The data directory has the replicas of a former peer id, which may be the only \
+                  copies, so it cannot found a cluster. Keep it, start with an empty --data-dir, and \
+                  restore a backup";
+    if let Some(request) = request {
+        drop(request.send(Err(Error::InvalidInput(reason.into()))));
+    }
+    reason.into()
+}
+
 impl InitSender {
     /// Returns once the node has decided to found a cluster. The request is not stored, so it
     /// cannot affect a later start.

@@ -22,6 +22,7 @@ use crate::{
     ClusterOptions, InitReceiver,
     discovery::{Announcement, PROBE_INTERVAL, Probe, ProbeResponse, probe_address},
     identity::{Identity, JoinIntent},
+    init::refuse_init,
     metadata::Checkpoint,
 };
 
@@ -127,6 +128,10 @@ impl Joiner {
             let is_wait_over = start_time.elapsed() >= FORMER_MEMBER_TIMEOUT;
             let reason = match self.run_round().await {
                 Ok(RoundOutcome::Joined(map)) => return Ok(map),
+                // A new cluster would delete the predecessor's replicas instead of rebuilding them.
+                Ok(RoundOutcome::NoCluster { .. }) if self.intent.predecessor.is_some() => {
+                    refuse_init(init_request.take())
+                }
                 Ok(RoundOutcome::NoCluster { .. }) if !is_wait_over => {
                     "A former peer may yet contact this node".into()
                 }

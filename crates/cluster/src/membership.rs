@@ -11,7 +11,7 @@ use liveshard_runtime::Runtime;
 use liveshard_shard_map::ShardMap;
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::Notify, time::Instant};
 
 use crate::{
     ClusterOptions, InitReceiver,
@@ -40,6 +40,8 @@ pub struct Membership {
     pub(crate) has_read_current_map: AtomicBool,
     /// Whether the node, if it is the only metadata voter, can have forgotten no member (G8).
     pub(crate) knows_all_members: AtomicBool,
+    /// Notified when the log of this node, as the only metadata voter, lacks a committed version.
+    pub(crate) outdated_log_found: Notify,
     majority_expiry_time: Mutex<Instant>,
 }
 
@@ -106,6 +108,7 @@ pub async fn join_cluster(
         conflicts: Arc::default(),
         has_read_current_map: AtomicBool::new(false),
         knows_all_members: AtomicBool::new(is_new_member),
+        outdated_log_found: Notify::new(),
         majority_expiry_time: Mutex::new(Instant::now()),
     };
     responders

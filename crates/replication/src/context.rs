@@ -1,10 +1,6 @@
 //! The node-wide services that every group uses.
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, atomic::AtomicBool},
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use liveshard_model::{NodeId, ReplicaId};
 use liveshard_runtime::Runtime;
@@ -50,8 +46,6 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     pub barrier: ReadBarrier,
     pub stamps: Arc<Stamps>,
-    /// While it is set, no restarted sole voter continues.
-    pub is_wal_truncated: AtomicBool,
     pub maintenance_node_ids: Mutex<BTreeSet<NodeId>>,
     /// The groups that wait for the WAL's durable sequence to advance.
     pub unsynced_replicas: Mutex<Vec<ReplicaId>>,

@@ -1,6 +1,6 @@
 //! Collects the evidence by which restarted replicas continue without a voter's report (G8).
 
-use std::{collections::BTreeSet, sync::atomic::Ordering};
+use std::collections::BTreeSet;
 
 use liveshard_model::{ClusterVersion, NodeId, ReplicaId};
 use liveshard_raft::{Absence, Body, Configuration, Evidence, Member, Message, list_waived_voters};
@@ -20,6 +20,9 @@ pub trait MapEvidence: Send + Sync + 'static {
     /// Returns the other nodes with a member of the shard of the local replica `member`, including
     /// the target and the losing replica of a transfer.
     fn list_shard_peers(&self, member: Member) -> Vec<NodeId>;
+
+    /// Returns the local replicas whose shards have no other member.
+    fn list_only_replicas(&self) -> Vec<ReplicaId>;
 
     /// Whether no process can have deleted the log of `replica_id` after its retirement.
     fn is_replica_current(&self, replica_id: ReplicaId) -> bool;
@@ -106,7 +109,7 @@ impl Replication {
     fn classify_absence(&self, group: &Group, voter: Member) -> Option<Absence> {
         let (context, member) = (&self.0.context, group.0.member);
         if voter == member {
-            return (!context.is_wal_truncated.load(Ordering::SeqCst)
+            return (!context.stamps.get_truncation().is_pending()
                 && self.list_silent_transfer_peers(member).is_empty())
             .then_some(Absence::SoleVoter);
         }

@@ -33,7 +33,12 @@ impl Replication {
             .transport
             .register_message_handler(move |from, verdict| {
                 let stamps = &receiver.0.context.stamps;
-                stamps.handle_verdict(from, verdict, || receiver.has_required_voter())
+                stamps.handle_verdict(
+                    from,
+                    verdict,
+                    || receiver.has_required_voter(),
+                    || receiver.has_only_replica(),
+                )
             });
         runtime
             .spawn_task(self.clone().confirm_synced_writes())
@@ -46,11 +51,9 @@ impl Replication {
         runtime
             .spawn_task(self.clone().stop_groups_when_behind())
             .detach();
-        if context.is_wal_truncated.load(Ordering::SeqCst) {
-            runtime
-                .spawn_task(self.clone().resolve_truncation())
-                .detach();
-        }
+        runtime
+            .spawn_task(self.clone().resolve_truncation())
+            .detach();
         let send_batches = async move {
             context
                 .outbox

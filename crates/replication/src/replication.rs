@@ -76,8 +76,8 @@ impl Replication {
         wal: Wal,
         mut options: ReplicationOptions,
     ) -> io::Result<Self> {
-        let is_wal_truncated = detect_truncation(&runtime, &wal, &mut options).await?;
-        let stamps = Stamps::start(&runtime, &transport, &wal, &options).await?;
+        let truncation = detect_truncation(&runtime, &wal, &mut options).await?;
+        let stamps = Stamps::start(&runtime, &transport, &wal, &options, truncation).await?;
         let replication = Self(Arc::new(Registry {
             vote_floors: Mutex::new(wal.list_groups().into_iter().map(|id| (id, None)).collect()),
             context: Arc::new(Context {
@@ -88,7 +88,6 @@ impl Replication {
                 options,
                 outbox: Outbox::default(),
                 stamps,
-                is_wal_truncated: is_wal_truncated.into(),
                 maintenance_node_ids: Mutex::default(),
                 unsynced_replicas: Mutex::default(),
             }),

@@ -5,7 +5,8 @@
 //! and tell it so. A node whose disk is current is never found behind.
 //!
 //! If that peer was unreachable, a group may need the node for its quorum by the time it is told.
-//! The node then continues, and waives no voter until all its replicas have caught up.
+//! The node then continues, and waives no voter until all its replicas have caught up. A node
+//! with an only replica does the same, once an operator has accepted the loss (see `truncation`).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,12 +22,16 @@ use liveshard_transport::{Message, TrafficClass, Transport};
 use liveshard_wal::{Wal, WalSequence};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     ReplicationOptions,
     boot_record::{BootRecord, StartIds},
+    truncation::Truncation,
 };
 
 const FILE_NAME: &str = "wal-stamps";
@@ -132,6 +137,8 @@ struct Verification {
     deliveries: BTreeMap<NodeId, Delivery>,
     /// Whether a replica may have relied on the stamps instead of a voter's report.
     has_waived_node: bool,
+    /// Whether a peer has rejected the stamp, and this process has not begun to catch up.
+    is_rejected: bool,
 }
 
 pub(crate) struct Stamps {
@@ -150,6 +157,7 @@ pub(crate) struct Stamps {
     verification: Mutex<Verification>,
     /// Locked after `verification`.
     rollback: Mutex<Option<Rollback>>,
+    pub truncation: watch::Sender<Truncation>,
     pub found_behind: CancellationToken,
 }
 
@@ -159,6 +167,7 @@ impl Stamps {
         transport: &Transport,
         wal: &Wal,
         options: &ReplicationOptions,
+        truncation: Truncation,
     ) -> io::Result<Arc<Self>> {
         let file = FILE_FORMAT.read_file(runtime, Path::new(FILE_NAME)).await?;
         let mut file: StampFile = file.unwrap_or_default();
@@ -187,6 +196,7 @@ impl Stamps {
             file: Mutex::new(file.clone()),
             verification: Mutex::default(),
             rollback: Mutex::default(),
+            truncation: watch::Sender::new(truncation),
             found_behind: CancellationToken::new(),
         });
         if file.is_behind {
@@ -209,6 +219,15 @@ impl Stamps {
             durable_sequence: self.wal.get_durable_sequence(),
             rollback: *self.rollback.lock(),
         }
+    }
+
+    pub fn get_truncation(&self) -> Truncation {
+        *self.truncation.borrow()
+    }
+
+    /// All evidence of lost records concerns the start of this process, so only the first counts.
+    pub fn report_truncation(&self) {
+        (self.truncation).send_modify(|state| *state = Truncation::Detected.max(*state));
     }
 
     fn is_catching_up(&self) -> bool {
@@ -331,6 +350,7 @@ impl Stamps {
         from: NodeId,
         verdict: Verdict,
         has_required_voter: impl FnOnce() -> bool,
+        has_only_replica: impl FnOnce() -> bool,
     ) {
         if verdict.process_id != self.process_id || self.found_behind.is_cancelled() {
             return;
@@ -340,14 +360,30 @@ impl Stamps {
             verification.witnesses.insert(from, verdict);
             (verification.deliveries.entry(from)).and_modify(|last| last.is_accepted = true);
         } else if self.rollback.lock().is_none() {
+            self.handle_rejection(from, has_required_voter(), has_only_replica());
+        }
+    }
+
+    /// The peer repeats its verdict while this node waits for the operator, so a newer map in which
+    /// the node has no only replica still makes it rejoin.
+    fn handle_rejection(&self, from: NodeId, has_required_voter: bool, has_only_replica: bool) {
+        let mut verification = self.verification.lock();
+        if !std::mem::replace(&mut verification.is_rejected, true) {
             tracing::error!(peer = %from, self.start_sequence, "the WAL is older than one that this node used before");
-            if has_required_voter() && self.disable_waivers() {
-                tracing::warn!(
-                    "catching up under the same node id, because a group needs this node for its quorum"
-                );
-            } else {
-                self.mark_as_behind();
-            }
+        }
+        if verification.has_waived_node || !(has_required_voter || has_only_replica) {
+            drop(verification);
+            return self.mark_as_behind();
+        }
+        if has_only_replica {
+            self.report_truncation();
+        }
+        if has_required_voter || self.get_truncation() == Truncation::Resolved {
+            tracing::warn!(
+                "catching up under the same node id, because a group needs this node for its quorum"
+            );
+            *self.rollback.lock() = Some(Rollback::CatchingUp);
+            verification.is_rejected = false;
         }
     }
 
@@ -360,14 +396,22 @@ impl Stamps {
         silent_peers.retain(|peer| !verification.witnesses.contains_key(peer));
         let have_live_peers_answered =
             (silent_peers.iter()).all(|&peer| self.transport.get_peer_status(peer).is_down);
-        let is_accepted = if node_id == self.transport.get_node_id() {
+        let is_sole_voter = node_id == self.transport.get_node_id();
+        let is_accepted = if is_sole_voter {
             // To an isolated node all peers are down, so their silence alone proves nothing.
             2 * silent_peers.len() <= peers.len() + 1 && have_live_peers_answered
         } else {
             2 * silent_peers.len() <= peers.len()
                 && (have_live_peers_answered || self.start_time.elapsed() >= VERDICT_TIMEOUT)
         };
-        let is_waived = is_accepted && !self.found_behind.is_cancelled() && !self.is_catching_up();
+        if !is_accepted || verification.is_rejected || self.found_behind.is_cancelled() {
+            return false;
+        }
+        // This waiver relies on the operator's acceptance, which a rejection does not disprove.
+        if is_sole_voter && self.get_truncation() == Truncation::Resolved {
+            return true;
+        }
+        let is_waived = !self.is_catching_up();
         verification.has_waived_node |= is_waived;
         is_waived
     }
@@ -386,13 +430,6 @@ impl Stamps {
         self.options.assumes_current_disk
             || (self.boot_record.as_ref())
                 .is_some_and(|record| record.is_replica_intact(replica_id))
-    }
-
-    /// Returns false, and changes nothing, if a node has already been waived.
-    fn disable_waivers(&self) -> bool {
-        let verification = self.verification.lock();
-        *self.rollback.lock() = (!verification.has_waived_node).then_some(Rollback::CatchingUp);
-        !verification.has_waived_node
     }
 
     async fn save_changes(self: Arc<Self>, runtime: Runtime, mut saved_file: StampFile) {

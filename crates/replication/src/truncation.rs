@@ -1,11 +1,12 @@
-//! Remembers that the WAL is shorter than the boot record of the process that wrote it.
+//! Remembers that the WAL is shorter than the boot record, a peer's stamp or the shard map proves.
 //!
 //! A replica with other voters recovers the missing records from them, as on an old disk (G8). A
 //! sole voter cannot, so it stays passive until an operator accepts the loss.
 
-use std::{io, path::Path, sync::atomic::Ordering, time::Duration};
+use std::{io, path::Path, time::Duration};
 
-use liveshard_runtime::{FileFormat, Runtime};
+use liveshard_model::ReplicaId;
+use liveshard_runtime::{Backoff, FileFormat, Runtime};
 use liveshard_wal::Wal;
 use tokio::time::sleep;
 
@@ -19,13 +20,31 @@ const MARKER_FORMAT: FileFormat = FileFormat {
 };
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
+/// A process passes through these states in ascending order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Truncation {
+    Undetected,
+    /// The marker file is not written yet.
+    Detected,
+    Recorded,
+    /// An operator has accepted the loss, or all replicas have caught up.
+    Resolved,
+}
+
+impl Truncation {
+    /// Whether restarted sole voters must stay passive.
+    pub fn is_pending(self) -> bool {
+        matches!(self, Self::Detected | Self::Recorded)
+    }
+}
+
 /// Returns whether this or an earlier process has found that records of a sole voter are missing.
 /// Clears `options.assumes_current_disk` if any record is missing.
 pub(crate) async fn detect_truncation(
     runtime: &Runtime,
     wal: &Wal,
     options: &mut ReplicationOptions,
-) -> io::Result<bool> {
+) -> io::Result<Truncation> {
     let (path, last_sequence) = (Path::new(MARKER_PATH), wal.get_durable_sequence());
     let previous = read_previous_sequences(runtime).await.unwrap_or_default();
     if last_sequence < previous.durable_sequence {
@@ -43,21 +62,70 @@ pub(crate) async fn detect_truncation(
     }
     let has_marker = runtime.get_disk().has_path(path).await?;
     options.assumes_current_disk &= !has_marker;
-    Ok(has_marker)
+    Ok(if has_marker {
+        Truncation::Recorded
+    } else {
+        Truncation::Undetected
+    })
 }
 
 impl Replication {
-    /// Returns once all replicas have caught up, or an operator has deleted the marker file.
+    /// Whether some shard has no member on another node, so that a rejoin would lose it.
+    pub fn has_only_replica(&self) -> bool {
+        !self.list_only_replicas().is_empty()
+    }
+
+    fn list_only_replicas(&self) -> Vec<ReplicaId> {
+        (self.0.map_evidence.get()).map_or_else(Vec::new, |map| map.list_only_replicas())
+    }
+
+    /// For a caller that has its own proof of lost records. Returns once an operator has accepted
+    /// the loss, or no replica depends on that.
+    pub async fn request_truncation_acceptance(&self) {
+        self.0.context.stamps.report_truncation();
+        self.wait_for_truncation(Truncation::Resolved).await;
+    }
+
+    async fn wait_for_truncation(&self, min_state: Truncation) {
+        let mut states = self.0.context.stamps.truncation.subscribe();
+        drop(states.wait_for(|state| *state >= min_state).await);
+    }
+
+    /// Advances a truncation from its detection to `Truncation::Resolved`.
     pub(crate) async fn resolve_truncation(self) {
+        let (runtime, stamps) = (&self.0.context.runtime, &self.0.context.stamps);
+        self.wait_for_truncation(Truncation::Detected).await;
+        let mut backoff = Backoff::for_background();
+        while stamps.get_truncation() == Truncation::Detected {
+            match MARKER_FORMAT
+                .write_file(runtime, Path::new(MARKER_PATH), &())
+                .await
+            {
+                Ok(()) => _ = stamps.truncation.send_replace(Truncation::Recorded),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot write {MARKER_PATH}");
+                    backoff.wait_for_retry().await;
+                }
+            }
+        }
+        self.wait_for_marker_removal().await;
+        stamps.truncation.send_replace(Truncation::Resolved);
+    }
+
+    /// Returns once all replicas have caught up, or an operator has deleted the marker file.
+    async fn wait_for_marker_removal(&self) {
         let context = &self.0.context;
         let (disk, path) = (context.runtime.get_disk(), Path::new(MARKER_PATH));
         loop {
             sleep(CHECK_INTERVAL).await;
             if !disk.has_path(path).await.unwrap_or(true) {
-                return context.is_wal_truncated.store(false, Ordering::SeqCst);
+                return;
             }
             let groups = self.list_groups();
-            if !groups.is_empty() && self.has_repaired_logs() {
+            if !groups.is_empty()
+                && (self.list_only_replicas().into_iter()).all(|id| self.find_group(id).is_some())
+                && self.has_repaired_logs()
+            {
                 context
                     .wal
                     .wait_until_durable(context.wal.get_submitted_sequence())

@@ -155,6 +155,12 @@ impl Voter {
         request_id: Option<RequestId>,
         command: &Command,
     ) -> Result<CommandOutcome, ProposeError> {
+        // A command would reuse a version that the log has lost.
+        if self.lacks_version(self.membership.store.get_received_version())
+            && self.confirm_version().await.is_err()
+        {
+            return Err(ProposeError::NotLeader { leader: None });
+        }
         let entry = postcard::to_stdvec(command).expect("a command supports postcard");
         let applied = self.group.propose_command(request_id, entry.into()).await?;
         Ok(postcard::from_bytes(&applied.response).expect("the state machine encoded an outcome"))
@@ -180,6 +186,14 @@ impl Voter {
         false
     }
 
+    /// Whether this replica is the only voter, and has not applied `version`.
+    fn lacks_version(&self, version: MapVersion) -> bool {
+        let map = self.membership.store.load_received_map();
+        let voters = map.metadata_group.voters.iter().copied().map(to_member);
+        self.applied_version.load(Ordering::SeqCst) < version.0
+            && voters.eq([self.group.get_member()])
+    }
+
     pub async fn confirm_version(&self) -> Result<ConfirmedVersion, Refusal> {
         let received_version = self.membership.store.get_received_version();
         let deadline = Instant::now() + BARRIER_TIMEOUT;
@@ -188,18 +202,8 @@ impl Voter {
             .wait_for_read_barrier(&[&self.group], deadline)
             .await;
         outcomes[0].map_err(Refusal::new)?;
-        let map = self.membership.store.load_received_map();
-        if self.applied_version.load(Ordering::SeqCst) < received_version.0
-            && map
-                .metadata_group
-                .voters
-                .iter()
-                .copied()
-                .map(to_member)
-                .eq([self.group.get_member()])
-        {
-            tracing::error!(%received_version, "the log of the only metadata voter lacks a committed version");
-            self.replication.mark_as_behind();
+        if self.lacks_version(received_version) {
+            self.membership.outdated_log_found.notify_one();
             return Err(Refusal::new("its disk is outdated"));
         }
         Ok(ConfirmedVersion {

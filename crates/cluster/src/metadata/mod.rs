@@ -3,6 +3,7 @@
 mod client;
 mod leader;
 mod logged_map;
+mod outdated_log;
 mod recovery;
 mod replica;
 mod state_machine;

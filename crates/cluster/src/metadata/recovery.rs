@@ -28,6 +28,15 @@ use crate::Cluster;
 const CONNECT_DELAY: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = METADATA_TIMEOUT.saturating_mul(3);
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum RecoveryCause {
+    LostMajority {
+        accepts_data_loss: bool,
+    },
+    /// This node is the only voter, and its log lacks a committed version.
+    OutdatedLog,
+}
+
 #[derive(Serialize, Deserialize)]
 struct RecoverMetadata {
     accepts_data_loss: bool,
@@ -155,7 +164,10 @@ impl Cluster {
         // A stored map must be published even if the caller disconnects.
         let (runtime, (sender, receiver)) = (self.membership.runtime.clone(), oneshot::channel());
         let task = runtime.spawn_task(async move {
-            let _ = sender.send(self.found_group(request.accepts_data_loss).await);
+            let cause = RecoveryCause::LostMajority {
+                accepts_data_loss: request.accepts_data_loss,
+            };
+            let _ = sender.send(self.found_group(cause).await);
             drop(permit);
         });
         task.detach();
@@ -164,9 +176,9 @@ impl Cluster {
             .map_err(|_| Error::UnknownOutcome("The peer stopped during the recovery".into()))?
     }
 
-    async fn found_group(&self, accepts_data_loss: bool) -> Result<RecoveryOutcome> {
+    pub(super) async fn found_group(&self, cause: RecoveryCause) -> Result<RecoveryOutcome> {
         sleep(CONNECT_DELAY).await;
-        let survivors = self.list_survivors().await?;
+        let survivors = self.list_survivors(cause).await?;
         let newest = survivors.iter().max_by_key(|survivor| survivor.map.version);
         let Survivor {
             node_id,
@@ -179,7 +191,9 @@ impl Cluster {
             .iter()
             .filter(|voter| reachable_ids.contains(&voter.node_id))
             .count();
-        if 2 * reachable_count > voters.len() {
+        let is_majority_outdated = cause == RecoveryCause::OutdatedLog
+            && (voters.iter().map(|voter| voter.node_id)).eq([self.get_node_id()]);
+        if 2 * reachable_count > voters.len() && !is_majority_outdated {
             return Err(Error::InvalidInput(format!(
                 "The metadata group has a majority: {reachable_count} of its {} voters are reachable",
                 voters.len()
@@ -212,8 +226,19 @@ impl Cluster {
             map.version,
             lost_ids.iter().join(", ")
         );
-        if !accepts_data_loss {
+        if let RecoveryCause::LostMajority {
+            accepts_data_loss: false,
+        } = cause
+        {
             return Err(Error::from_unaccepted_data_loss(&effects));
+        }
+        if cause == RecoveryCause::OutdatedLog
+            && let Some(id) = (lost_ids.iter()).find(|&&id| !self.removal_requests.has_request(id))
+        {
+            return Err(Error::Unavailable(format!(
+                "Peer {id} is unreachable, and may have a newer shard map. Start it, or remove it \
+                 with `liveshard remove {id} --force`"
+            )));
         }
 
         tracing::warn!("the metadata recovery {effects}");
@@ -247,13 +272,13 @@ impl Cluster {
     }
 
     /// Fails unless all survivors agree on who the survivors are, and so on one founder.
-    async fn list_survivors(&self) -> Result<Vec<Survivor>> {
+    async fn list_survivors(&self, cause: RecoveryCause) -> Result<Vec<Survivor>> {
         let (own_id, expected_ids) = (self.get_node_id(), self.inspect_survivor().reachable_ids);
         let calls = expected_ids
             .iter()
             .map(|&node_id| self.call_survivor(node_id, &InspectSurvivor));
         let survivors = try_join_all(calls).await?;
-        if expected_ids.first() != Some(&own_id)
+        if (cause != RecoveryCause::OutdatedLog && expected_ids.first() != Some(&own_id))
             || survivors
                 .iter()
                 .any(|survivor| survivor.reachable_ids != expected_ids)

@@ -1,5 +1,6 @@
 //! Recovery from corrupt files, lost majorities, full disks and planned downtime.
 
+mod accepted_truncation;
 mod corrupt_wal;
 mod corruption;
 mod damaged_wal;

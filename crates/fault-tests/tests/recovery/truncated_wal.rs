@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::{corrupt_wal::assert_start_is_refused, majority_loss::count_points, *};
 
-const MARKER: &str = "marker_of_the_last_write";
+pub(super) const MARKER: &str = "marker_of_the_last_write";
 
 /// Returns as soon as the host has acknowledged a write that contains `MARKER`.
 async fn write_marked_point(
@@ -34,7 +34,7 @@ async fn write_marked_point(
     (cluster, host)
 }
 
-fn damage_marked_batch(host: &Host) {
+pub(super) fn damage_marked_batch(host: &Host) {
     let disk = host.machine.get_disk();
     let location = disk.list_files("wal").into_iter().find_map(|path| {
         let content = disk.get_file_content(&path)?;

@@ -1,0 +1,133 @@
+//! A node keeps its id and its only replicas when the operator accepts the loss of WAL records.
+
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
+use liveshard_model::{Alias, AliasOperation, OperatorService, Service};
+use liveshard_runtime::FileFormat;
+use liveshard_simulator::{SimulatedNode, wait_until};
+use tokio::time::sleep;
+
+use super::{
+    majority_loss::count_points,
+    old_disk::{assert_remains_unavailable, write_key},
+    truncated_wal::{MARKER, damage_marked_batch},
+    *,
+};
+
+async fn remove_file(host: &Host, path: &str) {
+    let runtime = host.machine.get_runtime();
+    runtime.get_disk().remove_file(path.as_ref()).await.unwrap();
+}
+
+/// Returns the host of the only replica too.
+async fn start_cluster(
+    simulation: &Simulation,
+    host_count: usize,
+) -> (TestCluster, Workload, Host) {
+    let cluster = TestCluster::start_with_options(simulation, host_count, |options| {
+        options.wal = Default::default();
+        options.storage = Default::default();
+    })
+    .await;
+    let workload = load_collection(&cluster, 1).await;
+    sleep(2 * GUARANTEE_TIMEOUT).await;
+    let host = cluster.list_first_shard_hosts(NAME).remove(0);
+    (cluster, workload, host)
+}
+
+async fn check_acceptance(cluster: &TestCluster, workload: &Workload, host: &Host) {
+    let shard = cluster.get_collection(NAME).shards[0].clone();
+    assert_remains_unavailable(workload, [host]).await;
+    remove_file(host, "wal-truncated").await;
+    assert_eq!(count_points(cluster).await, STATIC_POINT_COUNT);
+    Workload::create_collection(cluster, "later", 1, 1).await;
+    write_key(workload, host).await;
+    sleep(2 * GUARANTEE_TIMEOUT).await;
+    host.machine.cut_power();
+    host.restart_process();
+    workload.finish_and_check().await;
+    assert_eq!(shard.list_node_ids(), [host.get_node_id()]);
+}
+
+#[test]
+fn sole_metadata_voter_continues_from_its_cached_map() {
+    for host_count in [1, 2] {
+        for stop_host in [SimulatedNode::kill_process, SimulatedNode::cut_power] {
+            run_seeds(async |simulation| {
+                let (cluster, workload, host) = start_cluster(&simulation, host_count).await;
+                let alias = Alias {
+                    alias_name: MARKER.into(),
+                    collection_name: NAME.into(),
+                };
+                let operations = vec![AliasOperation::Create(alias)];
+                let update =
+                    host.run_request(async |node| node.update_aliases(operations, false).await);
+                update.await.unwrap();
+                sleep(GUARANTEE_TIMEOUT / 20).await;
+                stop_host(&host.machine);
+                damage_marked_batch(&host);
+                host.machine.restart_process();
+                remove_file(&host, "wal-summary").await;
+                host.restart_process();
+                wait_until(RECOVERY_TIMEOUT, || host.load_map().is_some()).await;
+                check_acceptance(&cluster, &workload, &host).await;
+                assert!(cluster.load_latest_map().aliases.contains_key(MARKER));
+            });
+        }
+    }
+}
+
+#[test]
+fn only_replica_continues_although_peers_know_a_later_stamp() {
+    for (host_count, downtime) in [2, 3, 4]
+        .into_iter()
+        .flat_map(|count| [(count, GUARANTEE_TIMEOUT), (count, RECOVERY_TIMEOUT)])
+    {
+        run_seeds(async |simulation| {
+            let (cluster, workload, host) = start_cluster(&simulation, host_count).await;
+            let replicated =
+                Workload::create_collection(&cluster, "replicated", 1, host_count.min(3) as u32)
+                    .await;
+            sleep(2 * GUARANTEE_TIMEOUT).await;
+            let image = host.machine.get_disk().save_image();
+            write_key(&replicated, &host).await;
+            sleep(2 * GUARANTEE_TIMEOUT).await;
+            host.machine.cut_power();
+            sleep(downtime).await;
+            joins::reboot_from_image(&host, &image);
+            check_acceptance(&cluster, &workload, &host).await;
+            replicated.finish_and_check().await;
+        });
+    }
+}
+
+#[test]
+fn node_without_its_id_founds_no_cluster_over_its_replicas() {
+    run_seeds(async |simulation| {
+        let (cluster, _, host) = start_cluster(&simulation, 1).await;
+        let (cluster_id, node_id) = (cluster.load_latest_map().cluster_id, host.get_node_id());
+        host.shut_down_node().await.unwrap();
+        let paths = host.machine.get_disk().list_files("replicas");
+        assert!(!paths.is_empty());
+        // `Identity::Joining` with a predecessor that had no peers, as release 0.2.0 stores it.
+        let identity = (
+            0u32,
+            1u64,
+            Some((cluster_id, node_id, Vec::<String>::new())),
+        );
+        let format = FileFormat {
+            magic: *b"LSHDNODE",
+            version: 2,
+        };
+        let runtime = host.machine.restart_process();
+        let write = format.write_file(&runtime, "node".as_ref(), &identity);
+        write.await.unwrap();
+        host.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        let init = host
+            .run_request(async |node| node.init_cluster().await)
+            .await;
+        sleep(RECOVERY_TIMEOUT).await;
+        assert_eq!(host.machine.get_disk().list_files("replicas"), paths);
+        assert_error_contains(init, "cannot found a cluster");
+    });
+}
