@@ -11,7 +11,8 @@ use std::{
 use bytes::Bytes;
 use liveshard_model::{Error, MapVersion, RestoreId, Result, ShardKey, VectorSchema};
 use liveshard_replication::{
-    Group, InitialState, Member, ProposeError, Replication, RequestId, list_checkpoint_members,
+    Group, InitialState, LogId, Member, ProposeError, Replication, RequestId,
+    get_checkpoint_log_id, list_checkpoint_members,
 };
 use liveshard_runtime::Pool;
 use liveshard_shard_map::{Collection, Replica, Shard};
@@ -79,6 +80,14 @@ impl ShardReplica {
             ..CheckpointState::default()
         };
         manifest.into_initial_state(state.to_bytes())
+    }
+
+    /// Returns the last entry that the checkpoint `manifest` covers.
+    pub fn get_applied_id(manifest: &Manifest) -> Result<LogId> {
+        match CheckpointState::from_manifest(manifest)?.replication_state {
+            Some(state) => Ok(get_checkpoint_log_id(&state)?),
+            None => Ok(LogId::default()),
+        }
     }
 
     /// Whether `manifest` is a checkpoint of a group that `shard` had before a recovery or a restore

@@ -67,6 +67,12 @@ pub fn list_checkpoint_members(replication_state: &[u8]) -> io::Result<Vec<Membe
     Ok(state.configuration.configuration.list_members().collect())
 }
 
+/// Returns the last entry that the checkpoint with `replication_state` covers.
+pub fn get_checkpoint_log_id(replication_state: &[u8]) -> io::Result<LogId> {
+    let state: ReplicationState = REPLICATION_STATE_FORMAT.decode_value(replication_state)?;
+    Ok(state.applied_id)
+}
+
 /// Everything durable of one replica.
 pub(crate) struct StoredReplica {
     pub state: ReplicationState,

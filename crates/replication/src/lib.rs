@@ -27,7 +27,7 @@ mod stored_log;
 mod truncation;
 mod unapplied_commands;
 
-pub use checkpoint::{InitialState, list_checkpoint_members};
+pub use checkpoint::{InitialState, get_checkpoint_log_id, list_checkpoint_members};
 pub use context::ReplicationOptions;
 pub use deduplication::{Applied, RequestId, RequestLease};
 pub use disk_check::MapEvidence;

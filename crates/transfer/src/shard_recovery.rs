@@ -5,6 +5,7 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 use liveshard_model::{
     ClusterVersion, Error, MapVersion, NodeId, RecoveryOutcome, Result, ShardKey,
 };
+use liveshard_replica::ShardReplica;
 use liveshard_replication::{LogId, LogSummary};
 use liveshard_shard_map::{Command, NodeState, RecoverySource, Replica, Shard, ShardMap};
 use liveshard_transport::{Rpc, TrafficClass};
@@ -13,7 +14,7 @@ use tokio::time::timeout;
 
 use crate::{
     context::Context,
-    peer::{Target, call_peer},
+    peer::{PeerCheckpoint, Target, call_peer},
     staging::Staging,
 };
 
@@ -58,6 +59,8 @@ struct Survivor {
     member: Replica,
     is_voter: bool,
     log: LogSummary,
+    /// Whether its node reports only the last id of `log`.
+    has_older_release: bool,
 }
 
 struct Plan {
@@ -204,7 +207,10 @@ async fn plan_recovery(
             } => {
                 // The cluster version cannot rise beside a lost node, so the peer's release decides.
                 let version = context.transport.get_peer_status(node_id).protocol_version;
-                let log = if version.is_some_and(|version| version < ClusterVersion::V3) {
+                let has_older_release = version.is_some_and(|version| version < ClusterVersion::V3)
+                    || (context.runtime.get_failpoints())
+                        .is_held(format_args!("transfer.summarize_log.{node_id}"));
+                let log = if has_older_release {
                     LogSummary::from_last_id(LogId {
                         term: last_term,
                         index: last_index,
@@ -218,6 +224,7 @@ async fn plan_recovery(
                     member,
                     is_voter,
                     log,
+                    has_older_release,
                 });
                 is_leader_known |= has_leader;
             }
@@ -244,6 +251,9 @@ async fn plan_recovery(
         )));
     }
 
+    if source_node_id.is_none() && select_source(&survivors, None).is_err() {
+        fetch_missing_commit_ids(context, &shard, &mut survivors).await;
+    }
     let source = match select_source(&survivors, source_node_id)? {
         None => RecoverySource::Empty(select_founder(context, &map)),
         Some(best) => {
@@ -267,6 +277,28 @@ async fn plan_recovery(
     })
 }
 
+/// An older release reveals a committed id only in a checkpoint, which it leases only to members.
+async fn fetch_missing_commit_ids(context: &Context, shard: &Shard, survivors: &mut [Survivor]) {
+    let Some(Replica { replica_id, .. }) = shard.find_member(context.cluster.get_node_id()) else {
+        return;
+    };
+    let target = Target {
+        shard_key: shard.key,
+        replica_id,
+    };
+    for survivor in survivors
+        .iter_mut()
+        .filter(|survivor| survivor.has_older_release)
+    {
+        let node_id = survivor.member.node_id;
+        let lease = PeerCheckpoint::acquire_lease(context, node_id, target, 0).await;
+        match lease.and_then(|(_, manifest)| ShardReplica::get_applied_id(&manifest)) {
+            Ok(applied_id) => survivor.log.commit_id = applied_id,
+            Err(error) => tracing::warn!(%node_id, %error, "cannot read a survivor's commit id"),
+        }
+    }
+}
+
 /// Returns the survivor on `source_node_id`, or else the first that has the writes of all others.
 fn select_source(
     survivors: &[Survivor],
@@ -277,6 +309,12 @@ fn select_source(
         Some(node_id) => survivor.member.node_id == node_id,
         None => survivor.log.has_all_commands(&logs),
     });
+    let older_ids = Vec::from_iter(
+        (survivors
+            .iter()
+            .filter(|survivor| survivor.has_older_release))
+        .map(|survivor| survivor.member.node_id.0),
+    );
     match (source, source_node_id) {
         (None, Some(node_id)) => Err(Error::InvalidInput(format!(
             "The source peer {node_id} has no running replica of the shard"
@@ -290,12 +328,20 @@ fn select_source(
                         member.node_id
                     )
                 }));
-            Err(Error::InvalidInput(format!(
-                "The survivors have conflicting writes, and only the lost replicas knew which were \
-                 acknowledged: {}. Usually they are those of the highest term. Select a survivor \
-                 with --source-peer-id (REST: source_peer_id)",
-                descriptions.join("; ")
-            )))
+            let descriptions = descriptions.join("; ");
+            Err(Error::InvalidInput(if older_ids.is_empty() {
+                format!(
+                    "The survivors have conflicting writes, and only the lost replicas knew which were \
+                     acknowledged: {descriptions}. Usually they are those of the highest term. Select a \
+                     survivor with --source-peer-id (REST: source_peer_id)"
+                )
+            } else {
+                format!(
+                    "Cannot compare the survivors' logs, because the peers {older_ids:?} run an older \
+                     release: {descriptions}. Upgrade those peers, or select a survivor with \
+                     --source-peer-id (REST: source_peer_id)"
+                )
+            }))
         }
         _ => Ok(source),
     }
