@@ -10,12 +10,16 @@ already passed the old-disk check, and a sole voter passes it only after the pee
 
 **Fix.** A rejected node with an only replica writes `wal-truncated`, and waives no voter. Once the operator deletes the file, its
 other replicas catch up under the same id, and the only replicas serve. Each repeated rejection is judged by the newest map, so a
-node whose old map was wrong about an only replica still rejoins.
+node whose old map was wrong about an only replica still rejoins. An only replica with a running transfer also waits for its
+cancellation, because the target may have applied the lost entries.
+
+The first version did not count a replica in a transfer as an only replica. A review of the scheduler showed that a transfer can
+start while the node waits, which would have made it rejoin.
 
 The same test suspected that the automatic removal of `wal-truncated` left the flag in memory set. The code confirmed that; no
 failure was reproduced. Both ways to remove the file now end in one state change.
 
-**Test.** `only_replica_continues_although_peers_know_a_later_stamp`.
+**Tests.** `only_replica_continues_although_peers_know_a_later_stamp` and `only_replica_waits_for_the_cancellation_of_its_transfer`.
 
-**Cost and limits.** The node's replicated shards also wait for the operator. It still gives up its id if its only replicas are all
-in transfers, whose targets may have later writes, or if the rejection arrives after a replica has stopped waiting for a voter.
+**Cost and limits.** The node's replicated shards also wait for the operator. It still gives up its id if it is the only
+metadata voter and all its only replicas are in transfers, or if the rejection arrives after a replica has stopped waiting for a voter.

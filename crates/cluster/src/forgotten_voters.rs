@@ -48,10 +48,22 @@ impl MapEvidence for CurrentMap {
 
     fn list_only_replicas(&self) -> Vec<ReplicaId> {
         let map = self.membership.store.load_received_map();
-        (map.iter_node_members(self.membership.node_id))
-            .filter(|(_, shard, replica)| shard.iter_members().eq([*replica]))
+        let node_id = self.membership.node_id;
+        // The only metadata voter may have forgotten the completion of a transfer.
+        let is_sole_voter =
+            (map.metadata_group.voters.iter()).all(|voter| voter.node_id == node_id);
+        (map.iter_node_members(node_id))
+            .filter(|(_, shard, replica)| {
+                shard.replicas == [*replica] && (shard.transfer.is_none() || !is_sole_voter)
+            })
             .map(|(_, _, replica)| replica.replica_id)
             .collect()
+    }
+
+    fn has_running_transfer(&self, member: Member) -> bool {
+        (self.membership.load_map().iter_node_members(member.node_id))
+            .filter(|(_, _, replica)| to_member(*replica) == member)
+            .any(|(_, shard, _)| shard.transfer.iter().any(|transfer| transfer.is_running()))
     }
 
     fn is_replica_current(&self, replica_id: ReplicaId) -> bool {

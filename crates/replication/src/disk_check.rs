@@ -21,8 +21,11 @@ pub trait MapEvidence: Send + Sync + 'static {
     /// the target and the losing replica of a transfer.
     fn list_shard_peers(&self, member: Member) -> Vec<NodeId>;
 
-    /// Returns the local replicas whose shards have no other member.
+    /// Returns the local replicas whose shards have no other voter.
     fn list_only_replicas(&self) -> Vec<ReplicaId>;
+
+    /// Whether the shard of the local replica `member` has an undecided transfer.
+    fn has_running_transfer(&self, member: Member) -> bool;
 
     /// Whether no process can have deleted the log of `replica_id` after its retirement.
     fn is_replica_current(&self, replica_id: ReplicaId) -> bool;
@@ -110,6 +113,7 @@ impl Replication {
         let (context, member) = (&self.0.context, group.0.member);
         if voter == member {
             return (!context.stamps.get_truncation().is_pending()
+                && !self.is_awaiting_cancellation(member)
                 && self.list_silent_transfer_peers(member).is_empty())
             .then_some(Absence::SoleVoter);
         }

@@ -218,6 +218,7 @@ impl Replication {
             if warning_time.elapsed() >= WARNING_INTERVAL {
                 warning_time = Instant::now();
                 warn_about_awaited_nodes(&self.list_awaited_nodes());
+                self.log_awaited_cancellations();
             }
             (context.stamps).announce_stamp(is_audit, || has_recovering_replica(&groups));
             if is_audit {

@@ -230,7 +230,7 @@ impl Stamps {
         (self.truncation).send_modify(|state| *state = Truncation::Detected.max(*state));
     }
 
-    fn is_catching_up(&self) -> bool {
+    pub fn is_catching_up(&self) -> bool {
         *self.rollback.lock() == Some(Rollback::CatchingUp)
     }
 

@@ -10,7 +10,7 @@ use liveshard_runtime::{Backoff, FileFormat, Runtime};
 use liveshard_wal::Wal;
 use tokio::time::sleep;
 
-use crate::{Replication, ReplicationOptions, boot_record::read_previous_sequences};
+use crate::{Member, Replication, ReplicationOptions, boot_record::read_previous_sequences};
 
 /// Keeps the evidence across restarts. Only its existence matters.
 const MARKER_PATH: &str = "wal-truncated";
@@ -70,13 +70,41 @@ pub(crate) async fn detect_truncation(
 }
 
 impl Replication {
-    /// Whether some shard has no member on another node, so that a rejoin would lose it.
+    /// Whether some shard has no voter on another node, so that a rejoin would lose it.
     pub fn has_only_replica(&self) -> bool {
         !self.list_only_replicas().is_empty()
     }
 
     fn list_only_replicas(&self) -> Vec<ReplicaId> {
         (self.0.map_evidence.get()).map_or_else(Vec::new, |map| map.list_only_replicas())
+    }
+
+    /// The target of a running transfer may have applied entries that the sole voter `member` has
+    /// lost, so it must not become a voter.
+    pub(crate) fn is_awaiting_cancellation(&self, member: Member) -> bool {
+        self.0.context.stamps.is_catching_up()
+            && (self.0.map_evidence.get()).is_some_and(|map| map.has_running_transfer(member))
+    }
+
+    fn list_passive_sole_voters(&self) -> Vec<Member> {
+        let sole_voters = self.list_groups().into_iter().filter_map(|group| {
+            let (member, status) = (group.get_member(), group.get_status());
+            (status.is_recovering && status.effective_configuration.list_voters().eq([member]))
+                .then_some(member)
+        });
+        sole_voters.collect()
+    }
+
+    pub(crate) fn log_awaited_cancellations(&self) {
+        for member in self.list_passive_sole_voters() {
+            if self.is_awaiting_cancellation(member) {
+                tracing::error!(
+                    replica_id = %member.replica_id,
+                    "the WAL has lost its last records, and this only replica waits until you \
+                     cancel the transfer of its shard"
+                );
+            }
+        }
     }
 
     /// For a caller that has its own proof of lost records. Returns once an operator has accepted
@@ -121,8 +149,7 @@ impl Replication {
             if !disk.has_path(path).await.unwrap_or(true) {
                 return;
             }
-            let groups = self.list_groups();
-            if !groups.is_empty()
+            if !self.list_groups().is_empty()
                 && (self.list_only_replicas().into_iter()).all(|id| self.find_group(id).is_some())
                 && self.has_repaired_logs()
             {
@@ -136,12 +163,8 @@ impl Replication {
                     return;
                 }
             }
-            let sole_voters = groups.iter().filter_map(|group| {
-                let (member, status) = (group.get_member(), group.get_status());
-                (status.is_recovering && status.effective_configuration.list_voters().eq([member]))
-                    .then_some(member.replica_id.0)
-            });
-            let replica_ids = Vec::from_iter(sole_voters);
+            let sole_voters = self.list_passive_sole_voters();
+            let replica_ids = Vec::from_iter(sole_voters.iter().map(|voter| voter.replica_id.0));
             if !replica_ids.is_empty() {
                 tracing::error!(
                     ?replica_ids,

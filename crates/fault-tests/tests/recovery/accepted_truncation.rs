@@ -3,6 +3,7 @@
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
 use liveshard_model::{Alias, AliasOperation, OperatorService, Service};
 use liveshard_runtime::FileFormat;
+use liveshard_shard_map::Command;
 use liveshard_simulator::{SimulatedNode, wait_until};
 use tokio::time::sleep;
 
@@ -129,5 +130,31 @@ fn node_without_its_id_founds_no_cluster_over_its_replicas() {
         sleep(RECOVERY_TIMEOUT).await;
         assert_eq!(host.machine.get_disk().list_files("replicas"), paths);
         assert_error_contains(init, "cannot found a cluster");
+    });
+}
+
+#[test]
+fn only_replica_waits_for_the_cancellation_of_its_transfer() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, host) = start_cluster(&simulation, 3).await;
+        let image = host.machine.get_disk().save_image();
+        Workload::create_collection(&cluster, "replicated", 1, 3).await;
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        joins::reboot_from_image(&host, &image);
+        sleep(GUARANTEE_TIMEOUT).await;
+        cluster.set_replication_factor(NAME, 2).await;
+        let find_transfer = || cluster.get_collection(NAME).shards[0].transfer.clone();
+        wait_until(RECOVERY_TIMEOUT, || find_transfer().is_some()).await;
+        sleep(GUARANTEE_TIMEOUT).await;
+        remove_file(&host, "wal-truncated").await;
+        assert_remains_unavailable(&workload, [&host]).await;
+        let transfer = find_transfer().unwrap();
+        let (shard_key, transfer_id) = (transfer.shard_key, transfer.id);
+        let cancellation = cluster.retry_request(|node| async move {
+            let command = Command::abort_transfer(shard_key, transfer_id, "Cancelled");
+            node.get_cluster().unwrap().submit_command(command).await
+        });
+        cancellation.await;
+        workload.finish_and_check().await;
     });
 }
