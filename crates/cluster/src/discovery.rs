@@ -9,7 +9,7 @@ use std::{
 
 use liveshard_model::{ClusterId, MapVersion, NodeId};
 use liveshard_runtime::Runtime;
-use liveshard_shard_map::{JoinToken, ShardMap};
+use liveshard_shard_map::{JoinToken, ShardMap, spans_recovery};
 use liveshard_transport::{Rpc, TrafficClass, Transport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -147,7 +147,7 @@ impl Discovery {
     }
 
     /// Returns false for an announcement from another cluster, or from a second process with the id of
-    /// this node or of a reachable peer.
+    /// this node or of a reachable peer. A recovered map at a new address is from such a copy too.
     fn record_announcement(&self, announcement: &Announcement) -> bool {
         let Announcement {
             node_id,
@@ -159,7 +159,8 @@ impl Discovery {
             self.conflicts.record_contact(announcement);
             return false;
         }
-        if self.transport.get_peer_status(*node_id).is_reachable
+        if (self.transport.get_peer_status(*node_id).is_reachable
+            || spans_recovery(state.map.version, announcement.map_version))
             && (state.find_address(*node_id)).is_some_and(|address| address != peer_address)
         {
             return false;

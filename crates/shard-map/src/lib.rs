@@ -16,7 +16,9 @@ mod snapshot_holders;
 mod suspension;
 mod transfer;
 
-pub use apply::{FenceRecord, WorkingReplicas, apply_command, create_recovered_map};
+pub use apply::{
+    FenceRecord, WorkingReplicas, apply_command, create_recovered_map, spans_recovery,
+};
 pub use collection::*;
 pub use command::*;
 pub use invariants::check_invariants;

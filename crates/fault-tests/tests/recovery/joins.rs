@@ -305,3 +305,27 @@ fn join_and_forced_removal_of_two_lost_voters_end_the_wait_together() {
         workload.finish_and_check().await;
     });
 }
+
+#[test]
+fn recovered_copy_removes_no_node_of_the_original_cluster() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, originals) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        sleep(GUARANTEE_TIMEOUT).await;
+        let (source, copy) = (&originals[2], cluster.add_host());
+        simulation.get_network().isolate_nodes([&copy.machine]);
+        reboot_from_image(&copy, &source.machine.get_disk().save_image());
+        sleep(REBUILD_DELAY).await;
+        let recovery = copy.run_request(async |node| node.recover_metadata(true).await);
+        recovery.await.unwrap();
+        sleep(4 * REBUILD_DELAY).await;
+        simulation.get_network().heal_partitions();
+        source.machine.kill_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        source.restart_process();
+        sleep(REBUILD_DELAY).await;
+        assert!(originals.iter().all(Host::is_ready));
+        originals[1].machine.kill_process();
+        write_key(&workload, &originals[0]).await;
+    });
+}

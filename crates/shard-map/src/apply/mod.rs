@@ -18,7 +18,7 @@ use liveshard_model::{CollectionId, NodeId, Result, ShardKey};
 
 pub use fences::FenceRecord;
 pub use guards::WorkingReplicas;
-pub use recovery::create_recovered_map;
+pub use recovery::{create_recovered_map, spans_recovery};
 
 pub(crate) use self::{
     collections::check_config, names::compute_aliases, transfers::check_request,

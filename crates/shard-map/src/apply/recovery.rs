@@ -16,8 +16,13 @@ const RECOVERY_ID_GAP: u64 = 1_000_000_000;
 impl ShardMap {
     /// Whether a metadata recovery lies between `version` and this map.
     pub fn has_recovery_after(&self, version: MapVersion) -> bool {
-        self.version.0 / RECOVERY_ID_GAP > version.0 / RECOVERY_ID_GAP
+        spans_recovery(version, self.version)
     }
+}
+
+/// Whether a recovery of the metadata group lies between `version` and `later_version`.
+pub fn spans_recovery(version: MapVersion, later_version: MapVersion) -> bool {
+    later_version.0 / RECOVERY_ID_GAP > version.0 / RECOVERY_ID_GAP
 }
 
 /// Returns the first map of a new metadata group whose only voter is on `founder_id`. It supersedes
