@@ -5,5 +5,5 @@ withdrawn: on nodes with one busy CPU, it broke the bound on read latency during
 Its code and the commits that the entries name are not in this repository. An entry that shares its name with one in `journal/`
 has only the sections that the work changed.
 
-Four of its fixes apply to 0.2.0 and were kept: the listen backlog, the permit of an index build, the overload limit after an
-idle period, and the join that is logged but not cached.
+Five of its fixes apply to 0.2.0 and were kept: the listen backlog, the permit of an index build, the overload limit after an
+idle period, the limit on running exact searches, and the join that is logged but not cached.

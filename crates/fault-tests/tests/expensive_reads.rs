@@ -192,3 +192,21 @@ fn backlog_of_large_reads_causes_no_refusal_of_ordinary_reads() {
         );
     });
 }
+
+#[test]
+fn burst_of_exact_searches_runs_a_few_at_a_time() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 1).await;
+        let workload = Workload::create_collection(&cluster, NAME, 1, 1).await;
+        workload.load_static_points(10).await;
+        let host = cluster.get_host(0);
+        let failpoint = (host.machine.get_failpoints()).hold_failpoint("node.read_views");
+        let searches = try_join_all((0..200).map(|_| workload.search_keys(&host, &[1])));
+        let (result, ()) = futures::join!(searches, async move {
+            sleep(Duration::from_millis(500)).await;
+            // The node also reads its own statistics.
+            assert!((64..70).contains(&failpoint.get_hit_count()));
+        });
+        result.unwrap();
+    });
+}

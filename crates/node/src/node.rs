@@ -41,7 +41,7 @@ pub struct Node {
     init_sender: SetOnce<InitSender>,
     pub(crate) phase: Mutex<Phase>,
     request_permits: Arc<Semaphore>,
-    read_admission: ReadAdmission,
+    pub(crate) read_admission: ReadAdmission,
     pub(crate) write_admission: AdmissionController,
 }
 
