@@ -31,3 +31,9 @@ HTTP/1 reads at most 64 KiB at a time. No format changed.
 
 **Tests.** The five in `api/tests/protocol/anonymous_clients.rs`, `oldest_unfinished_handshakes_are_closed_before_their_timeout` and
 `tls_handshake_does_not_use_the_thread_of_heartbeats` fail without the fix. The limits on reads and on threads have no test of their own.
+
+## What an independent check found
+
+The memory limit closed the oldest anonymous connection at once. An event loop opens all its connections before it sends the first key, so a
+node of 1 GiB closed 325 of 1,000 legitimate ones. At that limit the listener now waits until the oldest has had a second
+(`young_connections_are_not_closed_at_the_memory_limit`).

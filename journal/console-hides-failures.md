@@ -16,4 +16,7 @@ Limiting the histogram to successes was not built: it would change a documented 
 
 **Cost.** `liveshard_requests_total` counts status 408 as `cancelled`. A node that needs over 3 s for its overview has no chart.
 
-**Tests.** All of `tests/browser/test_console_failures.py` fail without the fix. Four of the five use generated responses.
+**Tests.** The first five of `tests/browser/test_console_failures.py` fail without the fix. Four of them use generated responses.
+
+An independent check then found that fast failures of 40% of the searches still lowered p50 from 8 to 0.8 ms. A quantile now skips as many of the
+fastest requests as have failed (`test_fast_failures_do_not_lower_the_median`).

@@ -84,3 +84,18 @@ def test_events_keep_the_combining_marks_of_names(cluster: DevCluster, page: Pag
     expect(page.locator("#summary")).to_contain_text("3 of 3")
     cluster.connect_client(0, "rest").create_collection(name, {})
     expect(page.locator("#events")).to_contain_text(name)
+
+
+def test_fast_failures_do_not_lower_the_median(cluster: DevCluster, page: Page) -> None:
+    scrape_indexes = itertools.count()
+
+    def format_metrics(index: int) -> str:
+        bucket = 'liveshard_request_duration_seconds_bucket{operation="search"'
+        counts = {"0.001": 40, "0.007": 40, "0.013": 100, "+Inf": 100}
+        lines = [f'{bucket},le="{bound}"}} {index * count}' for bound, count in counts.items()]
+        failures = 'liveshard_requests_total{operation="search",outcome="refused"}'
+        return "\n".join([*lines, f"{failures} {index * 40}"])
+
+    page.route("**/metrics", lambda route: route.fulfill(body=format_metrics(next(scrape_indexes))))
+    page.goto(f"{cluster.get_url(0)}/console")
+    expect(page.locator("span.p50").first).to_have_text("p50 12 ms")

@@ -91,8 +91,9 @@ function computeSample(previous, current) {
   if (elapsedSeconds * 1000 > STALE_TIMEOUT_MS) return null;
   const failureCount = current.failureCount - previous.failureCount;
   const [p50, p99] = [0.5, 0.99].map((fraction) => {
-    const rank = fraction * requestCount;
-    return rank > requestCount - failureCount ? Infinity : interpolateRank(buckets, rank);
+    // The histogram has the failures too. Taking them for its fastest requests never understates.
+    const rank = fraction * requestCount + failureCount;
+    return rank > requestCount ? Infinity : interpolateRank(buckets, rank);
   });
   return {
     startTimeMs: previous.timeMs,

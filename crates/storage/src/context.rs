@@ -16,7 +16,9 @@ pub struct StorageContext {
     pub(crate) runtime: Runtime,
     pub(crate) options: StorageOptions,
     pub(crate) memtable_budget: Arc<MemtableBudget>,
-    /// For the running steps of writes.
+    /// For the running steps of ordinary writes, which must not wait for a large one.
+    pub(crate) small_write_memory: WorkingMemory,
+    /// For the other running steps.
     pub(crate) write_memory: WorkingMemory,
     /// For evaluated steps that await their transaction's outcome. Nothing waits for it.
     pub(crate) retained_step_memory: WorkingMemory,
@@ -44,7 +46,8 @@ impl StorageContext {
             memtable_budget: Arc::new(MemtableBudget::new(
                 (options.memtable_budget_bytes).min(share_bytes),
             )),
-            write_memory: WorkingMemory::new(share_bytes / 4 * 3),
+            small_write_memory: WorkingMemory::new(share_bytes / 4),
+            write_memory: WorkingMemory::new(share_bytes / 2),
             retained_step_memory: WorkingMemory::new(share_bytes / 4),
             file_memory: WorkingMemory::new(share_bytes),
             merge_permits: Semaphore::new(options.max_background_jobs),

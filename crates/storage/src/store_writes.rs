@@ -14,6 +14,9 @@ use crate::{
     working_memory::Reservation,
 };
 
+/// The working memory of a full step of ordinary points.
+const MAX_SMALL_STEP_BYTES: usize = 4 << 20;
+
 /// What determines the memory of one step.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct StepSize {
@@ -95,11 +98,14 @@ impl ReplicaStore {
         size: StepSize,
         adds_records: bool,
     ) -> Result<Reservation<'_>> {
-        let memory = &self.replica.context.write_memory;
         let is_parsed = size.has_filter || !self.replica.state.lock().view.field_indexes.is_empty();
         // The memtable copies each record.
         let byte_count = 2 * size.record_bytes
             + usize::from(is_parsed) * PARSED_SIZE_FACTOR * size.max_payload_bytes;
+        let memory = match byte_count <= MAX_SMALL_STEP_BYTES {
+            true => &self.replica.context.small_write_memory,
+            false => &self.replica.context.write_memory,
+        };
         let added_bytes = adds_records.then_some(size.record_bytes as u64);
         loop {
             if adds_records {

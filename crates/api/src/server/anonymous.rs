@@ -29,6 +29,7 @@ const CONNECTION_MEMORY_BYTES: u64 = 192 << 10;
 /// A client with a key may not have sent its request yet. So a few young connections stay.
 const PROTECTED_CONNECTION_COUNT: usize = 256;
 const PROTECTION_DURATION: Duration = Duration::from_secs(1);
+const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(super) struct AnonymousClients {
     connections: Mutex<Connections>,
@@ -110,15 +111,31 @@ impl AnonymousClients {
         id.inspect(|&id| connections.evict_connection(id)).is_some()
     }
 
+    /// Makes room for one more anonymous connection. It closes no young one, because a client may open
+    /// all its connections before it sends a request. New ones wait in the listen backlog meanwhile.
+    pub async fn wait_for_capacity(&self) {
+        while !self.try_free_capacity() {
+            tokio::time::sleep(CAPACITY_POLL_INTERVAL).await;
+        }
+    }
+
+    fn try_free_capacity(&self) -> bool {
+        let mut connections = self.connections.lock();
+        if connections.entries.len() >= self.max_connection_count
+            && let Some((&id, oldest)) = connections.entries.first_key_value()
+            && oldest.accept_time.elapsed() >= PROTECTION_DURATION
+        {
+            connections.evict_connection(id);
+        }
+        connections.entries.len() < self.max_connection_count
+    }
+
     /// On a server without keys, no connection `is_anonymous`.
     pub fn register_connection(
         self: &Arc<Self>,
         is_anonymous: bool,
         is_refused: bool,
     ) -> Arc<ClientConnection> {
-        if self.connections.lock().entries.len() >= self.max_connection_count {
-            self.evict_oldest_connection();
-        }
         let mut connections = self.connections.lock();
         connections.last_id += 1;
         let (id, eviction) = (connections.last_id, CancellationToken::new());
@@ -211,5 +228,23 @@ impl Drop for AnonymousRequest {
     fn drop(&mut self) {
         let ClientConnection { clients, id, .. } = &*self.connection;
         clients.connections.lock().add_requests(*id, -1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn young_connections_are_not_closed_at_the_memory_limit() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut clients = AnonymousClients::new(&Runtime::from_host(directory.path()).unwrap());
+        Arc::get_mut(&mut clients).unwrap().max_connection_count = 300;
+        let start_time = Instant::now();
+        let connections =
+            Vec::from_iter((0..300).map(|_| clients.register_connection(true, false)));
+        clients.wait_for_capacity().await;
+        assert!(start_time.elapsed() >= PROTECTION_DURATION);
+        assert!(connections[0].eviction.is_cancelled() && !connections[1].eviction.is_cancelled());
     }
 }

@@ -68,6 +68,7 @@ pub(crate) async fn serve_connections(
         .await
     {
         let (server, close) = (server.clone(), shutdown.child_token());
+        server.anonymous_clients.wait_for_capacity().await;
         let permit = acquire_connection_permit(&server).await;
         let is_refused = permit.is_none();
         let Some(permit) = permit.or_else(|| refusal_permits.clone().try_acquire_owned().ok())

@@ -152,3 +152,21 @@ fn field_file_without_a_limit_on_terms_is_loaded() {
         );
     });
 }
+
+#[test]
+fn ordinary_write_does_not_wait_for_a_large_step_of_another_replica() {
+    run_simulation(1, async |simulation| {
+        let node = simulation.add_node("a");
+        let stores = create_stores(&node, 2, 1).await;
+        let write = create_merge(1, json!({"text": "x".repeat(1 << 20)}));
+        stores[0].apply_write(2, write.clone()).await.unwrap();
+        stores[0].start_checkpoint(2, Bytes::new()).await.unwrap();
+        node.get_disk().set_latency_ms(60_000..=60_000);
+        let small_write = create_merge(1, json!({"text": "x".repeat(50_000)}));
+        tokio::select! {
+            biased;
+            _ = stores[0].apply_write(3, write) => panic!("the small write waited for the large one"),
+            result = stores[1].apply_write(2, small_write) => assert!(result.is_ok()),
+        }
+    });
+}
