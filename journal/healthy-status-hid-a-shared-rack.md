@@ -15,3 +15,14 @@ follows, but its rack is named too.
 
 **Cost.** After a third rack is added, shards are `Degraded` until they use it. If that rack is too small for the rack
 repair's load limit, this lasts until nodes are added or `rebalance` runs.
+
+## Regression: shards stayed `Degraded` after the loss of a rack
+
+**Found by** an independent, model-run test of this fix. The replicas of a dead rack were rebuilt in the other two, the
+shards stayed `Degraded`, and `rebalance` planned no transfer.
+
+**Cause.** The dead nodes counted as capacity for a better placement.
+
+**Fix.** Nodes that have been unreachable for `rebuild_delay` do not count.
+
+**Test.** `a_shard_is_healthy_after_the_rebuild_of_a_lost_rack`.

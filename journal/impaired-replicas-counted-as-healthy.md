@@ -33,3 +33,31 @@ of their reserve, a lower factor waits until points are deleted or space is adde
 
 **Limit.** Damage counts once a read or the scrub has met it in the current process. A drop does not verify the files
 of the remaining replicas.
+
+## Regression: a saturated network made shards `Unavailable`
+
+**Found by** an independent, model-run test of this fix. With large upserts on 100 Mbit/s, all writes succeeded, but
+4% to 5% of the overviews had an unavailable shard, and the controller marked a transfer as blocked.
+
+**Cause.** Reports share a connection with log entries, and one that took over 1 s counted as replicas that cannot vote.
+
+**Fix.** `Observations::timed_out_node_ids` lists the nodes that answer heartbeats and whose report timed out. Their
+replicas defer drops and make a shard `Degraded`, but count as voters.
+
+**Test.** `report_timeouts_degrade_a_shard_and_defer_its_drops`.
+
+**Cost.** A shard whose nodes exchange only heartbeats is reported as `Degraded`. Reports can still time out.
+
+## Regression: a corrupt replica counted as intact
+
+**Found by** the same tester, by reading.
+
+**Cause.** In cluster version 3, a corrupt replica is operational. Two checks used that property to decide that a
+node's own files are dispensable: the rejoin after WAL corruption, and the early deletion of `outdated/`.
+
+**Fix.** Both use `is_reported_intact`, which excludes corrupt replicas.
+
+**Tests.** `node_with_a_corrupt_wal_keeps_its_files_beside_a_corrupt_replica` and
+`a_corrupt_replica_is_not_reported_as_intact`. The deletion of `outdated/` has no test of its own for this case.
+
+**Cost.** Neither proceeds until the corrupt replica is repaired.

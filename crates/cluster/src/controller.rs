@@ -63,7 +63,10 @@ async fn follow_starting_replicas(membership: &Membership, reports: &Mutex<Obser
         let mut node_ids = reports.lock().list_starting_nodes(&membership.load_map());
         node_ids.retain(|&node_id| membership.is_healthy(node_id));
         let update = collect_reports(membership, node_ids).await;
-        (reports.lock().replica_conditions).extend(update.replica_conditions);
+        let mut reports = reports.lock();
+        (reports.timed_out_node_ids).retain(|id| !update.replica_conditions.contains_key(id));
+        reports.timed_out_node_ids.extend(update.timed_out_node_ids);
+        reports.replica_conditions.extend(update.replica_conditions);
     }
 }
 

@@ -76,14 +76,14 @@ impl Membership {
             let node_ids = map.nodes.keys().copied().collect();
             let reports = collect_reports(self, node_ids).await;
             let is_intact = |node_id, key| {
-                reports.is_reported_operational(node_id, key)
+                reports.is_reported_intact(node_id, key)
                     || (peer_waits.get(&node_id))
                         .is_some_and(|peers| !is_map_current || !peers.is_empty())
             };
             let Some(shard) = map.find_dependent_shard(self.node_id, is_intact) else {
                 return Ok(());
             };
-            let reason = format!("The running replicas of {shard} are no majority");
+            let reason = format!("The intact, running replicas of {shard} are no majority");
             (reason, true)
         };
         Err(Objection {

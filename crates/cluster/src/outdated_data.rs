@@ -75,7 +75,7 @@ impl Cluster {
 }
 
 /// Whether a replica of a removed node does not fit on `node_id` and has no other target, while the
-/// shards of all such replicas have an operational majority, which holds all acknowledged writes.
+/// shards of all such replicas have an intact majority, which holds all acknowledged writes.
 fn is_deletion_required(planner: Planner, node_id: NodeId) -> bool {
     let map = planner.map;
     let mut removed_ids = (map.iter_shards().flat_map(|shard| shard.list_node_ids()))
@@ -88,7 +88,7 @@ fn is_deletion_required(planner: Planner, node_id: NodeId) -> bool {
                 && (shard.find_member(node_id).is_some()
                     || planner.find_placement_problem(shard).is_some())
         });
-    let is_intact = |id, key| planner.observations.is_reported_operational(id, key);
+    let is_intact = |id, key| planner.observations.is_reported_intact(id, key);
     is_blocked && removed_ids.all(|id| map.find_dependent_shard(id, is_intact).is_none())
 }
 

@@ -130,19 +130,25 @@ pub(crate) async fn collect_reports(
     membership: &Membership,
     node_ids: Vec<NodeId>,
 ) -> Observations {
-    let calls = node_ids.iter().map(|&node_id| async move {
+    let is_disk_hung = |node_id| {
         let status = membership.transport.get_peer_status(node_id);
-        if status.gauges.disk_stall.is_hung() {
-            return None;
+        status.gauges.disk_stall.is_hung()
+    };
+    let calls = node_ids.iter().map(|&node_id| async move {
+        if is_disk_hung(node_id) {
+            return Ok(None);
         }
         let response = timeout(REPORT_TIMEOUT, fetch_report(membership, node_id)).await;
-        response.ok()?.ok()
+        response.map(Result::ok)
     });
     let reports = join_all(calls).await;
     let mut observations = Observations::default();
     for (node_id, report) in node_ids.into_iter().zip(reports) {
         let conditions = observations.replica_conditions.entry(node_id).or_default();
-        let Some(report) = report else { continue };
+        if report.is_err() && membership.is_healthy(node_id) && !is_disk_hung(node_id) {
+            observations.timed_out_node_ids.insert(node_id);
+        }
+        let Ok(Some(report)) = report else { continue };
         observations
             .free_byte_counts
             .insert(node_id, report.free_byte_count);

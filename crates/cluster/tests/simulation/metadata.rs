@@ -135,8 +135,7 @@ fn a_minority_refuses_changes_even_with_the_metadata_quorum() {
         let harness = Harness::start_cluster(&simulation, 7).await;
         let hosts = harness.list_hosts_by_role().await;
         hosts[0].create_collection("products").await.unwrap();
-        // The nodes without a vote count once they hold replicas.
-        let version = harness.wait_for_convergence().await.version;
+        let version = hosts[0].load_map().version;
         simulation
             .get_network()
             .isolate_nodes(hosts[..3].iter().map(|host| &host.node));

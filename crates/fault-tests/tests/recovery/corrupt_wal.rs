@@ -19,7 +19,7 @@ async fn start_cluster(
     (cluster, workload, replica_hosts)
 }
 
-fn corrupt_wal(host: &Host) {
+pub(super) fn corrupt_wal(host: &Host) {
     host.machine.kill_process();
     for path in host.machine.get_disk().list_files("wal") {
         host.machine.get_disk().flip_bit(path, 16);

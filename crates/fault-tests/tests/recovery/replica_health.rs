@@ -10,6 +10,7 @@ use liveshard_simulator::wait_until;
 use tokio::time::sleep;
 
 use super::{
+    corrupt_wal::{assert_start_is_refused, corrupt_wal},
     corruption::{corrupt_files_with_magic, get_shard_health, start_cluster},
     *,
 };
@@ -111,5 +112,18 @@ fn replica_of_a_node_that_has_not_opened_its_wal_is_not_operational() {
         assert!(node.get_cluster().unwrap().is_node_reachable(starting_id));
         assert_eq!(starting_host.find_node_id(), None);
         assert_eq!(get_shard_health(survivor).await, ShardHealth::Unavailable);
+    });
+}
+
+#[test]
+fn node_with_a_corrupt_wal_keeps_its_files_beside_a_corrupt_replica() {
+    run_seeds(async |simulation| {
+        let (cluster, _workload) = start_cluster(&simulation, 3, SCRUB_INTERVAL).await;
+        let (host, peer) = (&cluster.get_host(0), &cluster.get_host(1));
+        let repairs = (peer.machine.get_failpoints()).hold_failpoint("transfer.restore_chunk");
+        corrupt_files_with_magic(peer, b"LSRECORD");
+        wait_until(RECOVERY_TIMEOUT, || repairs.get_hit_count() > 0).await;
+        corrupt_wal(host);
+        assert_start_is_refused(host, "intact, running replicas of shard 0").await;
     });
 }

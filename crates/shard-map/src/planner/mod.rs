@@ -49,6 +49,8 @@ pub struct Observations {
     /// The replicas that each node has reported. A node that is absent here was not asked, and its
     /// replicas are assumed to be healthy. One that did not answer has an empty entry.
     pub replica_conditions: BTreeMap<NodeId, BTreeMap<ShardKey, ReplicaCondition>>,
+    /// The nodes that answer heartbeats, but whose report timed out, as on a saturated network.
+    pub timed_out_node_ids: BTreeSet<NodeId>,
     /// The shards and target nodes that are in retry backoff, with their consecutive failures.
     pub backoff_failure_counts: BTreeMap<(ShardKey, NodeId), u32>,
     /// The running transfers whose shards have been unavailable for longer than a failover takes.

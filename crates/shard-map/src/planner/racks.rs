@@ -8,12 +8,12 @@ use crate::{NodeState, Planner, Shard};
 
 impl Planner<'_> {
     /// Returns a rack without which `shard` has no majority, if the active nodes allow a placement that
-    /// has no such rack.
+    /// has no such rack. Lost nodes are excluded, because no transfer can target them.
     pub fn find_avoidable_critical_rack(&self, shard: &Shard) -> Option<&str> {
         let rack = self.find_critical_rack(&shard.list_node_ids())?;
         let max_count_per_rack = (shard.replicas.len() - 1) / 2;
         let node_counts = (self.map.nodes.values())
-            .filter(|node| node.state == NodeState::Active)
+            .filter(|node| node.state == NodeState::Active && !self.is_lost(node.id))
             .counts_by(|node| node.location.get_rack());
         let capacity: usize = node_counts
             .values()

@@ -18,6 +18,12 @@ impl Observations {
         (self.find_condition(node_id, shard_key)).is_some_and(ReplicaCondition::is_operational)
     }
 
+    /// Whether the replica is reported as operational and has no known corrupt file.
+    pub fn is_reported_intact(&self, node_id: NodeId, shard_key: ShardKey) -> bool {
+        self.is_reported_operational(node_id, shard_key)
+            && self.find_condition(node_id, shard_key) != Some(ReplicaCondition::Corrupt)
+    }
+
     /// Whether the node has an authoritative replica that it has not reported.
     pub fn is_node_loading(&self, map: &ShardMap, node_id: NodeId) -> bool {
         map.iter_shards().any(|shard| {
@@ -54,7 +60,12 @@ impl Planner<'_> {
         let healthy_count = (node_ids.iter())
             .filter(|&&id| get_condition(id) == ReplicaCondition::Healthy)
             .count();
-        if !has_majority(&node_ids, |id| get_condition(id).is_operational()) {
+        let can_vote = |node_id| match get_condition(node_id) {
+            // Reports share a connection with log entries, so a timeout is no evidence of an outage.
+            ReplicaCondition::Unreported => self.observations.timed_out_node_ids.contains(&node_id),
+            condition => condition.is_operational(),
+        };
+        if !has_majority(&node_ids, can_vote) {
             ShardHealth::Unavailable
         } else if healthy_count < self.get_expected_replica_count(shard)
             || shard.pinned_node_ids.is_empty()

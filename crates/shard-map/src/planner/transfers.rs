@@ -62,9 +62,15 @@ impl Planner<'_> {
 
     /// Plans a replica on `node_id`, for the restore of a snapshot into its live shard. It replaces
     /// another replica if the shard would otherwise begin to depend on one rack, or if one is unreachable.
+    /// The request is queued, so it is planned for the replica set after the undecided transfers.
     pub fn plan_seeded_replica(&self, shard_key: ShardKey, node_id: NodeId) -> Result<Command> {
         let shard = self.map.require_shard(shard_key)?;
-        let mut node_ids = shard.list_node_ids();
+        let mut node_ids = (self.map.iter_undecided_transfers(shard_key)).fold(
+            shard.list_node_ids(),
+            |node_ids, (_, request)| {
+                replace_replica(&node_ids, request.removed_node_id, request.added_node_id)
+            },
+        );
         node_ids.sort_by_key(|&id| {
             (
                 self.get_replica_condition(id, shard_key),
@@ -78,13 +84,28 @@ impl Planner<'_> {
             Some(_) => self.find_rack(id) == critical_rack,
             None => !self.is_reachable(id),
         };
+        let (retained_ids, target_ids): (Vec<_>, Vec<_>) =
+            (node_ids.into_iter()).partition(|&id| shard.find_replica(id).is_some());
         let removed_node_id =
-            (node_ids.iter().copied().rfind(is_replaceable)).filter(|_| is_complete);
+            (retained_ids.iter().copied().rfind(is_replaceable)).filter(|_| is_complete);
+        if is_complete
+            && removed_node_id.is_none()
+            && let Some(rack) = critical_rack
+            && let Some(target_id) = target_ids.into_iter().find(is_replaceable)
+        {
+            return Err(Error::InvalidInput(format!(
+                "Shard {} is being transferred to peer {target_id}, and would depend on rack \
+                 `{rack}` with another replica on peer {node_id}. Send the request to peer \
+                 {target_id}, or repeat it after that transfer",
+                shard_key.shard_id
+            )));
+        }
         let request = TransferRequest {
             shard_key,
             added_node_id: Some(node_id),
             removed_node_id,
-            source_node_id: Some(node_ids[0]),
+            // The scheduler replaces a source that has lost its replica.
+            source_node_id: Some(*retained_ids.first().unwrap_or(&shard.replicas[0].node_id)),
             // Only an operator's transfer raises the replica count, and pins the shard.
             cause: match removed_node_id {
                 Some(_) => TransferCause::ReplicationFactor,

@@ -82,3 +82,88 @@ fn a_shard_that_depends_on_one_rack_is_degraded_until_its_rack_repair() {
         assert_eq!(get_health(&fixture), ShardHealth::Healthy);
     }
 }
+
+fn get_first_shard_health(fixture: &Fixture) -> ShardHealth {
+    fixture
+        .get_planner()
+        .get_shard_health(&fixture.get_shard(0))
+}
+
+#[test]
+fn report_timeouts_degrade_a_shard_and_defer_its_drops() {
+    let mut fixture = Fixture::new(3, 3).with_collection(1, 3);
+    let node_ids = [NodeId(2), NodeId(3)];
+    fixture.observations.replica_conditions = node_ids.map(|id| (id, Default::default())).into();
+    assert_eq!(get_first_shard_health(&fixture), ShardHealth::Unavailable);
+    fixture.observations.timed_out_node_ids = node_ids.into();
+    assert_eq!(get_first_shard_health(&fixture), ShardHealth::Degraded);
+    fixture.set_replication_factor(2);
+    assert_eq!(fixture.run_controller(), 0);
+    for node_id in node_ids {
+        fixture.set_downtime(node_id, BRIEF_DOWNTIME);
+    }
+    assert_eq!(get_first_shard_health(&fixture), ShardHealth::Unavailable);
+}
+
+#[test]
+fn a_shard_is_healthy_after_the_rebuild_of_a_lost_rack() {
+    let mut fixture = Fixture::new(6, 3).with_collection(1, 3);
+    for node_id in [3, 6] {
+        fixture.set_downtime(NodeId(node_id), REBUILD_DELAY);
+    }
+    fixture.run_until_idle();
+    assert_eq!(fixture.count_racks(&fixture.get_shard(0).replicas), 2);
+    assert_eq!(get_first_shard_health(&fixture), ShardHealth::Healthy);
+    fixture.observations.unreachable_durations.clear();
+    assert_eq!(get_first_shard_health(&fixture), ShardHealth::Degraded);
+}
+
+#[test]
+fn a_corrupt_replica_is_not_reported_as_intact() {
+    let mut fixture = Fixture::new(3, 3).with_collection(1, 3);
+    let shard_key = fixture.get_shard(0).key;
+    for (condition, expected) in [
+        (CatchingUp, true),
+        (DiskFull, true),
+        (Corrupt, false),
+        (Unreported, false),
+    ] {
+        fixture.set_condition(1, condition);
+        let is_intact = fixture
+            .observations
+            .is_reported_intact(NodeId(1), shard_key);
+        assert_eq!(is_intact, expected, "{condition:?}");
+    }
+}
+
+#[test]
+fn a_replica_that_is_seeded_during_a_rebuild_preserves_rack_tolerance() {
+    for (rack_count, node_id) in itertools::iproduct!([1, 3, 9], (1..=9).map(NodeId)) {
+        let mut fixture = Fixture::new(9, rack_count).with_collection(1, 3);
+        let lost_id = fixture.get_shard(0).replicas[2].node_id;
+        fixture.set_downtime(lost_id, REBUILD_DELAY);
+        fixture.run_controller();
+        let shard = fixture.get_shard(0);
+        if shard.find_member(node_id).is_some() {
+            continue;
+        }
+        let target_id = shard.transfer.as_ref().unwrap().added.unwrap().node_id;
+        let result = fixture
+            .get_planner()
+            .plan_seeded_replica(shard.key, node_id);
+        let get_rack = |id: NodeId| fixture.map.nodes[&id].location.rack.clone();
+        if rack_count == 3 && get_rack(node_id) == get_rack(target_id) {
+            let message = result.unwrap_err().to_string();
+            assert!(message.contains(&format!("Send the request to peer {target_id}")));
+            continue;
+        }
+        fixture.run_command(result.unwrap());
+        fixture.run_until_idle();
+        let shard = fixture.get_shard(0);
+        assert!(shard.find_replica(node_id).is_some());
+        assert!(shard.find_replica(lost_id).is_none());
+        if rack_count > 1 {
+            assert_eq!(fixture.count_racks(&shard.replicas), shard.replicas.len());
+        }
+    }
+}
