@@ -6,9 +6,13 @@
 
 **Cause.** Only the creation of a missing target copied the snapshot's parameters.
 
-**Fix.** Before it begins, a collection restore adds the metadata keys that the target lacks. The target keeps its own
+**Fix.** Just before it completes, a collection restore adds the metadata keys that the target lacks. The target keeps its own
 values and other parameters, which its creator chose.
 
 **Test.** `target_gains_the_metadata_keys_that_it_lacks`, which failed before the fix.
 
-**Cost.** An aborted restore leaves those keys.
+**Regression.** The first version added the keys before the restore began. A second independent test restored a corrupt
+backup and then an older one, which kept the values of the corrupt one. The driver now adds the keys after the seals and
+the installs. The test is `failed_restore_adds_no_index_and_no_metadata`.
+
+**Cost.** An abort between that command and `CompleteRestore` leaves the keys. A driver of an earlier release adds none.

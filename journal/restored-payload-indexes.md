@@ -8,11 +8,20 @@ UUID filters counted 0 points instead of 100. A collection restore silently kept
 **Cause.** Every shard restore discarded the snapshot's schema, to protect the other shards of a live collection.
 `CompleteRestore` adds only the indexes of fields that have none.
 
-**Fix.** A shard restore adds the missing indexes as ordinary, fenced index changes before it begins. A restore is
+**Fix.** A shard restore adds the missing indexes as ordinary, fenced index changes just before `CompleteRestore`. A restore is
 refused if the target has an index of another type or tokenizer, because either choice would undo something that
 the user had set. A shard restore is also refused if a missing `text` or `uuid` index would change what filters match
 among existing points. A collection's own snapshot keeps the current schema.
 
 **Tests.** `crates/fault-tests/tests/snapshots/restore_indexes.rs`. All three failed before the fix.
 
-**Cost.** Those two kinds of request got 200, and now get 400 with the remedy. An aborted shard restore leaves its indexes.
+**Cost.** Those two kinds of request got 200, and now get 400 with the remedy.
+
+**Regression.** The first version added the indexes before the restore began. A second independent test restored into a
+written but empty shard. The seal refused it, the prefix index stayed, and a later delete by text removed 20 points instead of none.
+The driver now repeats the checks and adds the indexes after the seals and the installs. Refusing such a target earlier
+was rejected, because a corrupt backup would still leave the indexes. The tests are `failed_restore_adds_no_index_and_no_metadata`
+and `index_that_a_running_shard_restore_adds_cannot_be_deleted`.
+
+The first write to another shard can now abort a running restore that would add a `text` or `uuid` index. A driver of an
+earlier release adds no index. The additions and `CompleteRestore` are separate commands, so an abort between them leaves the indexes.

@@ -5,7 +5,7 @@ use liveshard_model::*;
 use liveshard_simulator::{Simulation, run_simulation};
 use serde_json::json;
 
-use crate::fixture::*;
+use crate::{fixture::*, store_faults::corrupt_object};
 
 async fn set_index(host: &Host, name: &'static str, field_type: FieldType) {
     let (key, tuning) = ("tenant".parse().unwrap(), Payload::default());
@@ -140,5 +140,65 @@ fn index_that_a_running_restore_would_add_again_cannot_be_deleted() {
         drop(failpoints);
         fixture.cluster.wait_for_convergence().await;
         delete_index("tenant").await.unwrap();
+    });
+}
+
+#[test]
+fn failed_restore_adds_no_index_and_no_metadata() {
+    for is_written in [true, false] {
+        run_simulation(7, async move |simulation| {
+            let (fixture, host, _) = create_indexed_snapshot(&simulation).await;
+            let tuning = json!({"metadata": {"model": "v7"}});
+            let update = UpdateCollection {
+                replication_factor: None,
+                tuning_patch: Payload::from_object(tuning.as_object().unwrap()),
+            };
+            host.run_request(async move |node| node.update_collection(SOURCE, update).await)
+                .await
+                .unwrap();
+            let name = create_backup(host.clone()).await.unwrap().name;
+            if is_written {
+                upsert_points(&host, TARGET, 0..16).await.unwrap();
+                let request = WriteRequest::Change {
+                    selector: PointSelector::Filter(Filter::default()),
+                    change: PointChange::Delete,
+                };
+                host.run_request(async |node| node.write_points(TARGET, request).await)
+                    .await
+                    .unwrap();
+            } else {
+                for object in fixture.list_objects("files").await {
+                    corrupt_object(&fixture, &object).await;
+                }
+            }
+            let get_config = || fixture.cluster.get_collection(TARGET).config.clone();
+            let expected_config = get_config();
+            for shard_id in [Some(0), None] {
+                let input = RestoreInput::Backup { name: name.clone() };
+                let scope = create_scope(TARGET, shard_id);
+                let result = restore_scope(&host, scope, input, RestoreOptions::default()).await;
+                assert!(result.is_err(), "{result:?}");
+            }
+            assert_eq!(get_config(), expected_config);
+        });
+    }
+}
+
+#[test]
+fn index_that_a_running_shard_restore_adds_cannot_be_deleted() {
+    run_simulation(8, async |simulation| {
+        let (fixture, host, snapshot) = create_indexed_snapshot(&simulation).await;
+        let failpoints = fixture.hold_failpoints("restore.decide");
+        let delete_index = async {
+            wait_for_hit(&failpoints).await;
+            let key = "tenant".parse().unwrap();
+            let result = host
+                .run_request(async move |node| node.set_payload_index(TARGET, key, None).await)
+                .await;
+            assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+            drop(failpoints);
+        };
+        let (result, ()) = tokio::join!(restore_shards(&host, &snapshot, Some(0)), delete_index);
+        result.unwrap();
     });
 }

@@ -15,7 +15,7 @@ use super::{
     catalog::resolve_scope,
     lease::SnapshotLease,
     location::{ResolvedInput, resolve_input},
-    restore_config::{add_missing_metadata, list_missing_indexes, prepare_indexes},
+    restore_config::{list_missing_indexes, prepare_indexes},
     restore_driver::wait_for_seals,
     restore_progress::wait_for_restore,
     seeding::seed_local_replica,
@@ -95,11 +95,7 @@ pub(super) async fn restore_snapshot(
             collection,
             required_indexes,
         } => {
-            prepare_indexes(&context, &scope, collection.id, &required_indexes).await?;
-            if scope.shard_id.is_none() {
-                let config = SnapshotIndex::from_bytes(&contents.index)?.config;
-                add_missing_metadata(&context, collection.id, &config).await?;
-            }
+            prepare_indexes(&context, &scope, collection.id, &required_indexes, None).await?;
             begin_restore(&context, collection.id, scope.shard_id, contents).await?
         }
         Destination::NewCollection(command) => {

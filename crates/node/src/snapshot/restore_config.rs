@@ -7,7 +7,7 @@ use liveshard_model::{
     ClusterVersion, CollectionConfig, CollectionId, Error, FieldType, JsonObject, JsonPath,
     Payload, PayloadSchema, RestoreId, Result, SnapshotScope, UpdateCollection,
 };
-use liveshard_shard_map::{Collection, Command, ShardMap};
+use liveshard_shard_map::{Collection, Command, Restore, ShardMap};
 
 use crate::{catalog::commit_index_command, context::Context, status::read_statistics};
 
@@ -20,17 +20,54 @@ fn get_metadata(config: &CollectionConfig) -> JsonObject {
     metadata.cloned().unwrap_or_default()
 }
 
-pub(super) async fn add_missing_metadata(
+/// Commits what `CompleteRestore` does not: the indexes of a shard restore, or the metadata of a
+/// collection restore. Call it only once `restore` is sealed and installed, as an abort reverts neither.
+pub(super) async fn add_snapshot_config(context: &Context, restore: &Restore) -> Result<()> {
+    let index = SnapshotIndex::from_bytes(&restore.contents.index)?;
+    if restore.scope.shard_id.is_none() {
+        return add_missing_metadata(context, restore, &index.config).await;
+    }
+    let schema = select_restored_indexes(&context.cluster.load_map(), restore, index);
+    if schema.is_empty() {
+        return Ok(());
+    }
+    let (scope, collection_id) = (&restore.scope, restore.collection_id);
+    prepare_indexes(context, scope, collection_id, &schema, Some(restore.id)).await
+}
+
+/// A shard snapshot of the target itself changes no index.
+fn select_restored_indexes(
+    map: &ShardMap,
+    restore: &Restore,
+    index: SnapshotIndex,
+) -> PayloadSchema {
+    let is_own_snapshot =
+        (index.cluster_id, index.collection_id) == (map.cluster_id, restore.collection_id);
+    match is_own_snapshot && restore.scope.shard_id.is_some() {
+        true => PayloadSchema::new(),
+        false => index.config.payload_schema,
+    }
+}
+
+async fn add_missing_metadata(
     context: &Context,
-    collection_id: CollectionId,
+    restore: &Restore,
     snapshot_config: &CollectionConfig,
 ) -> Result<()> {
-    let mut metadata = get_metadata(snapshot_config);
-    if let Some(collection) = context.cluster.load_map().collections.get(&collection_id) {
-        let existing_metadata = get_metadata(&collection.config);
-        metadata.retain(|key, _| !existing_metadata.contains_key(key));
-    }
+    let (mut metadata, collection_id) = (get_metadata(snapshot_config), restore.collection_id);
     if metadata.is_empty() {
+        return Ok(());
+    }
+    let map = context.cluster.read_linearizable_map().await?;
+    // A collection that the restore created has had the metadata from its creation.
+    let Some(collection) = (map.collections.get(&collection_id))
+        .filter(|collection| collection.created_version != restore.id)
+    else {
+        return Ok(());
+    };
+    let existing_metadata = get_metadata(&collection.config);
+    metadata.retain(|key, _| !existing_metadata.contains_key(key));
+    if metadata.is_empty() || !map.restores.contains_key(&restore.id) {
         return Ok(());
     }
     let patch = JsonObject::from_iter([(METADATA_KEY.into(), metadata.into())]);
@@ -52,24 +89,22 @@ pub(crate) fn find_restore_of_index(
     key: &JsonPath,
 ) -> Option<RestoreId> {
     let restore = (map.restores.values()).find(|restore| {
-        restore.collection_id == collection_id && restore.scope.shard_id.is_none()
+        restore.collection_id == collection_id
+            && SnapshotIndex::from_bytes(&restore.contents.index)
+                .is_ok_and(|index| select_restored_indexes(map, restore, index).contains_key(key))
     })?;
-    let config = SnapshotIndex::from_bytes(&restore.contents.index)
-        .ok()?
-        .config;
-    config
-        .payload_schema
-        .contains_key(key)
-        .then_some(restore.id)
+    Some(restore.id)
 }
 
-/// Repeats the checks of `list_missing_indexes`, because an upload can take long. A shard restore
-/// also adds the indexes, because `CompleteRestore` fences only the groups that it replaces.
+/// Repeats the checks of `list_missing_indexes`, because an upload or an install can take long. While
+/// the restore `shard_restore_id` runs, it also adds the indexes, because `CompleteRestore` fences
+/// only the groups that it replaces.
 pub(super) async fn prepare_indexes(
     context: &Context,
     scope: &SnapshotScope,
     collection_id: CollectionId,
     snapshot_schema: &PayloadSchema,
+    shard_restore_id: Option<RestoreId>,
 ) -> Result<()> {
     // Each round adds one index, and the last one only checks.
     for _ in 0..=snapshot_schema.len() {
@@ -84,7 +119,9 @@ pub(super) async fn prepare_indexes(
         };
         let mut indexes =
             list_missing_indexes(context, scope, &collection, snapshot_schema).await?;
-        let Some((key, schema)) = indexes.pop_first().filter(|_| scope.shard_id.is_some()) else {
+        let is_running = shard_restore_id
+            .is_some_and(|id| context.cluster.load_map().restores.contains_key(&id));
+        let Some((key, schema)) = indexes.pop_first().filter(|_| is_running) else {
             break;
         };
         let command = match context.runtime.get_cluster_version() >= ClusterVersion::V3 {

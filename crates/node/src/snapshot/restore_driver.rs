@@ -13,8 +13,11 @@ use liveshard_replica::ShardCommand;
 use liveshard_shard_map::{Replica, Restore, SnapshotCommand};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::restore_progress::{
-    POLL_INTERVAL, SILENCE_TIMEOUT, collect_report, is_silent, wait_for_decision,
+use super::{
+    restore_config::add_snapshot_config,
+    restore_progress::{
+        POLL_INTERVAL, SILENCE_TIMEOUT, collect_report, is_silent, wait_for_decision,
+    },
 };
 use crate::{
     context::Context,
@@ -35,6 +38,7 @@ pub(super) async fn drive_restore(context: Arc<Context>, restore: Arc<Restore>) 
         start_time: Instant::now(),
         sealed_founders: Vec::new(),
         seal_deadline: Instant::now() + MAJORITY_TIMEOUT,
+        config_deadline: None,
     };
     loop {
         let id = restore.id;
@@ -59,6 +63,8 @@ struct Driver<'a> {
     /// The founders of the groups that have been sealed. A recovery founds an unsealed group.
     sealed_founders: Vec<Replica>,
     seal_deadline: Instant,
+    /// Set while `add_snapshot_config` fails.
+    config_deadline: Option<Instant>,
 }
 
 impl Driver<'_> {
@@ -83,6 +89,19 @@ impl Driver<'_> {
         match Instant::now() < self.seal_deadline {
             true => Ok(false),
             false => Err(create_seal_error(restore, MAJORITY_TIMEOUT)),
+        }
+    }
+
+    /// Returns whether `add_snapshot_config` has succeeded, and an error if it must not be retried.
+    async fn ensure_snapshot_config(&mut self) -> Result<bool> {
+        let Err(error) = add_snapshot_config(self.context, self.restore).await else {
+            self.config_deadline = None;
+            return Ok(true);
+        };
+        let deadline = *(self.config_deadline).get_or_insert(Instant::now() + MAJORITY_TIMEOUT);
+        match matches!(error, Error::InvalidInput(_)) || Instant::now() >= deadline {
+            true => Err(error),
+            false => Ok(false),
         }
     }
 
@@ -123,6 +142,7 @@ impl Driver<'_> {
         };
         if !has_majorities(&is_installed)
             || replicas.iter().any(is_awaited)
+            || !self.ensure_snapshot_config().await?
             || !self.ensure_seals().await?
         {
             return Ok(None);
@@ -139,7 +159,7 @@ impl Driver<'_> {
         for codebook in codebooks.values_mut() {
             codebook.source_node_id = source.node_id;
         }
-        // The request of a shard restore has already added its payload indexes.
+        // `ensure_snapshot_config` has added the payload indexes of a shard restore.
         let payload_schema = match restore.scope.shard_id {
             Some(_) => Default::default(),
             None => config.payload_schema,
