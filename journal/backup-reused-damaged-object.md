@@ -26,7 +26,6 @@ an older backup whose own manifest is corrupt.
 **Cost.** Two listings and one more `HEAD` request per file in each backup. The next backup uploads all files of the damaged one again.
 A transient read error can cause that too, or fail a running backup. Nodes of earlier releases ignore the markers.
 
-**Corrupt plans.** A third independent test corrupted the files and the plan of an increment. Its verification marked nothing,
-and the next backup shared the damaged files of its parent. A plan that cannot be decoded names neither its collection nor
-its uploaders, so a verification or restore of it now marks the uploaders of all complete backups. Each such request makes every
-collection's next backup full, and fails the running increments. The test is `backup_shares_no_object_with_a_backup_whose_plan_proved_corrupt`.
+**Open.** A third independent test showed that a verification that cannot decode a plan marks nothing. Marking the uploaders
+of all complete backups fixed that case, but was reverted: it also treated the plan of a newer release as corrupt, and
+`test_newer_backup_is_refused` failed. A fix must distinguish those two decoding errors.

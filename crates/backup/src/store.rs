@@ -119,12 +119,7 @@ impl BackupStore {
                 "Backup `{name}` is incomplete"
             )));
         }
-        match self.read_plan(name).await {
-            Err(error @ Error::Internal(_)) => {
-                Err(append_marker_error(error, self.mark_all_uploaders().await))
-            }
-            result => result,
-        }
+        self.read_plan(name).await
     }
 
     /// Fills `plan.files` with `files`, sharing those of `parent` that are not known to be damaged.
@@ -317,17 +312,16 @@ impl BackupStore {
 
     /// Returns `read_error`, extended with the remedy if a marker cannot be written.
     async fn record_damage(&self, plan: &BackupPlan, read_error: Error) -> Error {
-        append_marker_error(read_error, self.write_damage_markers(plan).await)
-    }
-
-    /// A plan that cannot be decoded may share files with any complete backup.
-    async fn mark_all_uploaders(&self) -> Result<()> {
-        for (plan, is_complete) in self.list_valid_plans().await? {
-            if is_complete {
-                self.write_damage_markers(&plan).await?;
-            }
+        let Err(write_error) = self.write_damage_markers(plan).await else {
+            return read_error;
+        };
+        let message = format!(
+            "{read_error}. Take the next backup with full=true, because {DAMAGED_PREFIX}/ cannot be written: {write_error}"
+        );
+        match read_error {
+            Error::Unavailable(_) => Error::Unavailable(message),
+            _ => Error::Internal(message),
         }
-        Ok(())
     }
 
     async fn write_plan(
@@ -540,19 +534,6 @@ async fn read_part(chunks: &mut (impl Stream<Item = Result<Bytes>> + Unpin)) -> 
         part.push(chunk);
     }
     Ok(PutPayload::from_iter(part))
-}
-
-fn append_marker_error(read_error: Error, marker_result: Result<()>) -> Error {
-    let Err(write_error) = marker_result else {
-        return read_error;
-    };
-    let message = format!(
-        "{read_error}. Take the next backup with full=true, because {DAMAGED_PREFIX}/ cannot be written: {write_error}"
-    );
-    match read_error {
-        Error::Unavailable(_) => Error::Unavailable(message),
-        _ => Error::Internal(message),
-    }
 }
 
 fn ignore_not_found<T>(result: Result<T>) -> Result<Option<T>> {
