@@ -127,3 +127,10 @@ and requires of the moving shards that no request fails.
 A node's components reference each other and are freed only when the process ends. The sweep therefore
 starts one process per seed. The release profile cannot run it, because the simulator stops a node by
 unwinding; the `simulation` profile can.
+
+## Two open seeds
+
+At `1775145`, 19,998 of 20,000 seeds passed. Neither of the others is diagnosed.
+
+- 13288: after an old disk beside reboots, a node waits for the replaced peer, and the join waits for the metadata group. Neither ends in 180 s.
+- 18728: the linearizability check had not ended after 7 minutes, and was stopped. `not-shipped/simulation.md` has a similar case.
