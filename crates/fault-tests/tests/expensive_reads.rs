@@ -210,3 +210,32 @@ fn burst_of_exact_searches_runs_a_few_at_a_time() {
         result.unwrap();
     });
 }
+
+#[test]
+fn exact_searches_that_wait_for_a_write_block_none_of_another_collection() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 1).await;
+        let written = Workload::create_collection(&cluster, NAME, 1, 1).await;
+        let idle = Workload::create_collection(&cluster, "idle", 1, 1).await;
+        written.load_static_points(10).await;
+        idle.load_static_points(10).await;
+        let host = cluster.get_host(0);
+        let failpoint = (host.machine.get_failpoints()).hold_failpoint("storage.apply_step");
+        let request = WriteRequest::Upsert(vec![create_point(1, 1)]);
+        let write = host.run_request(async |node| node.write_points(NAME, request).await);
+        let blocked_searches = async {
+            failpoint.wait_for_hits(1).await;
+            join_all((0..100).map(|_| written.search_keys(&host, &[1]))).await
+        };
+        let idle_search = async {
+            sleep(Duration::from_millis(300)).await;
+            timeout(Duration::from_millis(300), idle.search_keys(&host, &[1])).await
+        };
+        tokio::select! {
+            biased;
+            _ = write => panic!("the write passed its failpoint"),
+            _ = blocked_searches => panic!("the searches did not wait for the write"),
+            result = idle_search => assert!(matches!(result, Ok(Ok(_)))),
+        }
+    });
+}

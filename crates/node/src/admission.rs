@@ -7,12 +7,9 @@
 use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
 
 use liveshard_model::{Error, Result};
-use liveshard_runtime::request_scope::{announce_cost, is_request_expensive};
+use liveshard_runtime::request_scope::is_request_expensive;
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Semaphore, SemaphorePermit},
-    time::Instant,
-};
+use tokio::{sync::Semaphore, time::Instant};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// A request that takes longer is slow.
@@ -26,7 +23,6 @@ const MIN_CONCURRENCY_LIMIT: usize = 16;
 const RECOVERY_INTERVAL_COUNT: u32 = 3;
 /// A quarter of the node's concurrent requests, so that ordinary ones keep the rest.
 const MAX_EXPENSIVE_READ_COUNT: usize = 4_096;
-const MAX_RUNNING_EXACT_SEARCH_COUNT: usize = 64;
 
 /// Admits ordinary and expensive reads separately, so that the latency and the backlog of expensive
 /// ones cause no refusal of ordinary ones.
@@ -34,7 +30,6 @@ pub(crate) struct ReadAdmission {
     ordinary_reads: AdmissionController,
     expensive_reads: AdmissionController,
     expensive_permits: Semaphore,
-    exact_search_permits: Semaphore,
 }
 
 impl Default for ReadAdmission {
@@ -43,21 +38,11 @@ impl Default for ReadAdmission {
             ordinary_reads: AdmissionController::default(),
             expensive_reads: AdmissionController::default(),
             expensive_permits: Semaphore::new(MAX_EXPENSIVE_READ_COUNT),
-            exact_search_permits: Semaphore::new(MAX_RUNNING_EXACT_SEARCH_COUNT),
         }
     }
 }
 
 impl ReadAdmission {
-    /// An exact search proves expensive only after its input lookup, routing and barriers, and then
-    /// holds large buffers. The rest of a burst therefore waits here, on low-priority threads.
-    pub(crate) async fn admit_exact_search(&self) -> Option<SemaphorePermit<'_>> {
-        if self.exact_search_permits.available_permits() == 0 {
-            announce_cost(f64::INFINITY).await;
-        }
-        self.exact_search_permits.acquire().await.ok()
-    }
-
     /// Admits `read` again when it becomes expensive.
     pub(crate) async fn run_read<T>(
         &self,

@@ -41,7 +41,7 @@ pub struct Node {
     init_sender: SetOnce<InitSender>,
     pub(crate) phase: Mutex<Phase>,
     request_permits: Arc<Semaphore>,
-    pub(crate) read_admission: ReadAdmission,
+    read_admission: ReadAdmission,
     pub(crate) write_admission: AdmissionController,
 }
 

@@ -146,10 +146,6 @@ impl Service for Node {
         name: &str,
         requests: Vec<QueryRequest>,
     ) -> Result<Vec<Vec<ScoredRecord>>> {
-        let mut _permit = None;
-        if (requests.iter()).any(|request| request.effort == liveshard_model::SearchEffort::Exact) {
-            _permit = self.read_admission.admit_exact_search().await;
-        }
         self.run_read(name, |context, target| {
             read::query_points(context, target, requests.clone())
         })

@@ -25,6 +25,10 @@ pub(crate) trait ReadOperation:
     const CLASS: TrafficClass = TrafficClass::Query;
     type Output: Serialize + DeserializeOwned + Send + 'static;
 
+    fn is_exact_search(&self) -> bool {
+        false
+    }
+
     /// Whether the operation is normally so short that a slow attempt indicates a slow node.
     fn is_hedged(&self) -> bool {
         false

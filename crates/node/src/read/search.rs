@@ -93,6 +93,10 @@ impl ReadOperation for Search {
         }
     }
 
+    fn is_exact_search(&self) -> bool {
+        (self.requests.iter()).any(|request| request.effort == SearchEffort::Exact)
+    }
+
     fn is_hedged(&self) -> bool {
         self.is_coalesced
             || (is_one_page(&self.requests) && self.requests[0].effort != SearchEffort::Exact)

@@ -11,10 +11,16 @@ use std::{
 use liveshard_model::{CollectionId, Error, MapVersion, ShardId, ShardKey};
 use liveshard_replica::ShardReplica;
 use liveshard_replication::BarrierError;
-use liveshard_runtime::{Pool, RequestScope, Runtime, request_scope::is_request_expensive};
+use liveshard_runtime::{
+    Pool, RequestScope, Runtime,
+    request_scope::{announce_cost, is_request_expensive},
+};
 use liveshard_transport::{Rpc, RpcError, TrafficClass};
 use serde::{Deserialize, Serialize};
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::Instant,
+};
 
 use super::{ReadOperation, shard_groups::load_grouped_views};
 use crate::context::Context;
@@ -23,6 +29,8 @@ use crate::context::Context;
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
 /// While no read is queued, one in this many yields, which reveals a backlog of tasks.
 const YIELD_INTERVAL_READ_COUNT: usize = 16;
+/// Each running exact search holds a large batch of vectors.
+const MAX_RUNNING_EXACT_SEARCH_COUNT: usize = 64;
 
 /// One request covers all the shards that a node serves for a client's read.
 #[derive(Serialize, Deserialize)]
@@ -81,6 +89,7 @@ pub(crate) struct ReadQueue {
     permits: Arc<Semaphore>,
     permit_count: usize,
     read_count: AtomicUsize,
+    exact_search_permits: Semaphore,
 }
 
 impl ReadQueue {
@@ -90,7 +99,17 @@ impl ReadQueue {
             permits: Arc::new(Semaphore::new(permit_count)),
             permit_count,
             read_count: AtomicUsize::new(0),
+            exact_search_permits: Semaphore::new(MAX_RUNNING_EXACT_SEARCH_COUNT),
         }
+    }
+
+    /// The rest of a burst waits on low-priority threads. Call it after the read barrier, so that no
+    /// holder waits for a write.
+    async fn admit_exact_search(&self) -> Option<SemaphorePermit<'_>> {
+        if self.exact_search_permits.available_permits() == 0 {
+            announce_cost(f64::INFINITY).await;
+        }
+        self.exact_search_permits.acquire().await.ok()
     }
 
     /// During a backlog, returns after the current thread has polled its sockets and run its ready
@@ -167,6 +186,10 @@ pub(super) async fn read_local_shards<O: ReadOperation>(
             .get(&request.collection_id),
         replicas,
     );
+    let mut _permit = None;
+    if request.operation.is_exact_search() {
+        _permit = context.read_queue.admit_exact_search().await;
+    }
     context.runtime.pass_failpoint("node.read_views").await;
     Ok(request
         .operation
