@@ -132,7 +132,7 @@ impl Log {
         self.last_index + 1 - self.cache.len() as u64
     }
 
-    pub(crate) fn get_cached_bytes(&self) -> usize {
+    pub fn get_cached_bytes(&self) -> usize {
         self.cached_bytes
     }
 

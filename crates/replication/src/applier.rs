@@ -9,6 +9,7 @@ use liveshard_wal::WalError;
 
 use crate::{
     Applied, Group, ProposeError, StateMachine,
+    byte_budget::Reservation,
     checkpoint::{REPLICATION_STATE_FORMAT, ReplicationState, read_entries},
     deduplication::decode_command,
 };
@@ -19,6 +20,8 @@ pub(crate) struct Applier {
     group: Group,
     state_machine: Box<dyn StateMachine>,
     state: ReplicationState,
+    /// It never waits for memory, because the shards that hold it may depend on its commands.
+    is_metadata_group: bool,
     checkpoint_task: Option<Task<Backoff>>,
     /// The checkpoint task returns the next value.
     checkpoint_backoff: Backoff,
@@ -29,12 +32,14 @@ impl Applier {
         group: Group,
         state_machine: Box<dyn StateMachine>,
         state: ReplicationState,
+        is_metadata_group: bool,
     ) -> Self {
         group.0.driver.lock().apply_progress = state_machine.get_progress_counter();
         Self {
             group,
             state_machine,
             state,
+            is_metadata_group,
             checkpoint_task: None,
             checkpoint_backoff: Backoff::for_background(),
         }
@@ -74,11 +79,22 @@ impl Applier {
             if std::mem::replace(&mut has_just_applied, true) {
                 tokio::task::yield_now().await;
             }
+            let _reservation;
             if entries.is_empty() {
+                let mut statuses = self.group.subscribe_status();
+                _reservation = tokio::select! {
+                    biased;
+                    () = std::future::ready(()), if self.is_metadata_group => None,
+                    reservation = reserve_for_replay(&self.group, indexes.start) => reservation,
+                    () = statuses.wait_for(|status| status.is_stopped).map(drop) => break,
+                };
                 let Some(stored_entries) = self.read_committed_entries(indexes).await else {
                     continue;
                 };
                 entries = stored_entries;
+            } else {
+                let byte_count = entries.iter().map(|entry| entry.payload.0.len()).sum();
+                _reservation = Some(shared.context.entry_memory.charge_cached_bytes(byte_count));
             }
             // The owner of a stopped group may close its store to interrupt a command.
             if let Err(error) = self.apply_batch(entries).await
@@ -178,4 +194,10 @@ impl Applier {
         };
         self.checkpoint_task = Some(self.group.0.context.runtime.spawn_task(finish_checkpoint));
     }
+}
+
+async fn reserve_for_replay(group: &Group, index: u64) -> Option<Reservation> {
+    let (context, replica_id) = (&group.0.context, group.0.member.replica_id);
+    let entry_bytes = context.wal.get_entry_bytes(replica_id, index);
+    context.entry_memory.reserve_for_replay(entry_bytes).await
 }

@@ -12,7 +12,9 @@ use liveshard_runtime::FileFormat;
 use liveshard_wal::{LogPosition, Wal, WalError};
 use serde::{Deserialize, Serialize};
 
-use crate::{StartError, deduplication::DeduplicationTable, fences::StoredFences};
+use crate::{
+    StartError, context::Context, deduplication::DeduplicationTable, fences::StoredFences,
+};
 
 pub(crate) const REPLICATION_STATE_FORMAT: FileFormat = FileFormat {
     magic: *b"LVSREPLS",
@@ -83,10 +85,11 @@ pub(crate) struct StoredReplica {
 }
 
 pub(crate) async fn load_replica(
-    wal: &Wal,
+    context: &Context,
     replica_id: ReplicaId,
     initial_state: InitialState,
 ) -> Result<StoredReplica, StartError> {
+    let wal = &context.wal;
     let to_start_error = |source| StartError::InvalidState { replica_id, source };
     let has_checkpoint = matches!(initial_state, InitialState::Checkpoint { .. });
     let state = initial_state
@@ -121,6 +124,8 @@ pub(crate) async fn load_replica(
     let mut unapplied_indexes =
         index + 1..stored.purged.index + stored.entry_terms.len() as u64 + 1;
     while !unapplied_indexes.is_empty() {
+        let entry_bytes = wal.get_entry_bytes(replica_id, unapplied_indexes.start);
+        let _reservation = context.entry_memory.reserve_for_scan(entry_bytes).await;
         let entries = read_entries(wal, replica_id, unapplied_indexes.clone()).await?;
         unapplied_indexes.start += entries.len() as u64;
         configurations.extend(entries.iter().filter_map(Entry::to_configuration));

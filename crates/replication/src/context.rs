@@ -8,7 +8,7 @@ use liveshard_transport::Transport;
 use liveshard_wal::Wal;
 use parking_lot::Mutex;
 
-use crate::{barrier::ReadBarrier, outbox::Outbox, stamps::Stamps};
+use crate::{barrier::ReadBarrier, entry_memory::EntryMemory, outbox::Outbox, stamps::Stamps};
 
 #[derive(Clone, Debug)]
 pub struct ReplicationOptions {
@@ -43,6 +43,7 @@ pub(crate) struct Context {
     pub transport: Transport,
     pub wal: Wal,
     pub options: ReplicationOptions,
+    pub entry_memory: EntryMemory,
     pub outbox: Outbox,
     pub barrier: ReadBarrier,
     pub stamps: Arc<Stamps>,

@@ -20,6 +20,7 @@ use crate::{
     BarrierError, Group, GroupStatus,
     applier::Outcome,
     barrier::PublishedState,
+    byte_budget::Reservation,
     checkpoint::{ReplicationState, encode_hard_state, read_entries},
     fences::Fences,
     retention::Retention,
@@ -51,6 +52,7 @@ pub(crate) struct Driver {
     pub apply_progress: Arc<AtomicU64>,
     full_log_tick_count: u32,
     effects: Vec<Effect>,
+    cache_reservation: Option<Reservation>,
 }
 
 /// Measures how long a counter takes to reach a sampled target.
@@ -110,6 +112,7 @@ impl Driver {
             apply_progress: Arc::default(),
             full_log_tick_count: 0,
             effects: Vec::new(),
+            cache_reservation: None,
         }
     }
 
@@ -191,6 +194,7 @@ impl Group {
             .drain(..)
             .for_each(|effect| self.execute_effect(driver, effect));
         driver.effects = effects;
+        (self.0.context.entry_memory).limit_cache(&mut driver.raft, &mut driver.cache_reservation);
         if driver.raft.get_log().get_commit_index() > previous_commit_index {
             self.0.apply_work_available.notify_one();
         }
@@ -336,7 +340,13 @@ impl Group {
 
     async fn load_entries(self, to: Member, indexes: Range<u64>) {
         let first_index = indexes.start;
-        let result = read_entries(&self.0.context.wal, self.0.member.replica_id, indexes).await;
+        let (context, replica_id) = (&self.0.context, self.0.member.replica_id);
+        let entry_bytes = context.wal.get_entry_bytes(replica_id, first_index);
+        let reservation = context
+            .entry_memory
+            .reserve_for_send(to.node_id, entry_bytes)
+            .await;
+        let result = read_entries(&context.wal, replica_id, indexes).await;
         self.step_driver(|driver| {
             // A missing entry was purged or truncated meanwhile, which the core already knows. A
             // damaged one is purged after the next checkpoint, which `to` then installs.
@@ -351,6 +361,9 @@ impl Group {
                 driver.raft.resign_leadership();
             }
         });
+        if reservation.is_some() {
+            self.wait_for_acknowledgement(to, first_index).await;
+        }
     }
 
     fn publish_read_state(&self, driver: &mut Driver) {

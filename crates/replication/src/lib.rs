@@ -8,11 +8,13 @@
 mod applier;
 mod barrier;
 mod boot_record;
+mod byte_budget;
 mod checkpoint;
 mod context;
 mod deduplication;
 mod disk_check;
 mod driver;
+mod entry_memory;
 mod error;
 mod event_loops;
 mod fences;

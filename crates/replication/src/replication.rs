@@ -28,6 +28,7 @@ use crate::{
     context::Context,
     deduplication::RequestIdAllocator,
     driver::Driver,
+    entry_memory::EntryMemory,
     fences::Fences,
     group::{HANDOVER_TIMEOUT, POLL_INTERVAL},
     outbox::Outbox,
@@ -82,6 +83,7 @@ impl Replication {
             vote_floors: Mutex::new(wal.list_groups().into_iter().map(|id| (id, None)).collect()),
             context: Arc::new(Context {
                 barrier: ReadBarrier::start(transport.clone(), stamps.clone()),
+                entry_memory: EntryMemory::new(runtime.get_available_memory_bytes()),
                 runtime,
                 transport,
                 wal,
@@ -118,7 +120,7 @@ impl Replication {
             );
             self.stop_group(replica_id).await;
         }
-        let stored = load_replica(&context.wal, replica_id, initial_state).await?;
+        let stored = load_replica(context, replica_id, initial_state).await?;
         if replica_id <= *self.0.last_earlier_replica_id.lock() {
             self.0.vote_floors.lock().entry(replica_id).or_insert(None);
         }
@@ -140,7 +142,14 @@ impl Replication {
         let fences = Fences::new(stored.fences, may_lack_fence);
         let driver = Driver::new(raft, fences, &stored.state, stored.checkpoint_index);
         let group = Group::new(member, context.clone(), driver);
-        let applier = Applier::new(group.clone(), Box::new(state_machine), stored.state);
+        let is_metadata =
+            (self.0.map_evidence.get()).is_some_and(|map| map.is_metadata_replica(member));
+        let applier = Applier::new(
+            group.clone(),
+            Box::new(state_machine),
+            stored.state,
+            is_metadata,
+        );
         let running = RunningGroup {
             group: group.clone(),
             apply_task: context

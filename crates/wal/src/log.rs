@@ -150,6 +150,18 @@ impl Wal {
         plan.read_entries(&self.shared.state).await
     }
 
+    /// Returns the size of the entry's data, or 0 if it does not exist.
+    pub fn get_entry_bytes(&self, replica_id: ReplicaId, index: u64) -> usize {
+        let state = self.shared.state.lock();
+        let Some(group) = state.groups.get(&replica_id) else {
+            return 0;
+        };
+        match group.get_stored_entry(index) {
+            Some(entry) => entry.location.length as usize,
+            None => (group.get_pending_entry(index)).map_or(0, |entry| entry.data.len()),
+        }
+    }
+
     pub fn get_submitted_sequence(&self) -> WalSequence {
         self.shared.state.lock().submitted_sequence
     }

@@ -52,6 +52,25 @@ impl Raft {
         }
     }
 
+    /// Returns whether `member` has been sent the entry at `index`, and may still acknowledge it.
+    pub fn is_entry_in_flight(&self, member: Member, index: u64) -> bool {
+        self.is_live(member)
+            && self.list_progress().any(|progress| {
+                progress.member == member
+                    && progress.is_streaming
+                    && (progress.match_index + 1..progress.next_index).contains(&index)
+            })
+    }
+
+    /// A leader keeps its unapplied entries, because their size limits further proposals.
+    pub fn evict_cached_entries(&mut self) {
+        let last_index = match self.is_leader() {
+            true => self.log.applied_index,
+            false => u64::MAX,
+        };
+        self.log.evict_entries(last_index, 0);
+    }
+
     /// On the leader, returns the index through which each other member has the log durably.
     pub fn list_match_indexes(&self) -> impl Iterator<Item = (Member, u64)> {
         self.list_progress()

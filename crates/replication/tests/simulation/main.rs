@@ -1,6 +1,7 @@
 //! Runs the production driver, WAL and transport in the simulator.
 
 mod cluster;
+mod entry_memory;
 mod failover;
 mod list_machine;
 mod membership;
