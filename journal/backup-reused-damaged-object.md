@@ -26,6 +26,4 @@ an older backup whose own manifest is corrupt.
 **Cost.** Two listings and one more `HEAD` request per file in each backup. The next backup uploads all files of the damaged one again.
 A transient read error can cause that too, or fail a running backup. Nodes of earlier releases ignore the markers.
 
-**Open.** A third independent test showed that a verification that cannot decode a plan marks nothing. Marking the uploaders
-of all complete backups fixed that case, but was reverted: it also treated the plan of a newer release as corrupt, and
-`test_newer_backup_is_refused` failed. A fix must distinguish those two decoding errors.
+Backups now [read their shared objects](backup-shared-unread-damage.md) after all.

@@ -8,7 +8,8 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use liveshard_model::{ContentHash, NodeId, Result, SnapshotId};
+use futures::StreamExt;
+use liveshard_model::{ByteStream, ContentHash, NodeId, Result, SnapshotId};
 use liveshard_runtime::{BulkClass, CachePolicy};
 use liveshard_storage::FileDescriptor;
 use liveshard_transfer::{ChunkSource, stream_chunks};
@@ -70,6 +71,22 @@ impl Rpc for UploadFile {
     type Response = Result<()>;
 }
 
+/// Verifies an object that a backup shares, and uploads it again if it is damaged. Requires cluster
+/// version 3.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RepairSharedFile {
+    pub upload: UploadFile,
+    /// The backup whose key the object has.
+    pub uploader: String,
+    pub holder_id: NodeId,
+}
+
+impl Rpc for RepairSharedFile {
+    const NAME: &'static str = "snapshot.repair_shared_file";
+    const CLASS: TrafficClass = TrafficClass::Bulk;
+    type Response = Result<()>;
+}
+
 pub(crate) fn register_handlers(repository: &Repository) {
     let (transport, handler) = (&repository.transport, repository.clone());
     transport.register_handler(move |_, request| read_range(handler.clone(), request));
@@ -77,6 +94,8 @@ pub(crate) fn register_handlers(repository: &Repository) {
     transport.register_handler(move |_, request| write_range(handler.clone(), request));
     let handler = repository.clone();
     transport.register_handler(move |_, request| upload_file(handler.clone(), request));
+    let handler = repository.clone();
+    transport.register_handler(move |_, request| repair_shared_file(handler.clone(), request));
 }
 
 async fn read_range(Repository { runtime, .. }: Repository, request: ReadRange) -> Result<Bytes> {
@@ -120,16 +139,34 @@ async fn upload_file(repository: Repository, request: UploadFile) -> Result<()> 
         .runtime
         .pass_failpoint("backup.upload_file")
         .await;
-    let source: Arc<dyn ChunkSource> = Arc::new(HolderSource {
-        repository: repository.clone(),
-        snapshot_id: request.snapshot_id,
-        holder_id: repository.cluster.get_node_id(),
-    });
-    let chunks = stream_chunks(&repository.runtime, &source, &request.file, 0);
+    let chunks = stream_upload(&repository, repository.cluster.get_node_id(), &request);
     repository
         .require_store()?
         .upload_file(&request.backup_name, &request.file, chunks)
         .await
+}
+
+async fn repair_shared_file(repository: Repository, request: RepairSharedFile) -> Result<()> {
+    let upload = &request.upload;
+    let open_chunks = || stream_upload(&repository, request.holder_id, upload);
+    repository
+        .require_store()?
+        .repair_shared_file(
+            &upload.backup_name,
+            &request.uploader,
+            &upload.file,
+            open_chunks,
+        )
+        .await
+}
+
+fn stream_upload(repository: &Repository, holder_id: NodeId, upload: &UploadFile) -> ByteStream {
+    let source: Arc<dyn ChunkSource> = Arc::new(HolderSource {
+        repository: repository.clone(),
+        snapshot_id: upload.snapshot_id,
+        holder_id,
+    });
+    stream_chunks(&repository.runtime, &source, &upload.file, 0).boxed()
 }
 
 /// The files that one node holds of one snapshot.

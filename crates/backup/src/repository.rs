@@ -23,8 +23,8 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::{
-    BackupOptions, BackupStore, SnapshotIndex, SnapshotReader,
-    protocol::{self, HolderSource, SNAPSHOTS_DIRECTORY, UploadFile, WriteRange},
+    BackupOptions, BackupPlan, BackupStore, SnapshotIndex, SnapshotReader,
+    protocol::{self, HolderSource, RepairSharedFile, SNAPSHOTS_DIRECTORY, UploadFile, WriteRange},
 };
 
 const MANIFEST_CHUNK_BYTES: u32 = 1 << 20;
@@ -195,6 +195,27 @@ impl Repository {
             request.file.hash,
             self.cluster.get_node_id()
         )))
+    }
+
+    /// Makes `reader_id` verify the object of `file` that `plan` shares, and repair it from `holder_id`.
+    pub async fn repair_shared_file(
+        &self,
+        reader_id: NodeId,
+        holder_id: NodeId,
+        snapshot_id: SnapshotId,
+        file: FileDescriptor,
+        plan: &BackupPlan,
+    ) -> Result<()> {
+        let request = RepairSharedFile {
+            uploader: plan.files[&file.hash].1.clone(),
+            upload: UploadFile {
+                snapshot_id,
+                file,
+                backup_name: plan.name.clone(),
+            },
+            holder_id,
+        };
+        self.call_with_retries(reader_id, &request).await
     }
 
     /// Deletes the local directories of the snapshots that have left the map.

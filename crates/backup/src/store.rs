@@ -2,7 +2,8 @@
 //! whose reads and listings show all completed writes.
 //!
 //! - `plans/<name>` lists every object that the backup needs. It is written before any of them.
-//! - `files/<name>/<hash>` is a file that the backup uploaded. No other backup writes that key.
+//! - `files/<name>/<hash>` is a file that the backup uploaded. A backup that shares it reads it, and
+//!   writes the same content again if it is damaged.
 //! - `completed/<name>` is written after the last file.
 //! - `deleted/<name>` is a permanent tombstone, which overrides the other objects.
 //! - `damaged/<name>` records a failed read in a backup that needs files of `name`. A reader may end
@@ -18,12 +19,15 @@ use std::{collections::BTreeSet, future::ready, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use liveshard_model::{BackupInfo, ClusterId, ContentHash, Error, Result};
+use liveshard_model::{BackupInfo, ByteStream, ClusterId, ContentHash, Error, Result};
 use liveshard_storage::FileDescriptor;
 use liveshard_transfer::ChunkSource;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, path::Path};
 
-use crate::plan::{BackupPlan, PLAN_FORMAT};
+use crate::{
+    index::verify_hash,
+    plan::{BackupPlan, PLAN_FORMAT},
+};
 
 const PLANS_PREFIX: &str = "plans";
 const FILES_PREFIX: &str = "files";
@@ -34,6 +38,7 @@ const DAMAGED_PREFIX: &str = "damaged";
 /// Bounds the memory of one upload. S3 requires at least 5 MiB.
 const PART_BYTES: usize = 8 << 20;
 const PARALLEL_REQUEST_COUNT: usize = 16;
+const PARALLEL_CHUNK_COUNT: usize = 4;
 const MAX_SCAN_ATTEMPT_COUNT: u32 = 10;
 
 /// Several clusters may share one store. Clones are cheap.
@@ -60,7 +65,7 @@ impl BackupStore {
     }
 
     /// Streams an archive that an operator has put in the root of the store.
-    pub async fn read_archive(&self, name: &str) -> Result<liveshard_model::ByteStream> {
+    pub async fn read_archive(&self, name: &str) -> Result<ByteStream> {
         let object = self
             .objects
             .get(&Path::from_iter([name]))
@@ -245,10 +250,59 @@ impl BackupStore {
         &self,
         name: &str,
         file: &FileDescriptor,
-        mut chunks: impl Stream<Item = Result<Bytes>> + Unpin,
+        chunks: impl Stream<Item = Result<Bytes>> + Unpin,
     ) -> Result<()> {
         self.require_no_tombstone(name).await?;
-        let path = get_file_path(name, file.hash);
+        self.write_file(name, file, chunks).await
+    }
+
+    /// Reads the object of `uploader` that the plan of backup `name` shares, and replaces it with the
+    /// result of `open_chunks` unless it is intact.
+    pub(crate) async fn repair_shared_file<S: Stream<Item = Result<Bytes>> + Unpin>(
+        &self,
+        name: &str,
+        uploader: &str,
+        file: &FileDescriptor,
+        open_chunks: impl FnOnce() -> S,
+    ) -> Result<()> {
+        self.require_no_tombstone(name).await?;
+        let path = get_file_path(uploader, file.hash);
+        let Err(error) = self.verify_object(&path, file).await else {
+            return Ok(());
+        };
+        self.require_no_tombstone(name).await?;
+        tracing::warn!(%path, %error, "replacing a damaged object in the backup store");
+        let repair = async {
+            self.write_file(uploader, file, open_chunks()).await?;
+            self.verify_object(&path, file).await
+        };
+        let result = repair.await;
+        if result.is_err() {
+            // The store may forbid overwrites, so the next backup must use another key.
+            self.write_object(DAMAGED_PREFIX, uploader, Bytes::new())
+                .await?;
+        }
+        result
+    }
+
+    async fn verify_object(&self, path: &Path, file: &FileDescriptor) -> Result<()> {
+        let mut chunks = stream::iter(0..file.get_chunk_count())
+            .map(|index| self.objects.get_range(path, file.get_chunk_range(index)))
+            .buffered(PARALLEL_CHUNK_COUNT);
+        let mut hasher = blake3::Hasher::new();
+        while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
+            hasher.update(&chunk);
+        }
+        verify_hash(file, &hasher)
+    }
+
+    async fn write_file(
+        &self,
+        uploader: &str,
+        file: &FileDescriptor,
+        mut chunks: impl Stream<Item = Result<Bytes>> + Unpin,
+    ) -> Result<()> {
+        let path = get_file_path(uploader, file.hash);
         let mut part = read_part(&mut chunks).await?;
         if part.content_length() as u64 == file.size_bytes {
             return self

@@ -221,3 +221,42 @@ fn backup_shares_no_object_that_a_failed_verification_has_skipped() {
         });
     }
 }
+
+#[test]
+fn backup_repairs_shared_objects_whose_damage_is_unrecorded() {
+    for version in [ClusterVersion::V2, ClusterVersion::LATEST] {
+        run_simulation(7, async |simulation| {
+            let fixture = Fixture::start_with_version(&simulation, 3, 300, version).await;
+            let host = fixture.cluster.get_host(0);
+            create_incremental_backup(&fixture).await;
+            for object in fixture.list_objects("files").await {
+                corrupt_object(&fixture, &object).await;
+            }
+
+            let backup = create_backup(host.clone()).await.unwrap();
+            assert!(backup.uploaded_bytes < backup.size_bytes);
+            assert_eq!(verify_backup(&host, &backup).await, Ok(Vec::new()));
+        });
+    }
+}
+
+#[test]
+fn backup_after_one_with_a_corrupt_plan_is_restorable() {
+    run_simulation(8, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 300).await;
+        let host = fixture.cluster.get_host(0);
+        sleep(Duration::from_secs(10)).await;
+        create_backup(host.clone()).await.unwrap();
+        let increment = create_backup(host.clone()).await.unwrap();
+        let mut objects = fixture.list_objects("plans").await;
+        objects.retain(|object| object.location.filename() == Some(increment.name.as_str()));
+        objects.extend(fixture.list_objects("files").await);
+        for object in objects {
+            corrupt_object(&fixture, &object).await;
+        }
+        assert_ne!(verify_backup(&host, &increment).await, Ok(Vec::new()));
+
+        let backup = create_backup(host.clone()).await.unwrap();
+        assert_eq!(verify_backup(&host, &backup).await, Ok(Vec::new()));
+    });
+}

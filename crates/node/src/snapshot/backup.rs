@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use liveshard_backup::{BackupPlan, BackupStore};
-use liveshard_model::{BackupInfo, Error, NodeId, Result, ShardId};
+use liveshard_model::{BackupInfo, ClusterVersion, Error, Result, ShardId, SnapshotId};
 use liveshard_runtime::{Backoff, Executor};
 use liveshard_storage::{FileDescriptor, Manifest};
 
@@ -103,17 +103,8 @@ pub(super) async fn create_backup(
         .begin_backup(&mut plan, descriptors, parent.as_ref())
         .await?;
 
-    let mut uploads = BTreeMap::<_, Vec<_>>::new();
-    for (shard_id, file) in files {
-        if plan.is_uploader(file.hash) {
-            uploads
-                .entry(plan.holder_ids[&shard_id])
-                .or_default()
-                .push(file);
-        }
-    }
     let info = plan.to_info(!is_asynchronous);
-    let completion = finish_backup(context.clone(), lease, plan, uploads);
+    let completion = finish_backup(context.clone(), lease, plan, files);
     if is_asynchronous {
         context
             .runtime
@@ -131,21 +122,10 @@ async fn finish_backup(
     context: Arc<Context>,
     lease: SnapshotLease,
     plan: BackupPlan,
-    uploads: BTreeMap<NodeId, Vec<FileDescriptor>>,
+    files: Vec<(ShardId, FileDescriptor)>,
 ) -> Result<()> {
-    let (repository, name, snapshot_id) = (&context.repository, plan.name.as_str(), lease.id);
-    let store = repository.require_store()?;
-    let uploads = uploads.into_iter().map(|(holder_id, files)| {
-        let uploads = stream::iter(files)
-            .map(move |file| repository.upload_file(holder_id, snapshot_id, file, name));
-        uploads
-            .buffer_unordered(PARALLEL_UPLOAD_COUNT)
-            .try_collect::<()>()
-    });
-    let result = match try_join_all(uploads).await {
-        Ok(_) => store.check_files(&plan).await,
-        Err(error) => Err(error),
-    };
+    let name = plan.name.as_str();
+    let result = store_files(&context, lease.id, &plan, files).await;
     if let Err(error) = result {
         let deletion = store_outcome(&context, name, Outcome::Failed).await;
         tracing::warn!(name, %error, ?deletion, "the backup failed");
@@ -162,6 +142,43 @@ async fn finish_backup(
             error => error,
         }
     })
+}
+
+/// Uploads the new `files` of `plan`, and verifies the shared ones.
+async fn store_files(
+    context: &Context,
+    snapshot_id: SnapshotId,
+    plan: &BackupPlan,
+    files: Vec<(ShardId, FileDescriptor)>,
+) -> Result<()> {
+    let (repository, mut queues) = (&context.repository, BTreeMap::<_, Vec<_>>::new());
+    let can_peers_verify = context.runtime.get_cluster_version() >= ClusterVersion::V3;
+    for (shard_id, file) in files {
+        let holder_id = plan.holder_ids[&shard_id];
+        let node_id = match plan.is_uploader(file.hash) || can_peers_verify {
+            true => holder_id,
+            false => context.cluster.get_node_id(),
+        };
+        queues.entry(node_id).or_default().push((holder_id, file));
+    }
+    let queues = queues.into_iter().map(|(node_id, files)| {
+        let requests = stream::iter(files).map(move |(holder_id, file)| async move {
+            if plan.is_uploader(file.hash) {
+                repository
+                    .upload_file(holder_id, snapshot_id, file, &plan.name)
+                    .await
+            } else {
+                repository
+                    .repair_shared_file(node_id, holder_id, snapshot_id, file, plan)
+                    .await
+            }
+        });
+        requests
+            .buffer_unordered(PARALLEL_UPLOAD_COUNT)
+            .try_collect::<()>()
+    });
+    try_join_all(queues).await?;
+    repository.require_store()?.check_files(plan).await
 }
 
 #[derive(Clone, Copy, Debug)]
