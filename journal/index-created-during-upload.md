@@ -12,3 +12,5 @@ an index that exists when it applies, and the next check then refuses the restor
 **Test.** `shard_restore_keeps_an_index_that_was_created_during_its_upload`, which failed before the fix.
 
 **Cost.** One more command. Below cluster version 3, a race remains between the check and the commit.
+
+The additions have since become [part of the completion](restore-config-atomicity.md).

@@ -15,4 +15,4 @@ values and other parameters, which its creator chose.
 backup and then an older one, which kept the values of the corrupt one. The driver now adds the keys after the seals and
 the installs. The test is `failed_restore_adds_no_index_and_no_metadata`.
 
-**Cost.** An abort between that command and `CompleteRestore` leaves the keys. A driver of an earlier release adds none.
+An abort just before `CompleteRestore` still left the keys, so they became [part of the completion](restore-config-atomicity.md).

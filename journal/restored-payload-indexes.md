@@ -23,5 +23,4 @@ The driver now repeats the checks and adds the indexes after the seals and the i
 was rejected, because a corrupt backup would still leave the indexes. The tests are `failed_restore_adds_no_index_and_no_metadata`
 and `index_that_a_running_shard_restore_adds_cannot_be_deleted`.
 
-The first write to another shard can now abort a running restore that would add a `text` or `uuid` index. A driver of an
-earlier release adds no index. The additions and `CompleteRestore` are separate commands, so an abort between them leaves the indexes.
+That left three gaps, so the additions became [part of the completion](restore-config-atomicity.md).

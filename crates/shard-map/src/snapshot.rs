@@ -4,8 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use liveshard_model::{
-    CollectionConfig, CollectionId, Error, NodeId, PayloadSchema, ReplicaId, RestoreId, Result,
-    ShardId, SnapshotId, SnapshotInfo, SnapshotScope, VectorName,
+    CollectionConfig, CollectionId, Error, JsonObject, NodeId, Payload, PayloadSchema, ReplicaId,
+    RestoreId, Result, ShardId, SnapshotId, SnapshotInfo, SnapshotScope, UpdateCollection,
+    VectorName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -115,12 +116,45 @@ pub enum SnapshotCommand {
         placement: Vec<Vec<NodeId>>,
         contents: SnapshotContents,
     },
+    /// Like `CompleteRestore`, but all shards are fenced for a new index, and the collection also
+    /// gains the keys of `metadata` that it lacks. Requires cluster version 3.
+    CompleteRestoreWithConfig {
+        id: RestoreId,
+        payload_schema: PayloadSchema,
+        metadata: Payload,
+        codebooks: BTreeMap<VectorName, CodebookInfo>,
+    },
 }
 
 impl From<SnapshotCommand> for Command {
     fn from(command: SnapshotCommand) -> Self {
         Self::Snapshot(command)
     }
+}
+
+/// The key of `CollectionConfig::tuning` that has the client's own data.
+const METADATA_KEY: &str = "metadata";
+
+pub fn get_metadata(config: &CollectionConfig) -> JsonObject {
+    let tuning = config.tuning.to_object();
+    let metadata = tuning.get(METADATA_KEY).and_then(|value| value.as_object());
+    metadata.cloned().unwrap_or_default()
+}
+
+/// Returns the update that adds the keys of `metadata` that `config` lacks, if there are any.
+pub fn plan_metadata_addition(
+    config: &CollectionConfig,
+    mut metadata: JsonObject,
+) -> Option<UpdateCollection> {
+    let existing_metadata = get_metadata(config);
+    metadata.retain(|key, _| !existing_metadata.contains_key(key));
+    (!metadata.is_empty()).then(|| UpdateCollection {
+        replication_factor: None,
+        tuning_patch: Payload::from_object(&JsonObject::from_iter([(
+            METADATA_KEY.into(),
+            metadata.into(),
+        )])),
+    })
 }
 
 impl ShardMap {

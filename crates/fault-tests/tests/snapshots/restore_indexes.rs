@@ -202,3 +202,90 @@ fn index_that_a_running_shard_restore_adds_cannot_be_deleted() {
         result.unwrap();
     });
 }
+
+async fn set_source_metadata(host: &Host) {
+    let tuning = json!({"metadata": {"model": "v7"}});
+    let update = UpdateCollection {
+        replication_factor: None,
+        tuning_patch: Payload::from_object(tuning.as_object().unwrap()),
+    };
+    host.run_request(async move |node| node.update_collection(SOURCE, update).await)
+        .await
+        .unwrap();
+}
+
+#[test]
+fn abort_just_before_the_completion_leaves_no_index_and_no_metadata() {
+    for shard_id in [Some(0), None] {
+        run_simulation(9, async |simulation| {
+            let (fixture, host, _) = create_indexed_snapshot(&simulation).await;
+            set_source_metadata(&host).await;
+            let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+            let get_config = || fixture.cluster.get_collection(TARGET).config.clone();
+            let expected_config = get_config();
+            let failpoints = fixture.hold_failpoints("restore.decide");
+            let abort = async {
+                wait_for_hit(&failpoints).await;
+                let map = fixture.cluster.load_latest_map();
+                let id = *map.restores.keys().next().unwrap();
+                let request = host.run_request(async move |node| node.abort_restore(id).await);
+                request.await.unwrap();
+            };
+            let (result, ()) = tokio::join!(restore_shards(&host, &snapshot, shard_id), abort);
+            assert_invalid_input(result, "was aborted");
+            assert_eq!(get_config(), expected_config);
+        });
+    }
+}
+
+#[test]
+fn write_to_another_shard_does_not_abort_an_accepted_restore() {
+    run_simulation(10, async |simulation| {
+        let (fixture, host, snapshot) = create_indexed_snapshot(&simulation).await;
+        let target = fixture.cluster.get_collection(TARGET);
+        let key = (0..).find(|&key| target.route_point(PointId::Integer(key)).key.shard_id.0 == 1);
+        let failpoints = fixture.hold_failpoints("snapshot.read_range");
+        let write = async {
+            wait_for_hit(&failpoints).await;
+            upsert_points(&host, TARGET, key).await.unwrap();
+            drop(failpoints);
+        };
+        let (result, ()) = tokio::join!(restore_shards(&host, &snapshot, Some(0)), write);
+        result.unwrap();
+        let [source, target] = [SOURCE, TARGET].map(|name| fixture.cluster.get_collection(name));
+        assert_eq!(target.config.payload_schema, source.config.payload_schema);
+    });
+}
+
+/// A driver of an earlier release adds neither the indexes of a shard restore nor metadata.
+#[test]
+fn restore_below_version_3_does_not_depend_on_its_driver_for_indexes() {
+    run_simulation(11, async |simulation| {
+        let fixture = Fixture::start_with_version(&simulation, 3, 20, ClusterVersion::V2).await;
+        let host = fixture.cluster.get_host(1);
+        set_source_metadata(&host).await;
+        for (field_type, shard_id) in [
+            (FieldType::Uuid, Some(0)),
+            (FieldType::Keyword, Some(0)),
+            (FieldType::Uuid, None),
+        ] {
+            let is_refused = field_type == FieldType::Uuid && shard_id.is_some();
+            set_index(&host, SOURCE, field_type).await;
+            Workload::create_collection(&fixture.cluster, TARGET, SHARD_COUNT, 3).await;
+            let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+            let result = restore_shards(&host, &snapshot, shard_id).await;
+            let [source, target] =
+                [SOURCE, TARGET].map(|name| fixture.cluster.get_collection(name).config.clone());
+            if is_refused {
+                assert_invalid_input(result, "Create that index first");
+            } else {
+                result.unwrap();
+                assert_eq!(target.payload_schema, source.payload_schema);
+                assert_eq!(target.tuning == source.tuning, shard_id.is_none());
+            }
+            let deletion =
+                host.run_request(async |node| node.delete_collection(TARGET, false).await);
+            deletion.await.unwrap();
+        }
+    });
+}

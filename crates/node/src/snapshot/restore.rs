@@ -8,14 +8,14 @@ use liveshard_model::{
     RestoreInput, RestoreOptions, Result, ShardId, ShardKey, SnapshotScope, validate_name,
 };
 use liveshard_replica::ShardReplica;
-use liveshard_shard_map::{Collection, Command, SnapshotCommand, SnapshotContents};
+use liveshard_shard_map::{Collection, Command, SnapshotCommand, SnapshotContents, get_metadata};
 use tokio::time::timeout;
 
 use super::{
     catalog::resolve_scope,
     lease::SnapshotLease,
     location::{ResolvedInput, resolve_input},
-    restore_config::{list_missing_indexes, prepare_indexes},
+    restore_config::{add_config_after_completion, check_indexes, has_atomic_config},
     restore_driver::wait_for_seals,
     restore_progress::wait_for_restore,
     seeding::seed_local_replica,
@@ -85,6 +85,7 @@ pub(super) async fn restore_snapshot(
         destination => destination,
     };
     context.runtime.pass_failpoint("restore.begin").await;
+    let mut config_task = None;
     let id = match destination {
         Destination::LiveShard(shard_key) => {
             seed_local_replica(context, shard_key, contents, lease, options.is_asynchronous)
@@ -95,17 +96,46 @@ pub(super) async fn restore_snapshot(
             collection,
             required_indexes,
         } => {
-            prepare_indexes(&context, &scope, collection.id, &required_indexes, None).await?;
-            begin_restore(&context, collection.id, scope.shard_id, contents).await?
+            // The indexes may have changed during an upload.
+            let current = (context
+                .read_current_map()
+                .await?
+                .collections
+                .get(&collection.id))
+            .cloned();
+            let collection = current.ok_or_else(create_deletion_error)?;
+            check_indexes(&context, &scope, &collection, &required_indexes).await?;
+            let metadata = match scope.shard_id {
+                Some(_) => Default::default(),
+                None => get_metadata(&SnapshotIndex::from_bytes(&contents.index)?.config),
+            };
+            let id = begin_restore(&context, collection.id, scope.shard_id, contents).await?;
+            if !has_atomic_config(&context.cluster.load_map(), id) {
+                config_task = Some(context.runtime.spawn_task(add_config_after_completion(
+                    context.clone(),
+                    id,
+                    collection.id,
+                    required_indexes,
+                    metadata,
+                )));
+            }
+            id
         }
         Destination::NewCollection(command) => {
             begin_restore_into_new_collection(&context, *command, contents).await?
         }
     };
     drop(lease);
-    match options.is_asynchronous {
-        true => wait_for_seals(&context, id).await?,
-        false => wait_for_restore(&context, id).await?,
+    if options.is_asynchronous {
+        if let Some(task) = config_task {
+            task.detach();
+        }
+        wait_for_seals(&context, id).await?;
+    } else {
+        if let Some(task) = config_task {
+            task.await?;
+        }
+        wait_for_restore(&context, id).await?;
     }
     Ok(Some(id))
 }
@@ -175,7 +205,7 @@ async fn plan_destination(
         true => PayloadSchema::new(),
         false => actual.payload_schema.clone(),
     };
-    list_missing_indexes(context, scope, &collection, &required_indexes).await?;
+    check_indexes(context, scope, &collection, &required_indexes).await?;
     let placement = shard_ids
         .into_iter()
         .map(|id| (id, collection.shards[id.0 as usize].list_node_ids()));

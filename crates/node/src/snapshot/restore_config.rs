@@ -1,38 +1,58 @@
 //! Combines the payload indexes and the metadata of a snapshot with those of an existing target.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use liveshard_backup::SnapshotIndex;
 use liveshard_model::{
-    ClusterVersion, CollectionConfig, CollectionId, Error, FieldType, JsonObject, JsonPath,
-    Payload, PayloadSchema, RestoreId, Result, SnapshotScope, UpdateCollection,
+    ClusterVersion, CollectionId, Error, FieldType, JsonObject, JsonPath, Payload, PayloadSchema,
+    RestoreId, Result, SnapshotScope,
 };
-use liveshard_shard_map::{Collection, Command, Restore, ShardMap};
+use liveshard_runtime::Backoff;
+use liveshard_shard_map::{
+    Collection, Command, Restore, ShardMap, SnapshotCommand, get_metadata, plan_metadata_addition,
+};
 
+use super::restore_progress::wait_for_decision;
 use crate::{catalog::commit_index_command, context::Context, status::read_statistics};
 
-/// The key of `CollectionConfig::tuning` that has the client's own data.
-const METADATA_KEY: &str = "metadata";
+const CONFIG_BACKOFF: Backoff = Backoff::for_background().with_timeout(Duration::from_secs(60));
 
-fn get_metadata(config: &CollectionConfig) -> JsonObject {
-    let tuning = config.tuning.to_object();
-    let metadata = tuning.get(METADATA_KEY).and_then(|value| value.as_object());
-    metadata.cloned().unwrap_or_default()
+/// Returns the command that completes `restore`, and adds the configuration of `index` with it.
+pub(super) fn build_completion(
+    map: &ShardMap,
+    restore: &Restore,
+    index: SnapshotIndex,
+) -> SnapshotCommand {
+    let (id, is_shard_restore) = (restore.id, restore.scope.shard_id.is_some());
+    if !has_atomic_config(map, id) {
+        return SnapshotCommand::CompleteRestore {
+            id,
+            // This command fences only the groups that it replaces.
+            payload_schema: match is_shard_restore {
+                true => PayloadSchema::new(),
+                false => index.config.payload_schema,
+            },
+            codebooks: index.codebooks,
+        };
+    }
+    // A collection that the restore created has had the metadata from its creation.
+    let is_new_collection = (map.collections.get(&restore.collection_id))
+        .is_some_and(|collection| collection.created_version == id);
+    SnapshotCommand::CompleteRestoreWithConfig {
+        id,
+        metadata: match is_shard_restore || is_new_collection {
+            true => Payload::default(),
+            false => Payload::from_object(&get_metadata(&index.config)),
+        },
+        codebooks: index.codebooks.clone(),
+        payload_schema: select_restored_indexes(map, restore, index),
+    }
 }
 
-/// Commits what `CompleteRestore` does not: the indexes of a shard restore, or the metadata of a
-/// collection restore. Call it only once `restore` is sealed and installed, as an abort reverts neither.
-pub(super) async fn add_snapshot_config(context: &Context, restore: &Restore) -> Result<()> {
-    let index = SnapshotIndex::from_bytes(&restore.contents.index)?;
-    if restore.scope.shard_id.is_none() {
-        return add_missing_metadata(context, restore, &index.config).await;
-    }
-    let schema = select_restored_indexes(&context.cluster.load_map(), restore, index);
-    if schema.is_empty() {
-        return Ok(());
-    }
-    let (scope, collection_id) = (&restore.scope, restore.collection_id);
-    prepare_indexes(context, scope, collection_id, &schema, Some(restore.id)).await
+/// Whether restore `id` began in cluster version 3 or later, so that every driver completes it with
+/// `CompleteRestoreWithConfig`.
+pub(super) fn has_atomic_config(map: &ShardMap, id: RestoreId) -> bool {
+    map.continues_point_versions(id)
 }
 
 /// A shard snapshot of the target itself changes no index.
@@ -49,37 +69,55 @@ fn select_restored_indexes(
     }
 }
 
-async fn add_missing_metadata(
-    context: &Context,
-    restore: &Restore,
-    snapshot_config: &CollectionConfig,
+/// Without `has_atomic_config`, the request adds the missing entries of `payload_schema` and
+/// `metadata` once restore `id` is complete. Its driver may run an earlier release.
+pub(super) async fn add_config_after_completion(
+    context: Arc<Context>,
+    id: RestoreId,
+    collection_id: CollectionId,
+    payload_schema: PayloadSchema,
+    metadata: JsonObject,
 ) -> Result<()> {
-    let (mut metadata, collection_id) = (get_metadata(snapshot_config), restore.collection_id);
-    if metadata.is_empty() {
-        return Ok(());
-    }
-    let map = context.cluster.read_linearizable_map().await?;
-    // A collection that the restore created has had the metadata from its creation.
-    let Some(collection) = (map.collections.get(&collection_id))
-        .filter(|collection| collection.created_version != restore.id)
-    else {
-        return Ok(());
+    wait_for_decision(&context, id).await?;
+    let find_collection = || {
+        context
+            .cluster
+            .load_map()
+            .collections
+            .get(&collection_id)
+            .cloned()
     };
-    let existing_metadata = get_metadata(&collection.config);
-    metadata.retain(|key, _| !existing_metadata.contains_key(key));
-    if metadata.is_empty() || !map.restores.contains_key(&restore.id) {
-        return Ok(());
-    }
-    let patch = JsonObject::from_iter([(METADATA_KEY.into(), metadata.into())]);
-    let update = UpdateCollection {
-        replication_factor: None,
-        tuning_patch: Payload::from_object(&patch),
+    let add_config = || async {
+        for (key, schema) in &payload_schema {
+            if let Some(collection) = find_collection()
+                && !collection.config.payload_schema.contains_key(key)
+            {
+                let command = Command::SetPayloadIndex {
+                    collection_id,
+                    key: key.clone(),
+                    schema: Some(schema.clone()),
+                };
+                commit_index_command(&context, collection, command).await?;
+            }
+        }
+        if let Some(collection) = find_collection()
+            && let Some(update) = plan_metadata_addition(&collection.config, metadata.clone())
+        {
+            let command = Command::UpdateCollection {
+                collection_id,
+                update,
+            };
+            context.cluster.submit_command(command).await?;
+        }
+        Ok::<_, Error>(())
     };
-    let command = Command::UpdateCollection {
-        collection_id,
-        update,
-    };
-    context.cluster.submit_command(command).await.map(drop)
+    let result = CONFIG_BACKOFF.retry_operation(add_config, |_| true).await;
+    result.map_err(|error| {
+        tracing::warn!(restore_id = %id, %error, "cannot add the configuration of a snapshot");
+        Error::UnknownOutcome(format!(
+            "Restore {id} is complete, but its target may lack payload indexes or metadata of the snapshot. {error}"
+        ))
+    })
 }
 
 /// Returns the running restore whose completion adds an index of `key` if there is none.
@@ -96,59 +134,14 @@ pub(crate) fn find_restore_of_index(
     Some(restore.id)
 }
 
-/// Repeats the checks of `list_missing_indexes`, because an upload or an install can take long. While
-/// the restore `shard_restore_id` runs, it also adds the indexes, because `CompleteRestore` fences
-/// only the groups that it replaces.
-pub(super) async fn prepare_indexes(
-    context: &Context,
-    scope: &SnapshotScope,
-    collection_id: CollectionId,
-    snapshot_schema: &PayloadSchema,
-    shard_restore_id: Option<RestoreId>,
-) -> Result<()> {
-    // Each round adds one index, and the last one only checks.
-    for _ in 0..=snapshot_schema.len() {
-        let Some(collection) = context
-            .read_current_map()
-            .await?
-            .collections
-            .get(&collection_id)
-            .cloned()
-        else {
-            break;
-        };
-        let mut indexes =
-            list_missing_indexes(context, scope, &collection, snapshot_schema).await?;
-        let is_running = shard_restore_id
-            .is_some_and(|id| context.cluster.load_map().restores.contains_key(&id));
-        let Some((key, schema)) = indexes.pop_first().filter(|_| is_running) else {
-            break;
-        };
-        let command = match context.runtime.get_cluster_version() >= ClusterVersion::V3 {
-            true => Command::AddPayloadIndex {
-                collection_id,
-                key,
-                schema,
-            },
-            false => Command::SetPayloadIndex {
-                collection_id,
-                key,
-                schema: Some(schema),
-            },
-        };
-        commit_index_command(context, collection, command).await?;
-    }
-    Ok(())
-}
-
-/// Returns the indexes of `snapshot_schema` that `collection` lacks. Fails if it has a conflicting
-/// one, or if a new one would change the matches among the points of its other shards.
-pub(super) async fn list_missing_indexes(
+/// Fails if `collection` has an index that conflicts with `snapshot_schema`, or if a new one would
+/// change the matches among the points of its other shards.
+pub(super) async fn check_indexes(
     context: &Context,
     scope: &SnapshotScope,
     collection: &Arc<Collection>,
     snapshot_schema: &PayloadSchema,
-) -> Result<PayloadSchema> {
+) -> Result<()> {
     let (mut config, mut missing_indexes) = (collection.config.clone(), PayloadSchema::new());
     for (key, schema) in snapshot_schema {
         config.validate_payload_index(key, schema)?;
@@ -168,9 +161,17 @@ pub(super) async fn list_missing_indexes(
         && let Some((key, schema)) = (missing_indexes.iter())
             .find(|(_, schema)| matches!(schema.field_type, FieldType::Text(_) | FieldType::Uuid))
     {
+        if context.runtime.get_cluster_version() < ClusterVersion::V3 {
+            return Err(Error::InvalidInput(format!(
+                "Cannot restore into {scope}: below cluster version 3, a shard cannot gain the \
+                 snapshot's payload index of `{key}`, {:?}, together with its points. Create that \
+                 index first, or finish the upgrade",
+                schema.field_type
+            )));
+        }
         let statistics = (read_statistics(context, collection).await)
             .map_err(|error| Error::Unavailable(format!("Cannot restore into {scope}: {error}")))?;
-        // A concurrent restore of another shard adds the index before its points.
+        // A concurrent restore of another shard adds the index together with its points.
         let map = context.cluster.read_linearizable_map().await?;
         if statistics.point_count > 0
             && (map.collections.get(&collection.id))
@@ -183,5 +184,5 @@ pub(super) async fn list_missing_indexes(
             )));
         }
     }
-    Ok(missing_indexes)
+    Ok(())
 }

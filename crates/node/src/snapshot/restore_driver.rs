@@ -14,7 +14,7 @@ use liveshard_shard_map::{Replica, Restore, SnapshotCommand};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
-    restore_config::add_snapshot_config,
+    restore_config::build_completion,
     restore_progress::{
         POLL_INTERVAL, SILENCE_TIMEOUT, collect_report, is_silent, wait_for_decision,
     },
@@ -38,7 +38,6 @@ pub(super) async fn drive_restore(context: Arc<Context>, restore: Arc<Restore>) 
         start_time: Instant::now(),
         sealed_founders: Vec::new(),
         seal_deadline: Instant::now() + MAJORITY_TIMEOUT,
-        config_deadline: None,
     };
     loop {
         let id = restore.id;
@@ -63,8 +62,6 @@ struct Driver<'a> {
     /// The founders of the groups that have been sealed. A recovery founds an unsealed group.
     sealed_founders: Vec<Replica>,
     seal_deadline: Instant,
-    /// Set while `add_snapshot_config` fails.
-    config_deadline: Option<Instant>,
 }
 
 impl Driver<'_> {
@@ -89,19 +86,6 @@ impl Driver<'_> {
         match Instant::now() < self.seal_deadline {
             true => Ok(false),
             false => Err(create_seal_error(restore, MAJORITY_TIMEOUT)),
-        }
-    }
-
-    /// Returns whether `add_snapshot_config` has succeeded, and an error if it must not be retried.
-    async fn ensure_snapshot_config(&mut self) -> Result<bool> {
-        let Err(error) = add_snapshot_config(self.context, self.restore).await else {
-            self.config_deadline = None;
-            return Ok(true);
-        };
-        let deadline = *(self.config_deadline).get_or_insert(Instant::now() + MAJORITY_TIMEOUT);
-        match matches!(error, Error::InvalidInput(_)) || Instant::now() >= deadline {
-            true => Err(error),
-            false => Ok(false),
         }
     }
 
@@ -142,33 +126,23 @@ impl Driver<'_> {
         };
         if !has_majorities(&is_installed)
             || replicas.iter().any(is_awaited)
-            || !self.ensure_snapshot_config().await?
             || !self.ensure_seals().await?
         {
             return Ok(None);
         }
-        let SnapshotIndex {
-            config,
-            mut codebooks,
-            ..
-        } = SnapshotIndex::from_bytes(&restore.contents.index)?;
+        let mut index = SnapshotIndex::from_bytes(&restore.contents.index)?;
         let source = replicas
             .iter()
             .find(|replica| is_installed(replica))
             .expect("a majority is installed");
-        for codebook in codebooks.values_mut() {
+        for codebook in index.codebooks.values_mut() {
             codebook.source_node_id = source.node_id;
         }
-        // `ensure_snapshot_config` has added the payload indexes of a shard restore.
-        let payload_schema = match restore.scope.shard_id {
-            Some(_) => Default::default(),
-            None => config.payload_schema,
-        };
-        Ok(Some(SnapshotCommand::CompleteRestore {
-            id: restore.id,
-            payload_schema,
-            codebooks,
-        }))
+        Ok(Some(build_completion(
+            &context.cluster.load_map(),
+            restore,
+            index,
+        )))
     }
 }
 

@@ -14,9 +14,9 @@ use liveshard_shard_map::{Replica, ShardMap};
 use liveshard_transport::{Rpc, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{context::Context, status::collect_reports};
+use crate::{context::Context, map_fences::fence_collection, status::collect_reports};
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A restore does not wait for a minority that has been silent for this long. Those replicas copy
@@ -24,6 +24,8 @@ pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a caller waits for the replicas of a completed restore to open.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(600);
+/// Bounds the delay of a listing of restores by a shard without a quorum.
+const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ReportReplicas(CollectionId);
@@ -127,7 +129,7 @@ fn find_founders(map: &ShardMap, id: RestoreId) -> Option<(CollectionId, Vec<Rep
     Some((collection.id, founders.copied().collect()))
 }
 
-/// Whether all live founders of the decided restore `id` have caught up.
+/// Whether all live founders of the decided restore `id` have caught up, and its indexes are in effect.
 async fn is_restore_served(context: &Context, id: RestoreId) -> bool {
     let ServedRestores { start_time, ids } = &context.served_restores;
     if ids.lock().contains(&id) {
@@ -138,14 +140,35 @@ async fn is_restore_served(context: &Context, id: RestoreId) -> bool {
     };
     replicas.retain(|replica| !is_silent(context, replica.node_id, *start_time, SILENCE_TIMEOUT));
     let report = collect_report(context, collection_id, &replicas).await;
-    let is_served =
-        (replicas.iter()).all(|replica| report.serving_ids.contains(&replica.replica_id));
+    let is_served = (replicas.iter())
+        .all(|replica| report.serving_ids.contains(&replica.replica_id))
+        && try_fence_indexes(context, id, collection_id).await;
     if is_served {
         let (map, mut ids) = (context.cluster.load_map(), ids.lock());
         ids.retain(|id| map.finished_restores.contains_key(id));
         ids.insert(id);
     }
     is_served
+}
+
+/// Returns whether all shards refuse the maps that lack an index that the shard restore `id` added.
+/// Its completion fences only the group that it replaces.
+async fn try_fence_indexes(context: &Context, id: RestoreId, collection_id: CollectionId) -> bool {
+    let map = context.cluster.load_map();
+    let version = map.get_minimum_map_version(collection_id);
+    let is_shard_restore =
+        (map.finished_restores.get(&id)).is_some_and(|restore| restore.scope.shard_id.is_some());
+    let collection = map.collections.get(&collection_id).cloned();
+    drop(map);
+    match collection.filter(|_| is_shard_restore && version > id) {
+        Some(collection) => timeout(
+            FENCE_TIMEOUT,
+            fence_collection(context, collection, version),
+        )
+        .await
+        .is_ok_and(|errors| errors.is_empty()),
+        None => true,
+    }
 }
 
 /// Waits for the outcome of the restore, and then until all its live replicas serve.

@@ -4,12 +4,16 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_model::{
     ClusterVersion, CollectionId, Error, RestoreId, Result, ShardId, ShardKey, SnapshotId,
-    SnapshotScope,
+    SnapshotScope, VectorName,
 };
 
-use super::{collections::create_collection, edit_collection, edit_shard, remove_entries};
+use super::{
+    collections::{add_payload_index, create_collection, update_collection},
+    edit_collection, edit_shard, remove_entries,
+};
 use crate::{
-    FileLocation, FinishedRestore, Restore, ShardMap, Snapshot, SnapshotCommand, SnapshotContents,
+    CodebookInfo, FileLocation, FinishedRestore, Restore, ShardMap, Snapshot, SnapshotCommand,
+    SnapshotContents, plan_metadata_addition,
 };
 
 const MAX_SNAPSHOT_COUNT: usize = 4096;
@@ -70,9 +74,8 @@ pub fn apply_snapshot_command(map: &mut ShardMap, command: &SnapshotCommand) -> 
             payload_schema,
             codebooks,
         } => {
-            let restore = finish_restore(map, id, Ok(()))?;
-            replace_groups(map, &restore)?;
-            let collection = edit_collection(map, restore.collection_id)?;
+            let collection_id = complete_restore(map, id, codebooks)?;
+            let collection = edit_collection(map, collection_id)?;
             for (key, schema) in payload_schema {
                 collection
                     .config
@@ -80,8 +83,20 @@ pub fn apply_snapshot_command(map: &mut ShardMap, command: &SnapshotCommand) -> 
                     .entry(key)
                     .or_insert(schema);
             }
-            for (name, codebook) in codebooks {
-                collection.codebooks.entry(name).or_insert(codebook);
+        }
+        SnapshotCommand::CompleteRestoreWithConfig {
+            id,
+            payload_schema,
+            metadata,
+            codebooks,
+        } => {
+            let collection_id = complete_restore(map, id, codebooks)?;
+            for (key, schema) in &payload_schema {
+                add_payload_index(map, collection_id, key, schema)?;
+            }
+            let collection = edit_collection(map, collection_id)?;
+            if let Some(update) = plan_metadata_addition(&collection.config, metadata.to_object()) {
+                update_collection(collection, &update)?;
             }
         }
         SnapshotCommand::AbortRestore { id, error } => {
@@ -169,6 +184,20 @@ fn begin_restore(
         }),
     );
     Ok(())
+}
+
+fn complete_restore(
+    map: &mut ShardMap,
+    id: RestoreId,
+    codebooks: BTreeMap<VectorName, CodebookInfo>,
+) -> Result<CollectionId> {
+    let restore = finish_restore(map, id, Ok(()))?;
+    replace_groups(map, &restore)?;
+    let collection = edit_collection(map, restore.collection_id)?;
+    for (name, codebook) in codebooks {
+        collection.codebooks.entry(name).or_insert(codebook);
+    }
+    Ok(restore.collection_id)
 }
 
 fn finish_restore(map: &mut ShardMap, id: RestoreId, outcome: Result<()>) -> Result<Arc<Restore>> {
