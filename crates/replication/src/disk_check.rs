@@ -32,6 +32,13 @@ pub trait MapEvidence: Send + Sync + 'static {
 }
 
 impl Group {
+    /// Whether the replica has passed the check, and its log lets it commit alone.
+    pub fn is_active_sole_voter(&self) -> bool {
+        let driver = self.0.driver.lock();
+        driver.has_completed_disk_check()
+            && (driver.raft.get_configuration().list_voters()).eq([self.0.member])
+    }
+
     /// Whether the replica takes part in no election until a voter returns or is waived.
     pub fn is_awaiting_voter(&self) -> bool {
         let raft = &self.0.driver.lock().raft;

@@ -32,13 +32,8 @@ impl Replication {
         context
             .transport
             .register_message_handler(move |from, verdict| {
-                let stamps = &receiver.0.context.stamps;
-                stamps.handle_verdict(
-                    from,
-                    verdict,
-                    || receiver.has_required_voter(),
-                    || receiver.has_only_replica(),
-                )
+                receiver.0.context.stamps.handle_verdict(from, verdict);
+                receiver.handle_rejection();
             });
         runtime
             .spawn_task(self.clone().confirm_synced_writes())
@@ -99,6 +94,11 @@ impl Replication {
                 }
             }
         }
+    }
+
+    fn handle_rejection(&self) {
+        (self.0.context.stamps)
+            .handle_rejection(|| self.has_required_voter(), || self.has_only_replica());
     }
 
     fn has_required_voter(&self) -> bool {
@@ -208,6 +208,7 @@ impl Replication {
             }
             let groups = self.list_groups();
             groups.iter().for_each(|group| group.handle_tick(tick));
+            self.handle_rejection();
             context.stamps.advance_rollback(|| self.has_repaired_logs());
             let is_audit = tick_number == TICKS_PER_AUDIT;
             self.record_intact_replicas(&groups);

@@ -64,7 +64,7 @@ impl Fences {
 }
 
 impl Driver {
-    fn has_completed_disk_check(&self) -> bool {
+    pub(crate) fn has_completed_disk_check(&self) -> bool {
         self.raft.get_vote_floor() == Some(LogId::default())
     }
 }

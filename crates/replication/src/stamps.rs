@@ -6,7 +6,7 @@
 //!
 //! If that peer was unreachable, a group may need the node for its quorum by the time it is told.
 //! The node then continues, and waives no voter until all its replicas have caught up. A node
-//! with an only replica does the same, once an operator has accepted the loss (see `truncation`).
+//! with an only replica continues too, once an operator has accepted the loss (see `truncation`).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -344,47 +344,66 @@ impl Stamps {
         self.transport.send_message(from, &verdict);
     }
 
-    /// `has_required_voter` returns whether a group would lose its quorum if this node rejoined.
-    pub fn handle_verdict(
-        &self,
-        from: NodeId,
-        verdict: Verdict,
-        has_required_voter: impl FnOnce() -> bool,
-        has_only_replica: impl FnOnce() -> bool,
-    ) {
+    pub fn handle_verdict(&self, from: NodeId, verdict: Verdict) {
         if verdict.process_id != self.process_id || self.found_behind.is_cancelled() {
             return;
         }
+        let mut verification = self.verification.lock();
         if !verdict.is_behind {
-            let mut verification = self.verification.lock();
             verification.witnesses.insert(from, verdict);
             (verification.deliveries.entry(from)).and_modify(|last| last.is_accepted = true);
-        } else if self.rollback.lock().is_none() {
-            self.handle_rejection(from, has_required_voter(), has_only_replica());
+        } else if self.rollback.lock().is_none()
+            && !std::mem::replace(&mut verification.is_rejected, true)
+        {
+            tracing::error!(peer = %from, self.start_sequence, "the WAL is older than one that this node used before");
         }
     }
 
-    /// The peer repeats its verdict while this node waits for the operator, so a newer map in which
-    /// the node has no only replica still makes it rejoin.
-    fn handle_rejection(&self, from: NodeId, has_required_voter: bool, has_only_replica: bool) {
-        let mut verification = self.verification.lock();
-        if !std::mem::replace(&mut verification.is_rejected, true) {
-            tracing::error!(peer = %from, self.start_sequence, "the WAL is older than one that this node used before");
+    /// Decides between a rejoin and a catch-up, if a peer has rejected the stamp. The caller repeats
+    /// it while this node waits for the operator, so a newer map without an only replica still makes
+    /// it rejoin. `has_required_voter` returns whether a rejoin would cost a group its quorum.
+    pub fn handle_rejection(
+        &self,
+        has_required_voter: impl FnOnce() -> bool,
+        has_only_replica: impl FnOnce() -> bool,
+    ) {
+        if !self.verification.lock().is_rejected || self.found_behind.is_cancelled() {
+            return;
         }
-        if verification.has_waived_node || !(has_required_voter || has_only_replica) {
+        // In the map of an old disk, an only replica may still have peers.
+        let has_newest_map = self.has_newest_map();
+        let (has_required_voter, has_only_replica) = (has_required_voter(), has_only_replica());
+        let mut verification = self.verification.lock();
+        if verification.has_waived_node
+            || (has_newest_map && !has_required_voter && !has_only_replica)
+        {
             drop(verification);
             return self.mark_as_behind();
+        }
+        if !has_newest_map {
+            return;
         }
         if has_only_replica {
             self.report_truncation();
         }
-        if has_required_voter || self.get_truncation() == Truncation::Resolved {
+        if verification.is_rejected
+            && (has_required_voter || self.get_truncation() == Truncation::Resolved)
+        {
             tracing::warn!(
                 "catching up under the same node id, because a group needs this node for its quorum"
             );
             *self.rollback.lock() = Some(Rollback::CatchingUp);
             verification.is_rejected = false;
         }
+    }
+
+    /// Whether no peer that may be up has a newer shard map.
+    fn has_newest_map(&self) -> bool {
+        let get_status = |node_id| self.transport.get_peer_status(node_id);
+        let version = get_status(self.transport.get_node_id()).gauges.map_version;
+        (self.transport.list_peers().into_iter().map(get_status)).all(|status| {
+            status.is_down || (status.is_reachable && status.gauges.map_version <= version)
+        })
     }
 
     /// Returns whether enough peers have accepted the stamp for a replica to continue without the
@@ -408,7 +427,7 @@ impl Stamps {
             return false;
         }
         // This waiver relies on the operator's acceptance, which a rejection does not disprove.
-        if is_sole_voter && self.get_truncation() == Truncation::Resolved {
+        if self.get_truncation() == Truncation::Resolved {
             return true;
         }
         let is_waived = !self.is_catching_up();
@@ -427,7 +446,7 @@ impl Stamps {
     }
 
     pub fn is_replica_intact(&self, replica_id: ReplicaId) -> bool {
-        self.options.assumes_current_disk
+        (self.options.assumes_current_disk && self.get_truncation() == Truncation::Undetected)
             || (self.boot_record.as_ref())
                 .is_some_and(|record| record.is_replica_intact(replica_id))
     }

@@ -107,10 +107,15 @@ impl Replication {
         }
     }
 
-    /// For a caller that has its own proof of lost records. Returns once an operator has accepted
-    /// the loss, or no replica depends on that.
-    pub async fn request_truncation_acceptance(&self) {
+    /// For a caller that has its own proof of lost records.
+    pub fn report_truncation(&self) {
         self.0.context.stamps.report_truncation();
+    }
+
+    /// Reports a truncation. Returns once an operator has accepted the loss, or no replica depends
+    /// on that.
+    pub async fn request_truncation_acceptance(&self) {
+        self.report_truncation();
         self.wait_for_truncation(Truncation::Resolved).await;
     }
 

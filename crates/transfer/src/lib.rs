@@ -11,6 +11,7 @@ mod codebooks;
 mod conditions;
 mod context;
 mod cutover;
+mod forgotten_transfers;
 mod garbage;
 mod install_activity;
 mod installer;

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, future::pending, sync::Arc};
 
 use liveshard_model::{Error, Result};
-use liveshard_replica::{ShardReplica, ShardTable, to_member};
+use liveshard_replica::{ShardReplica, ShardTable};
 use liveshard_replication::Group;
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Collection, Replica, Shard, ShardMap};
@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use crate::{
     context::Context,
     cutover::follow_map,
+    forgotten_transfers::detect_forgotten_transfers,
     garbage::wait_for_deletion_version,
     installer::{Installer, find_running_transfer},
     peer::Target,
@@ -186,8 +187,11 @@ impl Supervisor {
             {
                 // A replica is published only after it has written to the WAL (G8).
                 tracing::error!("the WAL has no log and no vote of the replica, so it is outdated");
-                context.replication.mark_as_behind();
-                return pending().await;
+                if !context.replication.has_only_replica() {
+                    context.replication.mark_as_behind();
+                    return pending().await;
+                }
+                context.replication.report_truncation();
             }
         }
         let is_obsolete = |map: &ShardMap| {
@@ -220,7 +224,7 @@ impl Supervisor {
         let (target, needs_checkpoint) = (self.installer.get_target(), watch::Sender::new(false));
         let manifest = tokio::select! {
             biased;
-            never = detect_forgotten_voters(&context, replica) => match never {},
+            never = detect_forgotten_transfers(&context, replica) => match never {},
             never = follow_map(&context, replica) => match never {},
             never = repair_files(&context, target, replica.get_store(), &needs_checkpoint) => match never {},
             manifest = self.stage_replacement(replica.get_group(), needs_checkpoint.subscribe()) => manifest,
@@ -348,28 +352,6 @@ impl Supervisor {
         );
         self.running_replica = None;
     }
-}
-
-/// The map adds a voter to a sole voter only after that one has stored the joint configuration.
-/// If the map has such a voter and the log does not, the node's disk has been rolled back.
-async fn detect_forgotten_voters(context: &Context, replica: &ShardReplica) -> Infallible {
-    let member = replica.get_group().get_member();
-    let contradicts_log = |map: &ShardMap| {
-        let configuration = replica.get_group().get_status().effective_configuration;
-        configuration.list_voters().eq([member])
-            && configuration
-                .origin
-                .iter()
-                .all(|origin| origin.map_version <= map.version)
-            && map.get_shard(replica.get_key()).is_some_and(|shard| {
-                shard.find_member(member.node_id).map(to_member) == Some(member)
-                    && shard.list_node_ids() != [member.node_id]
-            })
-    };
-    context.cluster.wait_for_map(contradicts_log).await;
-    tracing::error!("the log lacks voters that the map has added");
-    context.replication.mark_as_behind();
-    pending().await
 }
 
 fn is_authoritative(map: &ShardMap, target: Target) -> bool {

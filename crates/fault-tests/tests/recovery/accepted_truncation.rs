@@ -158,3 +158,82 @@ fn only_replica_waits_for_the_cancellation_of_its_transfer() {
         workload.finish_and_check().await;
     });
 }
+
+async fn accept_truncation(host: &Host) {
+    let disk = host.machine.get_disk();
+    let has_marker = || disk.get_file_content("wal-truncated").is_some();
+    wait_until(RECOVERY_TIMEOUT, has_marker).await;
+    sleep(GUARANTEE_TIMEOUT).await;
+    remove_file(host, "wal-truncated").await;
+}
+
+async fn change_replica_count(cluster: &TestCluster, name: &'static str, replica_count: u32) {
+    cluster.set_replication_factor(name, replica_count).await;
+    wait_until(RECOVERY_TIMEOUT, || {
+        (cluster.get_collection(name).shards.iter())
+            .all(|shard| shard.replicas.len() == replica_count as usize && shard.transfer.is_none())
+    })
+    .await;
+    sleep(2 * GUARANTEE_TIMEOUT).await;
+}
+
+/// The host forgets the new voters of one shard, and its own new replicas of other shards.
+#[test]
+fn only_replica_survives_forgotten_transfers_of_other_shards() {
+    for (replica_count, assumes_current_disk) in [(2, false), (3, false), (2, true)] {
+        run_seeds(async |simulation| {
+            let (cluster, workload, host) = start_cluster(&simulation, 3).await;
+            let replicated = Workload::create_collection(&cluster, "replicated", 6, 1).await;
+            sleep(2 * GUARANTEE_TIMEOUT).await;
+            let image = host.machine.get_disk().save_image();
+            change_replica_count(&cluster, "replicated", replica_count).await;
+            write_key(&replicated, &host).await;
+            host.update_options(|options| {
+                options.replication.assumes_current_disk = assumes_current_disk
+            });
+            joins::reboot_from_image(&host, &image);
+            check_acceptance(&cluster, &workload, &host).await;
+            replicated.finish_and_check().await;
+        });
+    }
+}
+
+#[test]
+fn only_replica_continues_after_forgetting_the_drop_of_its_peers() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 3).await;
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        let hosts = cluster.list_hosts();
+        let images =
+            Vec::from_iter((hosts.iter()).map(|host| host.machine.get_disk().save_image()));
+        change_replica_count(&cluster, NAME, 1).await;
+        let host = cluster.list_first_shard_hosts(NAME).remove(0);
+        joins::reboot_from_image(&host, &images[host.index]);
+        check_acceptance(&cluster, &workload, &host).await;
+        change_replica_count(&cluster, NAME, 3).await;
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn acceptance_and_forced_removal_end_the_wait_beside_a_dead_peer() {
+    for host_count in [2, 3] {
+        run_seeds(async |simulation| {
+            let (cluster, workload, host) = start_cluster(&simulation, host_count).await;
+            let image = host.machine.get_disk().save_image();
+            write_key(&workload, &host).await;
+            sleep(2 * GUARANTEE_TIMEOUT).await;
+            joins::reboot_from_image(&host, &image);
+            sleep(GUARANTEE_TIMEOUT).await;
+            let dead = cluster.get_host((host.index + 1) % host_count);
+            let dead_id = dead.get_node_id();
+            dead.machine.cut_power();
+            accept_truncation(&host).await;
+            sleep(4 * GUARANTEE_TIMEOUT).await;
+            let removal = host.run_request(async move |node| node.remove_node(dead_id, true).await);
+            removal.await.unwrap();
+            assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
+        });
+    }
+}
