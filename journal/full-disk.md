@@ -93,8 +93,8 @@ refused writes forever. There were two causes, and seed 269 still failed with on
 a quarter of the reserve refused a checkpoint larger than its files, and stayed behind. Such a replica
 needs an operator.
 
-On the other three of those five seeds, writes resumed, but one replica of three did not start again. **This is not fixed.** The
-seeds pass now only because the schedule changed. `Staging::check_free_space` leaves no room for the writes that follow the files:
+On the other three of those five seeds, writes resumed, but one replica of three did not start again. Staging left no room for the
+writes that follow the files, until [the admission of disk space](disk-space-admission.md) did:
 
 - Seed 404: the files fit beside the old ones, but the next write gets `ENOSPC`. The staged files are discarded and copied again,
   forever, because only a running replica falls back to deleting its old files.

@@ -28,8 +28,7 @@ has no other field, work that way.
 **Tests.** `fault-tests/tests/recovery/replica_health.rs`, whose four tests fail without the fix, and
 `shard-map/tests/shard_map/replica_health.rs`.
 
-**Cost.** A new report in cluster version 3, and one round of reports per drop. With two of three disks below a quarter
-of their reserve, a lower factor waits until points are deleted or space is added. A shard is `Degraded` in more cases.
+**Cost.** A new report in cluster version 3, and one round of reports per drop. A shard is `Degraded` in more cases.
 
 **Limit.** Damage counts once a read or the scrub has met it in the current process. A drop does not verify the files
 of the remaining replicas.
@@ -61,3 +60,16 @@ node's own files are dispensable: the rejoin after WAL corruption, and the early
 `a_corrupt_replica_is_not_reported_as_intact`. The deletion of `outdated/` has no test of its own for this case.
 
 **Cost.** Neither proceeds until the corrupt replica is repaired.
+
+## Regression: full disks allowed no drop
+
+**Found by** an independent, model-run test of this fix. With three disks below a quarter of their reserve, a lower factor never took
+effect, and `drop_replica` answered that no majority was live.
+
+**Cause.** A full replica never counted toward the remaining majority, and the answer had a fixed text.
+
+**Fix.** It counts if the dropped replica is itself full, corrupt or recovering. The answer has the planner's reason.
+
+**Test.** `lower_replication_factor_drops_a_replica_if_all_disks_are_full`.
+
+**Cost.** Such a drop takes a second round of reports.

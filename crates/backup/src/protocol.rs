@@ -9,8 +9,8 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
-use liveshard_model::{ByteStream, ContentHash, NodeId, Result, SnapshotId};
-use liveshard_runtime::{BulkClass, CachePolicy};
+use liveshard_model::{ByteStream, ContentHash, Error, NodeId, Result, SnapshotId};
+use liveshard_runtime::{BulkClass, CachePolicy, Runtime, SpacePurpose};
 use liveshard_storage::FileDescriptor;
 use liveshard_transfer::{ChunkSource, stream_chunks};
 use liveshard_transport::{Rpc, TrafficClass};
@@ -114,6 +114,24 @@ pub(crate) async fn write_range(
     Repository { runtime, .. }: Repository,
     request: WriteRange,
 ) -> Result<()> {
+    let result = write_admitted_range(&runtime, &request).await;
+    // The error ends the upload. Deleting its snapshot is a commit, which may need this space.
+    if let Err(Error::DiskFull(_)) = result {
+        let directory = get_directory(request.snapshot_id);
+        runtime.get_reclaimer().move_to_trash(&directory).await?;
+    }
+    result
+}
+
+async fn write_admitted_range(runtime: &Runtime, request: &WriteRange) -> Result<()> {
+    let byte_count = request.content.len() as u64;
+    let _reservation = runtime
+        .reserve_space(
+            "The next part of the upload",
+            SpacePurpose::Import,
+            byte_count,
+        )
+        .await?;
     let (disk, bulk_io) = (runtime.get_disk(), runtime.get_bulk_io());
     let path = get_file_path(request.snapshot_id, request.hash);
     // A restored replica links these files, so cached pages warm it (F17).

@@ -6,7 +6,8 @@ use liveshard_model::{
     CreateCollection, Error, MapVersion, NodeId, ReplicaCondition, Result, ShardKey, ShardOperation,
 };
 use liveshard_shard_map::{
-    Command, Observations, Planner, ShardMap, WorkingReplicas, apply_command,
+    Command, Observations, Planner, ShardMap, TransferCause, TransferRequest, WorkingReplicas,
+    apply_command,
 };
 use tokio::time::timeout;
 
@@ -89,6 +90,13 @@ impl Cluster {
         }
     }
 
+    /// Returns the space above the reserve on each of `node_ids` that reports in time.
+    pub async fn fetch_free_byte_counts(&self, mut node_ids: Vec<NodeId>) -> Vec<(NodeId, u64)> {
+        node_ids.retain(|&node_id| self.is_node_reachable(node_id));
+        let reports = collect_reports(&self.membership, node_ids).await;
+        reports.free_byte_counts.into_iter().collect()
+    }
+
     async fn wait_for_drop(&self, shard_key: ShardKey, node_id: NodeId) -> Result<()> {
         let description = format!(
             "The drop of the replica of shard {} on peer {node_id}",
@@ -104,11 +112,24 @@ impl Cluster {
                  {METADATA_TIMEOUT:?}. It stays listed in `liveshard transfers` until it ends"
             ))
         })?;
-        if (map.get_shard(shard_key)).is_some_and(|shard| shard.find_replica(node_id).is_some()) {
-            return Err(Error::Unavailable(format!(
-                "{description} was aborted, because the remaining replicas would have no live majority, \
-                 or it was cancelled"
-            )));
+        if let Some(shard) = map.get_shard(shard_key)
+            && shard.find_replica(node_id).is_some()
+        {
+            let request = TransferRequest {
+                shard_key,
+                added_node_id: None,
+                removed_node_id: Some(node_id),
+                source_node_id: None,
+                cause: TransferCause::Operator,
+            };
+            let check = self.check_replica_drop(map.clone(), shard.clone(), request);
+            return Err(Error::Unavailable(match check.await {
+                Err(reason) => format!("{description} was aborted. {reason}"),
+                Ok(()) => format!(
+                    "{description} was aborted, because the remaining replicas would have no live \
+                     majority, or it was cancelled"
+                ),
+            }));
         }
         // The outcome is committed. The wait only lets a following request find the shard idle.
         let retired = self.wait_for_map(|map| {

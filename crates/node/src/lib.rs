@@ -15,6 +15,7 @@ mod rebind;
 mod retry;
 mod service;
 mod snapshot;
+mod space_admission;
 mod space_monitor;
 mod startup;
 mod status;

@@ -11,6 +11,8 @@ use tokio::time::{sleep, timeout};
 use crate::context::Context;
 
 const RESERVE_PATH: &str = "reserve";
+/// The number of free inodes that has the role of the reserve.
+const RESERVE_INODE_COUNT: u64 = 128;
 
 /// The next measurement precedes the time at which this write rate would reach the reserve.
 const MAX_WRITE_BYTES_PER_MS: u64 = 2 << 20;
@@ -59,23 +61,28 @@ impl SpaceMonitor {
 
     /// Returns the delay until the next call.
     async fn update_level(&mut self, context: &Context, wal: &Wal) -> io::Result<Duration> {
-        let space = self.runtime.get_disk().get_space().await?;
-        let available_bytes = space
-            .free_bytes
-            .saturating_sub(context.storage.get_unflushed_bytes());
+        let space = self.runtime.measure_space().await?;
+        let budget = self.runtime.get_space_budget();
+        let unflushed_bytes = context.storage.get_unflushed_bytes();
+        let available_bytes =
+            (space.free_bytes).saturating_sub(unflushed_bytes + budget.get_reserved_file_bytes());
         let reserve_bytes = compute_reserve_bytes(space.total_bytes);
         let previous_level = context.storage.get_space_level();
-        let mut level = previous_level.compute_next_level(available_bytes, reserve_bytes);
+        let mut level = previous_level
+            .compute_next_level(available_bytes, reserve_bytes)
+            .max(previous_level.compute_next_level(space.free_inode_count, RESERVE_INODE_COUNT));
         // The disk looks free only because a replica lacks its data.
         let has_claim = context.storage.has_space_claim();
         if has_claim {
             level = level.max(SpaceLevel::Low);
         }
+        budget.record_usage(level, unflushed_bytes);
         if level != previous_level {
             tracing::warn!(
                 ?level,
                 available_bytes,
                 reserve_bytes,
+                free_inode_count = space.free_inode_count,
                 "the disk space level changed"
             );
             context.storage.set_space_level(level);
@@ -83,14 +90,7 @@ impl SpaceMonitor {
         }
 
         let spare_bytes = available_bytes.saturating_sub(reserve_bytes);
-        let unstaged_bytes = (context.reconciler.get_transfer_progress().values())
-            .map(|progress| {
-                progress
-                    .total_byte_count
-                    .saturating_sub(progress.staged_byte_count)
-            })
-            .sum();
-        wal.set_spare_bytes(spare_bytes.saturating_sub(unstaged_bytes));
+        wal.set_spare_bytes(spare_bytes);
         // The release follows a new level by one interval, when the leaders have stopped sending data.
         if level == previous_level {
             let unclaimed_bytes = if has_claim { 0 } else { space.free_bytes };
@@ -104,6 +104,10 @@ impl SpaceMonitor {
     }
 
     async fn write_reserve_file(&mut self) -> io::Result<()> {
+        self.runtime
+            .get_reclaimer()
+            .create_trash_directory()
+            .await?;
         let bulk_io = self.runtime.get_bulk_io();
         let mut writer = bulk_io
             .create_writer(

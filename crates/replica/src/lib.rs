@@ -3,11 +3,13 @@
 
 mod checkpoint_state;
 mod command;
+mod growth;
 mod restore_state;
 mod shard_replica;
 mod shard_table;
 mod state_machine;
 
 pub use command::{ShardCommand, ShardResponse};
+pub use growth::estimate_rewritten_bytes;
 pub use shard_replica::{ShardReplica, to_member};
 pub use shard_table::ShardTable;

@@ -115,6 +115,10 @@ impl StateMachine for ShardStateMachine {
         self.0.store.get_write_progress_counter()
     }
 
+    fn get_growth_predicate(&self) -> fn(&[u8]) -> bool {
+        crate::growth::is_growth
+    }
+
     fn is_checkpoint_due(&self) -> bool {
         self.0.store.is_checkpoint_due()
     }

@@ -22,6 +22,7 @@ use crate::{
     barrier::PublishedState,
     byte_budget::Reservation,
     checkpoint::{ReplicationState, encode_hard_state, read_entries},
+    disk_space::RefusedAppend,
     fences::Fences,
     retention::Retention,
 };
@@ -50,6 +51,9 @@ pub(crate) struct Driver {
     apply_timer: StallTimer,
     /// From `StateMachine::get_progress_counter`.
     pub apply_progress: Arc<AtomicU64>,
+    /// From `StateMachine::get_growth_predicate`.
+    pub is_growth: fn(&[u8]) -> bool,
+    pub refused_append: Option<RefusedAppend>,
     full_log_tick_count: u32,
     effects: Vec<Effect>,
     cache_reservation: Option<Reservation>,
@@ -110,6 +114,8 @@ impl Driver {
             sync_timer: StallTimer::default(),
             apply_timer: StallTimer::default(),
             apply_progress: Arc::default(),
+            is_growth: |_| false,
+            refused_append: None,
             full_log_tick_count: 0,
             effects: Vec::new(),
             cache_reservation: None,
@@ -118,7 +124,7 @@ impl Driver {
 
     pub fn set_log_capacity(&mut self, is_log_full: bool, space_level: SpaceLevel) {
         self.raft.set_condition(Condition {
-            is_log_full,
+            is_log_full: is_log_full || self.refused_append.is_some(),
             space_level,
             ..self.raft.get_condition()
         });
@@ -242,9 +248,10 @@ impl Group {
         } else {
             0
         };
+        self.expire_refused_append(driver);
         let condition = Condition {
             avoids_leadership: tick.avoids_leadership || driver.is_stalled(),
-            is_log_full: tick.is_log_full,
+            is_log_full: tick.is_log_full || driver.refused_append.is_some(),
             space_level: tick.space_level,
         };
         let is_idle = condition == driver.raft.get_condition() && !driver.raft.needs_ticks();

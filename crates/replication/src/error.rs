@@ -47,7 +47,7 @@ pub enum ProposeError {
     #[error("an earlier process of the coordinator used the higher id {process_id}")]
     ProcessIdTooLow { process_id: u64 },
     /// Nothing was proposed. A retry fails until space is freed.
-    #[error("the disks of too many replicas are full")]
+    #[error("the disks of too many replicas are full, or too full for a write of this size")]
     DiskFull,
 }
 

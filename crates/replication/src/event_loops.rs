@@ -79,11 +79,11 @@ impl Replication {
             let delivery = self.find_group(to).and_then(|group| {
                 group.step_driver(|driver| {
                     driver.set_log_capacity(is_log_full, space_level);
-                    driver.raft.handle_message(sender, message);
+                    group.deliver_message(driver, sender, message);
                     while let Some(next) =
                         envelopes.next_if(|next| (next.from, next.to) == (from, to))
                     {
-                        driver.raft.handle_message(sender, next.message);
+                        group.deliver_message(driver, sender, next.message);
                     }
                 })
             });

@@ -13,6 +13,7 @@ mod checkpoint;
 mod context;
 mod deduplication;
 mod disk_check;
+mod disk_space;
 mod driver;
 mod entry_memory;
 mod error;

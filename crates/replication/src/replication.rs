@@ -140,7 +140,8 @@ impl Replication {
             && self.is_shard_replica(member)
             && !context.stamps.is_replica_intact(replica_id);
         let fences = Fences::new(stored.fences, may_lack_fence);
-        let driver = Driver::new(raft, fences, &stored.state, stored.checkpoint_index);
+        let mut driver = Driver::new(raft, fences, &stored.state, stored.checkpoint_index);
+        driver.is_growth = state_machine.get_growth_predicate();
         let group = Group::new(member, context.clone(), driver);
         let is_metadata =
             (self.0.map_evidence.get()).is_some_and(|map| map.is_metadata_replica(member));

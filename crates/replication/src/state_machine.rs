@@ -32,6 +32,11 @@ pub trait StateMachine: Send + 'static {
         Arc::default()
     }
 
+    /// Returns a function that tells whether a command adds stored data.
+    fn get_growth_predicate(&self) -> fn(&[u8]) -> bool {
+        |_| false
+    }
+
     /// Polled after each batch and about once a second, while no checkpoint is running.
     fn is_checkpoint_due(&self) -> bool;
 

@@ -55,6 +55,8 @@ pub struct DirectoryEntry {
 pub struct DiskSpace {
     pub free_bytes: u64,
     pub total_bytes: u64,
+    /// `u64::MAX` if the file system reports no limit.
+    pub free_inode_count: u64,
 }
 
 /// Paths are relative to the data directory, which is the empty path.

@@ -18,6 +18,7 @@ mod rate_limiter;
 mod reclaimer;
 pub mod request_scope;
 mod runtime;
+mod space_budget;
 mod task;
 mod volatile_file;
 
@@ -36,5 +37,6 @@ pub use rate_limiter::RateLimiter;
 pub use reclaimer::Reclaimer;
 pub use request_scope::RequestScope;
 pub use runtime::{Executor, MAX_INLINE_COST_NS, Platform, Pool, Runtime};
+pub use space_budget::{SpaceBudget, SpacePurpose, SpaceReservation, SpaceShortage};
 pub use task::Task;
 pub use volatile_file::VolatileFile;

@@ -196,6 +196,7 @@ impl Disk for QuotaAwareDisk {
         Ok(self.quota.lock().map_or(space, |quota| DiskSpace {
             free_bytes: space.free_bytes.min(quota.get_free_bytes()),
             total_bytes: space.total_bytes.min(quota.limit_bytes),
+            ..space
         }))
     }
 }

@@ -56,6 +56,11 @@ impl Reclaimer {
         self.enqueue_removal(TRASH_DIRECTORY.into());
     }
 
+    /// Creates `trash/` in advance, because a full disk has no block or inode for it.
+    pub async fn create_trash_directory(&self) -> io::Result<()> {
+        (self.trash.disk.create_directory(Path::new(TRASH_DIRECTORY))).await
+    }
+
     /// Removes a file or a directory tree later; callable from `Drop`. This process must never
     /// create `path` again. A crash discards the request. A missing path is ignored.
     pub fn enqueue_removal(&self, path: PathBuf) {

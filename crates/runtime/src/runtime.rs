@@ -14,7 +14,7 @@ use liveshard_model::ClusterVersion;
 use tokio::task::AbortHandle;
 
 use crate::{
-    BulkIo, Disk, Failpoints, Network, Reclaimer, RequestScope, Task, VolatileFile,
+    BulkIo, Disk, Failpoints, Network, Reclaimer, RequestScope, SpaceBudget, Task, VolatileFile,
     memory_budget::MemoryBudget, task::run_job,
 };
 
@@ -76,6 +76,7 @@ struct Services {
     bulk_io: BulkIo,
     reclaimer: Reclaimer,
     memory_budget: Arc<MemoryBudget>,
+    space_budget: Arc<SpaceBudget>,
     cluster_version: Arc<AtomicU32>,
 }
 
@@ -96,8 +97,13 @@ impl Runtime {
             failpoints,
             bulk_io,
             reclaimer,
+            space_budget: Arc::default(),
             cluster_version: Arc::new(ClusterVersion::V1.0.into()),
         }))
+    }
+
+    pub fn get_space_budget(&self) -> &Arc<SpaceBudget> {
+        &self.0.space_budget
     }
 
     /// Returns a runtime that uses `network` and shares everything else with this one.

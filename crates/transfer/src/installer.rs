@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use liveshard_model::{Error, NodeId, Result, SpaceLevel, compute_reserve_bytes};
-use liveshard_runtime::Backoff;
+use liveshard_runtime::{Backoff, SpacePurpose};
 
 use liveshard_shard_map::{ShardMap, Transfer};
 use liveshard_storage::{Manifest, SpaceClaim, StoredCodebook};
@@ -186,7 +186,7 @@ impl Installer {
                 prepend_seed(&*context.snapshot_sources, self.target.shard_key, peers).await;
             self.codebooks = copy_codebooks(context, &source, &manifest).await?;
             self.staging
-                .stage_files(&source, manifest.get_files())
+                .stage_files(&source, manifest.get_files(), SpacePurpose::Replacement)
                 .await
         };
         let detect_overrun = async {

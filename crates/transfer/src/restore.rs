@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use liveshard_model::{Error, ReplicaId, Result, ShardId};
 use liveshard_replica::ShardReplica;
-use liveshard_runtime::{Backoff, Runtime};
+use liveshard_runtime::{Backoff, Runtime, SpacePurpose};
 use liveshard_shard_map::{Restore, SnapshotCommand};
 use liveshard_storage::{Checkpoint, Manifest, ReplicaStore, StoredCodebook};
 use tokio::time::Instant;
@@ -62,6 +62,12 @@ impl RestoreInstaller {
                 Ok(checkpoint) => return Ok(checkpoint),
                 Err(error) => error,
             };
+            // The abort is a commit, which may need the space of these files.
+            if let Error::DiskFull(_) = error
+                && let Err(error) = self.staging.discard_files().await
+            {
+                tracing::warn!(%error, "cannot delete the staged files");
+            }
             let staged_bytes = self.staging.get_progress().staged_byte_count;
             if staged_bytes > max_staged_bytes {
                 (max_staged_bytes, first_failure_time) = (staged_bytes, None);
@@ -115,7 +121,7 @@ impl RestoreInstaller {
             .await?;
         let codebooks = copy_codebooks(&self.context, &source, &manifest).await?;
         self.staging
-            .stage_files(&source, manifest.get_files())
+            .stage_files(&source, manifest.get_files(), SpacePurpose::Import)
             .await?;
         Ok((manifest, codebooks))
     }

@@ -43,7 +43,9 @@ impl Maintenance {
             let release_result = self.release_files().await;
             let spare_result = self.ensure_spare_file().await;
             self.trim_free_files();
-            self.shared.state.lock().is_spare_out_of_space = spare_result.is_err();
+            // Without a free inode, commits can still extend the active file.
+            let is_out_of_space = spare_result.is_err() && !self.has_min_free_bytes().await;
+            self.shared.state.lock().is_spare_out_of_space = is_out_of_space;
             match release_result.and(spare_result) {
                 Ok(()) => {
                     backoff.record_success();
@@ -98,9 +100,14 @@ impl Maintenance {
         Ok(())
     }
 
+    async fn has_min_free_bytes(&self) -> bool {
+        let space = self.shared.runtime.get_disk().get_space().await;
+        space.is_ok_and(|space| space.free_bytes >= self.shared.options.get_min_free_bytes())
+    }
+
     async fn ensure_spare_file(&mut self) -> io::Result<()> {
         let min_length = self.shared.options.min_file_bytes;
-        let (file_number, length) = {
+        let (file_number, length, has_single_file) = {
             let state = self.shared.state.lock();
             if state.has_spare_file() {
                 return Ok(());
@@ -113,11 +120,15 @@ impl Maintenance {
                     .max_file_bytes
                     .min(2 * state.files[&state.active_file_number].length)
             };
-            (state.active_file_number + 1, length)
+            (state.active_file_number + 1, length, state.files.len() == 1)
         };
         self.shared.runtime.pass_failpoint("wal.prepare_file").await;
         let free_bytes = self.shared.runtime.get_disk().get_space().await?.free_bytes;
-        if self.free_paths.is_empty() && free_bytes < self.shared.options.get_min_free_bytes() {
+        // Only a second file lets the log release the first.
+        if !has_single_file
+            && self.free_paths.is_empty()
+            && free_bytes < self.shared.options.get_min_free_bytes()
+        {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.add_log_file(file_number, length.min(free_bytes / 4).max(min_length))

@@ -11,7 +11,7 @@ use liveshard_model::{
     ClusterOperation, ClusterOverview, Error, NodeId, Result, ShardKey, TransferPlan,
 };
 use liveshard_runtime::Pool;
-use liveshard_shard_map::{Command, OperationCommand, Planner, ShardMap};
+use liveshard_shard_map::{Command, OperationCommand, Planner, Shard, ShardMap, TransferRequest};
 
 use crate::{Cluster, reports::collect_reports};
 
@@ -74,12 +74,28 @@ impl Cluster {
         let Some(request) = request.filter(|request| request.added_node_id.is_none()) else {
             return Ok(());
         };
-        let mut node_ids = shard.list_node_ids();
-        node_ids.retain(|&id| Some(id) != request.removed_node_id);
-        self.plan_with_reports(map, node_ids, move |planner| {
-            planner.check_working_majority(&shard, &request)
-        })
-        .await
+        self.check_replica_drop(map, shard, request).await
+    }
+
+    pub(crate) async fn check_replica_drop(
+        &self,
+        map: Arc<ShardMap>,
+        shard: Arc<Shard>,
+        request: TransferRequest,
+    ) -> Result<()> {
+        let check_with_reports = |node_ids| {
+            let shard = shard.clone();
+            self.plan_with_reports(map.clone(), node_ids, move |planner| {
+                planner.check_working_majority(&shard, &request)
+            })
+        };
+        let mut remaining_ids = shard.list_node_ids();
+        remaining_ids.retain(|&id| Some(id) != request.removed_node_id);
+        // The dropped replica's node may be slow, and its report matters only beside a full disk.
+        match check_with_reports(remaining_ids).await {
+            Ok(()) => Ok(()),
+            Err(_) => check_with_reports(shard.list_node_ids()).await,
+        }
     }
 
     async fn plan_with_reports<T: Send + 'static>(

@@ -22,6 +22,7 @@ mod readiness;
 mod removals;
 mod replica_health;
 mod rollback_evidence;
+mod space_admission;
 mod transfer_progress;
 mod truncated_wal;
 mod unstored_maps;

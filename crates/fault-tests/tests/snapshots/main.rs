@@ -1,6 +1,7 @@
 //! Snapshots, backups and restores of simulated clusters.
 
 mod backups;
+mod disk_space;
 mod faulty_store;
 mod fixture;
 mod holders;

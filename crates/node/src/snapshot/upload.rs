@@ -10,7 +10,7 @@ use liveshard_model::{NodeId, Result, ShardId, SnapshotId};
 use liveshard_runtime::{Executor, Task};
 use liveshard_storage::{DECODED_SIZE_FACTOR, ImportMemory};
 
-use crate::context::Context;
+use crate::{context::Context, space_admission::check_upload_space};
 
 /// One range is received while the previous one is written.
 const RANGE_BYTES: usize = 8 << 20;
@@ -35,6 +35,7 @@ pub(super) async fn distribute_archive(
     memory.reserve_bytes(
         BUFFER_COUNT * (RANGE_BYTES as u64 + u64::from(max_chunk_bytes.unwrap_or(0))),
     )?;
+    check_upload_space(context, sum_bytes_by_holder(&files, holder_ids)).await?;
     for (shard_id, content) in contents {
         if let Some(&holder_id) = holder_ids.get(&shard_id) {
             let hash = index.manifests[&shard_id].hash;
@@ -50,10 +51,7 @@ pub(super) async fn distribute_archive(
         shard_ids,
     } in files
     {
-        let node_ids: BTreeSet<_> = shard_ids
-            .iter()
-            .filter_map(|id| holder_ids.get(id).copied())
-            .collect();
+        let node_ids = list_holders(&shard_ids, holder_ids);
         archive.begin_file(&descriptor).await?;
         let mut buffer = BytesMut::new();
         for chunk_index in 0..descriptor.get_chunk_count() {
@@ -82,6 +80,29 @@ pub(super) async fn distribute_archive(
     }
     wait_for_write(pending_write).await?;
     archive.finish_archive().await
+}
+
+fn list_holders<'a>(
+    shard_ids: impl IntoIterator<Item = &'a ShardId>,
+    holder_ids: &BTreeMap<ShardId, NodeId>,
+) -> BTreeSet<NodeId> {
+    (shard_ids
+        .into_iter()
+        .filter_map(|id| holder_ids.get(id).copied()))
+    .collect()
+}
+
+fn sum_bytes_by_holder(
+    files: &[SnapshotFile],
+    holder_ids: &BTreeMap<ShardId, NodeId>,
+) -> BTreeMap<NodeId, u64> {
+    let mut byte_counts = BTreeMap::new();
+    for file in files {
+        for node_id in list_holders(&file.shard_ids, holder_ids) {
+            *byte_counts.entry(node_id).or_default() += file.descriptor.size_bytes;
+        }
+    }
+    byte_counts
 }
 
 async fn wait_for_write(write: Option<Task<Result<()>>>) -> Result<()> {

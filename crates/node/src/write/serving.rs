@@ -9,7 +9,7 @@ use liveshard_replication::{ProposeError, RequestId};
 use liveshard_transport::{Rpc, RpcError, TrafficClass};
 use serde::{Deserialize, Serialize};
 
-use crate::context::Context;
+use crate::{context::Context, space_admission::reserve_write_space};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Proposal {
@@ -85,6 +85,10 @@ pub(super) async fn propose_locally(context: &Context, proposal: &Proposal) -> P
     if !context.cluster.has_node_majority() {
         return Err(ProposalFailure::NoNodeMajority);
     }
+    let _reservation = match proposal.is_growth {
+        true => reserve_write_space(context, &replica, &proposal.command)?,
+        false => None,
+    };
     let output = replica
         .propose_command(
             proposal.request_id,

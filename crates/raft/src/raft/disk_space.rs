@@ -28,6 +28,25 @@ impl Raft {
         Ok(id)
     }
 
+    /// Fails if every quorum needs a voter that has no space for the entries before a new one.
+    pub(super) fn check_refused_backlogs(&self) -> Result<(), Rejection> {
+        let leadership = self.leadership.as_ref().expect("the replica leads");
+        let list_blocked_members = || {
+            let blocked = self.list_progress().filter(|progress| {
+                progress.condition.is_log_full
+                    && progress.condition.space_level == SpaceLevel::Exhausted
+                    && progress.match_index < leadership.last_growth_index
+            });
+            blocked.map(|progress| progress.member)
+        };
+        let can_append =
+            |voter| self.is_live(voter) && list_blocked_members().all(|member| member != voter);
+        match list_blocked_members().next().is_none() || self.configuration.is_quorum(can_append) {
+            true => Ok(()),
+            false => Err(Rejection::DiskFull),
+        }
+    }
+
     pub(super) fn pause_exhausted_members(&mut self) {
         let may_pause = self.has_member_at(SpaceLevel::Exhausted)
             && self.has_live_quorum_with(|level| {

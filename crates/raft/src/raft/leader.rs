@@ -26,6 +26,7 @@ impl Raft {
     /// Appends a command. It takes effect if and only if an entry with the returned id commits.
     pub fn propose_command(&mut self, payload: Payload) -> Result<LogId, Rejection> {
         self.check_leadership()?;
+        self.check_refused_backlogs()?;
         if self.condition.is_log_full || self.log.get_cached_bytes() > MAX_UNAPPLIED_BYTES {
             return Err(Rejection::Overloaded);
         }

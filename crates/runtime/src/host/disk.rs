@@ -110,7 +110,12 @@ fn list_directory(path: &Path) -> io::Result<Vec<DirectoryEntry>> {
 
 /// Adds the allocated size of each file below `path` that is not yet in `inodes` to `used_bytes`.
 fn add_used_bytes(path: &Path, inodes: &mut HashSet<u64>, used_bytes: &mut u64) -> io::Result<()> {
-    for entry in fs::read_dir(path)? {
+    let entries = match fs::read_dir(path) {
+        // A directory of another user, such as `lost+found`, is not part of this user's quota.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(()),
+        entries => entries?,
+    };
+    for entry in entries {
         let entry = entry?;
         ignore_not_found(entry.metadata().and_then(|metadata| {
             if inodes.insert(metadata.ino()) {
@@ -133,6 +138,25 @@ fn probe_allocation(path: &Path, byte_count: u64) -> io::Result<()> {
         Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
         result => Ok(result?),
     }
+}
+
+fn measure_space(directory: &Path) -> io::Result<DiskSpace> {
+    let statistics = rustix::fs::statvfs(directory)?;
+    // Some file systems that allocate inodes on demand report none as free.
+    let is_creation_refused = || {
+        probe_allocation(&directory.join(PROBE_FILE_NAME), 1)
+            .is_err_and(|error| error.kind() == ErrorKind::StorageFull)
+    };
+    let has_inode_limit =
+        statistics.f_files > 0 && (statistics.f_favail > 0 || is_creation_refused());
+    Ok(DiskSpace {
+        free_bytes: statistics.f_bavail * statistics.f_frsize,
+        total_bytes: statistics.f_blocks * statistics.f_frsize,
+        free_inode_count: match has_inode_limit {
+            true => statistics.f_favail,
+            false => u64::MAX,
+        },
+    })
 }
 
 #[async_trait]
@@ -203,13 +227,7 @@ impl Disk for HostDisk {
     }
 
     async fn get_space(&self) -> io::Result<DiskSpace> {
-        let statistics = self
-            .run_operation(Path::new(""), |path| Ok(rustix::fs::statvfs(path)?))
-            .await?;
-        Ok(DiskSpace {
-            free_bytes: statistics.f_bavail * statistics.f_frsize,
-            total_bytes: statistics.f_blocks * statistics.f_frsize,
-        })
+        self.run_operation(Path::new(""), measure_space).await
     }
 }
 

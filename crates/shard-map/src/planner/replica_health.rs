@@ -95,6 +95,15 @@ impl Planner<'_> {
         };
         let node_ids = list_new_node_ids(shard, request);
         let get_condition = |node_id| self.get_replica_condition(node_id, shard.key);
+        // A drop frees space. It replaces no better replica with a full one, and the shard enters
+        // the joint configuration only after a majority of the remaining replicas has caught up.
+        let accepts_full_disk = matches!(
+            get_condition(removed_id),
+            ReplicaCondition::DiskFull | ReplicaCondition::Corrupt | ReplicaCondition::Recovering
+        );
+        let is_accepted = |condition| {
+            is_accepted(condition) || accepts_full_disk && condition == ReplicaCondition::DiskFull
+        };
         if self.map.is_node_removed(removed_id)
             || has_majority(&node_ids, |id| is_accepted(get_condition(id)))
         {

@@ -131,6 +131,7 @@ impl Disk for DiskHandle {
         Ok(DiskSpace {
             free_bytes: total_bytes.saturating_sub(state.file_system.get_used_bytes()),
             total_bytes,
+            free_inode_count: u64::MAX,
         })
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use liveshard_model::{Error, JsonPath, Result, SpaceLevel, compute_reserve_bytes};
-use liveshard_runtime::Backoff;
+use liveshard_runtime::{Backoff, SpacePurpose};
 use roaring::RoaringBitmap;
 
 use super::{
@@ -134,6 +134,7 @@ async fn write_row_tables(
     let is_space_low = replica.context.get_space_level() >= SpaceLevel::Low;
     let cluster_version = replica.get_runtime().get_cluster_version();
     let max_file_rows = replica.get_options().max_row_file_rows;
+    let built_fields = request.changes.built_fields.clone();
     let job = move || {
         plan_tables(
             &request.view,
@@ -164,6 +165,18 @@ async fn write_row_tables(
                 deferred_changes.get_or_insert_default().vector_rows |= valid_rows;
                 continue;
             }
+            // Without a reservation, each attempt to save an index that does not fit fills the disk.
+            let _space = match &plan.key {
+                TableKey::Field(path) if built_fields.contains(path) => {
+                    let (runtime, byte_count) = (replica.get_runtime(), content.len() as u64);
+                    Some(
+                        runtime
+                            .reserve_space("a field index", SpacePurpose::Replacement, byte_count)
+                            .await?,
+                    )
+                }
+                _ => None,
+            };
             let file = replica.directory.write_file(content).await?;
             files.push(RowFile {
                 file,

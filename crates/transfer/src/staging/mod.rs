@@ -20,7 +20,9 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use liveshard_model::{ContentHash, Error, ReplicaId, Result, TransferProgress};
-use liveshard_runtime::{BulkClass, CachePolicy, Executor, Runtime};
+use liveshard_runtime::{
+    BulkClass, CachePolicy, Executor, Runtime, SpacePurpose, SpaceReservation,
+};
 use liveshard_storage::{FileDescriptor, MANIFEST_FILE_NAME};
 use parking_lot::Mutex;
 
@@ -146,6 +148,7 @@ impl Staging {
         self: &Arc<Self>,
         source: &Arc<dyn ChunkSource>,
         files: &[FileDescriptor],
+        purpose: SpacePurpose,
     ) -> Result<()> {
         let disk = self.runtime.get_disk();
         disk.create_directory(&self.directory).await?;
@@ -165,12 +168,21 @@ impl Staging {
             staged_byte_count: sum_sizes(files) - sum_sizes(&missing_files),
             total_byte_count: sum_sizes(files),
         };
-        self.check_free_space(&**source, &missing_files).await?;
+        let required_bytes = self
+            .measure_required_bytes(&**source, &missing_files, &staged_names)
+            .await?;
+        let reservation = Arc::new(
+            self.runtime
+                .reserve_space("staging", purpose, required_bytes)
+                .await?,
+        );
 
         let is_obsolete = || self.is_manifest_obsolete.load(Relaxed);
         let started_files = missing_files.into_iter().take_while(|_| !is_obsolete());
         let tasks = started_files.map(|file| {
-            let staging = self.clone().stage_file(source.clone(), file);
+            let staging = self
+                .clone()
+                .stage_file(source.clone(), file, reservation.clone());
             self.runtime.spawn_task_on(Executor::Transfer, staging)
         });
         let results = stream::iter(tasks).buffer_unordered(PARALLEL_FILE_COUNT);
@@ -243,28 +255,41 @@ impl Staging {
         *positions = files.iter().map(|file| file.hash).zip(0..).collect();
     }
 
-    async fn check_free_space(
+    /// Returns the bytes of `missing_files` that neither a link nor a partial file provides.
+    async fn measure_required_bytes(
         &self,
         source: &dyn ChunkSource,
         missing_files: &[FileDescriptor],
-    ) -> Result<()> {
+        staged_names: &BTreeSet<String>,
+    ) -> io::Result<u64> {
         let local_names = list_names(&self.runtime, &self.replica_directory).await?;
-        let required_bytes = sum_sizes((missing_files.iter()).filter(|file| {
-            !local_names.contains(&file.get_file_name()) && source.find_local_path(file).is_none()
-        }));
-        let available_bytes = self.runtime.get_disk().get_space().await?.free_bytes;
-        if required_bytes > available_bytes {
-            return Err(Error::DiskFull(format!(
-                "staging requires {required_bytes} bytes, but {available_bytes} bytes are available"
-            )));
+        let mut required_bytes = 0;
+        for file in missing_files {
+            let name = file.get_file_name();
+            if local_names.contains(&name) || source.find_local_path(file).is_some() {
+                continue;
+            }
+            let (partial_name, mut partial_bytes) = (name + PARTIAL_SUFFIX, 0);
+            if staged_names.contains(&partial_name) {
+                let path = self.directory.join(partial_name);
+                partial_bytes = self
+                    .runtime
+                    .get_disk()
+                    .open_file(&path)
+                    .await?
+                    .get_len()
+                    .await?;
+            }
+            required_bytes += file.size_bytes.saturating_sub(partial_bytes);
         }
-        Ok(())
+        Ok(required_bytes)
     }
 
     async fn stage_file(
         self: Arc<Self>,
         source: Arc<dyn ChunkSource>,
         file: FileDescriptor,
+        reservation: Arc<SpaceReservation>,
     ) -> Result<()> {
         let (disk, name) = (self.runtime.get_disk(), file.get_file_name());
         let (path, local_path) = (
@@ -287,7 +312,8 @@ impl Staging {
             }
         }
         let partial_path = self.directory.join(name + PARTIAL_SUFFIX);
-        self.download_file(&source, &file, &partial_path).await?;
+        self.download_file(&source, &file, &partial_path, &reservation)
+            .await?;
         Ok(disk.rename_path(&partial_path, &path).await?)
     }
 
@@ -296,6 +322,7 @@ impl Staging {
         source: &Arc<dyn ChunkSource>,
         file: &FileDescriptor,
         path: &Path,
+        reservation: &SpaceReservation,
     ) -> Result<()> {
         // The written pages stay cached, which warms the replica without a second read (F17).
         let (class, cache_policy) = (BulkClass::Transfer, CachePolicy::Retain);
@@ -315,6 +342,7 @@ impl Staging {
         while let Some(chunk) = chunks.try_next().await? {
             self.runtime.pass_failpoint("transfer.write_chunk").await;
             writer.write_all(&chunk).await?;
+            reservation.record_write(chunk.len() as u64);
             self.record_copy(chunk.len() as u64);
         }
         writer.finish_file().await?;

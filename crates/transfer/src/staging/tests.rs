@@ -47,7 +47,11 @@ impl TestSource {
             .map(|file| file.descriptor.clone())
             .collect();
         staging
-            .stage_files(&(self.clone() as Arc<dyn ChunkSource>), &files)
+            .stage_files(
+                &(self.clone() as Arc<dyn ChunkSource>),
+                &files,
+                SpacePurpose::Replacement,
+            )
             .await?;
         assert_eq!(staging.get_progress().staged_byte_count, sum_sizes(&files));
         staging.commit_manifest(self.manifest.clone()).await?;
@@ -199,7 +203,7 @@ fn checkpoint_larger_than_the_free_space_is_refused() {
         let error = source.install_on_node(&node).await.unwrap_err();
         assert_eq!(
             error.to_string(),
-            "staging requires 19986 bytes, but 15000 bytes are available"
+            "staging requires 19986 bytes, but 14766 bytes are available"
         );
         assert_eq!(source.read_count.load(Relaxed), 0);
     });

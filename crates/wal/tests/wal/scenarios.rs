@@ -290,6 +290,35 @@ fn full_disk_suspends_commits_until_space_is_freed() {
 }
 
 #[test]
+fn log_accepts_entries_while_no_file_can_be_created() {
+    run_scenario(async |node, wal| {
+        let disk = node.get_disk();
+        disk.set_failure_kind(std::io::ErrorKind::StorageFull);
+        disk.set_failure_probability(DiskOperation::Metadata, 1.0);
+        commit_entries(&wal, 1..=200).await;
+        assert!(!wal.is_overloaded());
+    });
+}
+
+#[test]
+fn single_file_on_a_nearly_full_disk_is_released() {
+    run_simulation(0, async |simulation| {
+        let node = simulation.add_node("a");
+        let (disk, failpoints) = (node.get_disk(), node.get_failpoints());
+        let preparation = failpoints.hold_failpoint("wal.prepare_file");
+        let wal = open_wal(&node).await.unwrap();
+        commit_entries(&wal, 1..=200).await;
+        disk.set_capacity(Some(disk.get_used_bytes() + (64 << 10)));
+        drop(preparation);
+        sleep(TIMEOUT).await;
+        let full_bytes = wal.get_total_bytes();
+        wal.purge_prefix(GROUP, 200);
+        wait_until(TIMEOUT, || wal.get_total_bytes() < full_bytes / 2).await;
+        wait_until(TIMEOUT, || !wal.is_overloaded()).await;
+    });
+}
+
+#[test]
 fn only_a_persistent_read_error_at_startup_is_corruption() {
     run_scenario(async |node, wal| {
         commit_entries(&wal, 1..=5).await;

@@ -1,0 +1,162 @@
+//! Work that does not fit is refused before it takes the space that deletions need.
+
+use std::time::Duration;
+
+use liveshard_fault_tests::RECOVERY_TIMEOUT;
+use liveshard_history::Write;
+use liveshard_model::{
+    Error, Payload, PayloadUpdate, PointChange, PointId, PointSelector, Result, Service,
+    WriteRequest,
+};
+use liveshard_simulator::wait_until;
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use super::*;
+
+/// Another program fills a disk of about 8 MiB, up to `free_bytes`.
+async fn set_free_bytes(host: &Host, free_bytes: u64) {
+    let (disk, runtime) = (host.machine.get_disk(), host.machine.get_runtime());
+    let write = (runtime.get_disk()).write_atomically("filler".as_ref(), vec![0; 8 << 20].into());
+    write.await.unwrap();
+    // The node releases its log and its reserve file after the first round.
+    for _ in 0..2 {
+        disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
+        sleep(Duration::from_secs(5)).await;
+    }
+}
+
+/// Sets `key` to a string of `byte_count` bytes in all `STATIC_KEYS`.
+async fn merge_payload(host: &Host, key: &str, byte_count: usize) -> Result<u64> {
+    let payload = Payload::from_object(json!({key: "x".repeat(byte_count)}).as_object().unwrap());
+    let request = WriteRequest::Change {
+        selector: PointSelector::Ids(STATIC_KEYS.map(PointId::Integer).collect()),
+        change: PointChange::UpdatePayload(PayloadUpdate::Merge { payload, key: None }),
+    };
+    let write = host.run_request(async |node| node.write_points(NAME, request).await);
+    timeout(RECOVERY_TIMEOUT, write).await.unwrap()
+}
+
+#[test]
+fn payload_update_is_admitted_by_its_stored_size() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 1).await;
+        let (workload, host) = (load_collection(&cluster, 1).await, cluster.get_host(0));
+        merge_payload(&host, "text", 15_000).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        set_free_bytes(&host, 2 << 20).await;
+        // The second update is small, but rewrites the large payloads.
+        for byte_count in [20_000, 1] {
+            let result = merge_payload(&host, "other", byte_count).await;
+            assert!(matches!(result, Err(Error::DiskFull(_))), "{result:?}");
+        }
+        let write = Write::Upsert(workload.allocate_write_id());
+        workload.write_keys(&host, &[100], write).await.unwrap();
+    });
+}
+
+#[test]
+fn backlog_that_does_not_fit_blocks_only_its_shard() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start_with_options(&simulation, 3, |options| {
+            options.wal.target_total_bytes = 64 << 20;
+            options.replication.voter_retention_bytes = 64 << 20;
+        })
+        .await;
+        let workload = load_collection(&cluster, 3).await;
+        let other_workload = Workload::create_collection(&cluster, "other", 1, 3).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        set_free_bytes(&hosts[2], 200 << 10).await;
+        workload.load_static_points(8000).await;
+        hosts[1].machine.kill_process();
+        sleep(Duration::from_secs(10)).await;
+
+        let keys = [FIRST_STATIC_KEY];
+        let result = workload.write_keys(&hosts[0], &keys, Write::Delete).await;
+        assert!(matches!(result, Err(Error::DiskFull(_))), "{result:?}");
+        (other_workload
+            .write_keys(&hosts[0], &keys, Write::Delete)
+            .await)
+            .unwrap();
+        let deletion =
+            hosts[0].run_request(async |node| node.delete_collection("other", false).await);
+        assert_eq!(deletion.await, Ok(true));
+
+        hosts[2].machine.get_disk().set_capacity(None);
+        sleep(Duration::from_secs(5)).await;
+        (workload.write_keys(&hosts[0], &keys, Write::Delete).await).unwrap();
+        hosts[1].restart_process();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn lower_replication_factor_drops_a_replica_if_all_disks_are_full() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 3).await;
+        for host in cluster.list_hosts() {
+            set_free_bytes(&host, 200 << 10).await;
+        }
+        cluster.set_replication_factor(NAME, 2).await;
+        wait_until(RECOVERY_TIMEOUT, || {
+            cluster.list_first_shard_hosts(NAME).len() == 2
+        })
+        .await;
+        workload.finish_and_check().await;
+    });
+}
+
+/// The staged files would take the last free byte, so that their manifest could never be written.
+#[test]
+fn outdated_replica_deletes_its_files_if_the_manifest_does_not_fit_beside_them() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 3).await;
+        workload.load_static_points(3000).await;
+        sleep(Duration::from_secs(20)).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        let (machine, disk) = (&hosts[2].machine, hosts[2].machine.get_disk());
+        simulation.get_network().isolate_nodes([machine]);
+        set_free_bytes(&hosts[2], 100 << 10).await;
+        for keys in workload.list_keys(..).chunks(100) {
+            let write = Write::Upsert(workload.allocate_write_id());
+            workload.write_keys(&hosts[0], keys, write).await.unwrap();
+        }
+        sleep(Duration::from_secs(30)).await;
+        let fetch = machine
+            .get_failpoints()
+            .hold_failpoint("transfer.fetch_manifest");
+        simulation.get_network().heal_partitions();
+        fetch.wait_for_hits(1).await;
+        sleep(Duration::from_secs(5)).await;
+        let [current, outdated] = [0, 2].map(|index| {
+            let replica = hosts[index].find_replica(get_shard_key(&cluster)).unwrap();
+            replica
+                .get_store()
+                .get_checkpoint()
+                .get_manifest()
+                .get_files()
+                .to_vec()
+        });
+        let missing_files = current
+            .iter()
+            .filter(|file| outdated.iter().all(|old| old.hash != file.hash));
+        let missing_bytes: u64 = missing_files.map(|file| file.size_bytes).sum();
+        // The only source is then the one whose files were measured.
+        hosts[1].machine.kill_process();
+        sleep(Duration::from_secs(5)).await;
+        disk.set_capacity(Some(disk.get_used_bytes() + missing_bytes));
+        drop(fetch);
+        wait_until(RECOVERY_TIMEOUT, || {
+            let [leader, follower] = [0, 2].map(|index| {
+                let replica = hosts[index].find_replica(get_shard_key(&cluster));
+                replica.map(|replica| replica.get_group().get_progress().applied_index)
+            });
+            leader == follower
+        })
+        .await;
+        hosts[1].restart_process();
+        workload.finish_and_check().await;
+    });
+}

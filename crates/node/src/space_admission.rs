@@ -1,0 +1,63 @@
+//! Admits writes and uploads by their size. See `journal/disk-space-admission.md`.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use liveshard_model::{Error, NodeId, Result, SpaceLevel};
+use liveshard_replica::{ShardReplica, estimate_rewritten_bytes};
+use liveshard_replication::ProposeError;
+use liveshard_runtime::{SpacePurpose, SpaceReservation};
+
+use crate::context::Context;
+
+/// A leader without space refuses a write that rewrites more, whatever the levels of its voters.
+const MAX_UNRESERVED_REWRITE_BYTES: u64 = 1 << 20;
+
+/// On the leader of `replica`, reserves the space of the log entry and the records of `command`.
+pub(crate) fn reserve_write_space(
+    context: &Context,
+    replica: &ShardReplica,
+    command: &Bytes,
+) -> Result<Option<SpaceReservation>, ProposeError> {
+    let status = replica.get_group().get_status();
+    if !status.is_leader {
+        return Ok(None);
+    }
+    // The node also stores the parts of the same request that the leaders on other nodes admit.
+    let voter_count = status.effective_configuration.list_voters().count() as u64;
+    let rewritten_bytes = estimate_rewritten_bytes(&replica.get_store().load_view(), command);
+    let byte_count = 2 * command.len() as u64 + voter_count * rewritten_bytes;
+    let budget = context.runtime.get_space_budget();
+    match budget.reserve_bytes(SpacePurpose::Write, byte_count) {
+        Ok(reservation) => Ok(Some(reservation)),
+        // The group decides by the levels of its other voters, to which this node is handing over.
+        Err(shortage)
+            if (context.storage.get_space_level() >= SpaceLevel::Low
+                || shortage.available_bytes == 0 && !shortage.is_transient)
+                && rewritten_bytes <= MAX_UNRESERVED_REWRITE_BYTES =>
+        {
+            Ok(None)
+        }
+        Err(shortage) if shortage.is_transient => Err(ProposeError::Overloaded),
+        Err(_) => Err(ProposeError::DiskFull),
+    }
+}
+
+/// Fails unless each node in `byte_counts` reports that much space above its reserve. A node that
+/// does not report refuses the first file that does not fit.
+pub(crate) async fn check_upload_space(
+    context: &Context,
+    byte_counts: BTreeMap<NodeId, u64>,
+) -> Result<()> {
+    let node_ids = byte_counts.keys().copied().collect();
+    for (node_id, available_bytes) in context.cluster.fetch_free_byte_counts(node_ids).await {
+        let required_bytes = byte_counts.get(&node_id).copied().unwrap_or(0);
+        if required_bytes > available_bytes {
+            return Err(Error::DiskFull(format!(
+                "The upload requires {required_bytes} bytes on peer {node_id}, but {available_bytes} \
+                 bytes are available above the disk's reserve. Delete data or add disk space"
+            )));
+        }
+    }
+    Ok(())
+}
