@@ -21,6 +21,9 @@ const PROBE_PATH: &str = "probe";
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Waits are counted in ticks, so that a pause of the process does not look like a stall.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// A working disk can need seconds to delete or sync a data file. Shorter waits are published only
+/// for the probe and the WAL, so that they move no leaderships.
+const MIN_FILE_STALL: Duration = Duration::from_secs(4);
 
 pub(crate) struct DiskWatchdog {
     runtime: Runtime,
@@ -48,6 +51,11 @@ impl WaitTimer {
     }
 }
 
+/// `sequence` is odd while a request is pending.
+fn to_request_id(sequence: u64) -> Option<u64> {
+    (sequence % 2 == 1).then_some(sequence)
+}
+
 impl DiskWatchdog {
     /// Runs until the node stops.
     pub fn start(runtime: &Runtime, transport: &Transport) -> Arc<Self> {
@@ -70,17 +78,23 @@ impl DiskWatchdog {
 
     async fn publish_stalls(&self) {
         let (mut probe_timer, mut wal_timer) = (WaitTimer::default(), WaitTimer::default());
+        let mut thread_timers: Vec<WaitTimer> = Vec::new();
         let mut previous = DiskStall::default();
         loop {
             sleep(TICK_INTERVAL).await;
-            let probe_id = Some(self.probe_sequence.load(Relaxed).into()).filter(|id| id % 2 == 1);
+            let probe_id = to_request_id(self.probe_sequence.load(Relaxed).into());
             // On a full disk, a commit waits for space although the disk responds.
             let wal = (self.wal.get()).filter(|wal| wal.get_space_level() < SpaceLevel::Low);
             let wal_id = wal.and_then(|wal| {
                 Some(wal.get_durable_sequence()).filter(|&id| id < wal.get_submitted_sequence())
             });
-            let total_duration =
+            let commit_duration =
                 (probe_timer.count_tick(probe_id)).max(wal_timer.count_tick(wal_id));
+            let sequences = self.runtime.get_disk().list_request_sequences();
+            thread_timers.resize_with(sequences.len(), WaitTimer::default);
+            let total_duration = (thread_timers.iter_mut().zip(sequences))
+                .map(|(timer, sequence)| timer.count_tick(to_request_id(sequence)))
+                .fold(commit_duration, Duration::max);
             let is_isolated = !total_duration.is_zero()
                 && (previous.is_node_failure() || self.are_most_peer_disks_responding());
             let stall = DiskStall {
@@ -97,7 +111,14 @@ impl DiskWatchdog {
                 (true, false) => tracing::info!("the disk responds again"),
                 _ => {}
             }
-            self.transport.set_disk_stall(stall);
+            self.transport
+                .set_disk_stall(match total_duration < MIN_FILE_STALL {
+                    true => DiskStall {
+                        total_duration: commit_duration,
+                        isolated_duration: commit_duration.min(stall.isolated_duration),
+                    },
+                    false => stall,
+                });
             previous = stall;
         }
     }

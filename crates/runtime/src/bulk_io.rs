@@ -158,6 +158,12 @@ impl BulkIo {
         Ok(())
     }
 
+    /// Removes `path` from the page cache.
+    pub async fn evict_file(&self, path: &Path) -> io::Result<()> {
+        let file = self.disk.open_file(path).await?;
+        file.evict_cached_pages(0..file.get_len().await?).await
+    }
+
     /// Caps the sum of reads and writes of [`BulkClass::Transfer`].
     pub fn set_transfer_limit(&self, bytes_per_second: Option<NonZeroU64>) {
         (self.limits.configured).reset_rate(bytes_per_second.map(|rate| rate.get() as f64));

@@ -92,6 +92,10 @@ pub trait Disk: Send + Sync {
 
     async fn get_space(&self) -> io::Result<DiskSpace>;
 
+    /// Returns a counter for each I/O thread. It rises at the start and at the end of each request, so
+    /// it is odd while one runs.
+    fn list_request_sequences(&self) -> Vec<u64>;
+
     /// Opens `path` for foreground reads through the page cache.
     async fn open_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         self.open_file_with(path, OpenOptions::default()).await
@@ -141,6 +145,9 @@ pub trait File: Send + Sync {
     async fn is_cached(&self, _range: Range<u64>) -> io::Result<bool> {
         Ok(false)
     }
+
+    /// Makes the next read of `range` use the device, because the cached pages may be corrupt.
+    async fn evict_cached_pages(&self, range: Range<u64>) -> io::Result<()>;
 
     /// Writes all of `data`, extending the file if necessary.
     async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()>;

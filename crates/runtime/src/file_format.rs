@@ -3,12 +3,12 @@
 //! Layout: magic (8 bytes), format version (u32), value, CRC-32 of all preceding bytes (u32).
 //! Integers are little-endian.
 
-use std::{io, path::Path};
+use std::{io, path::Path, time::Duration};
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Runtime, disk::add_path_to_error};
+use crate::{Backoff, Runtime, disk::add_path_to_error};
 
 /// The type of a stored file, and the format version that is written.
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +74,20 @@ impl FileFormat {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(add_path_to_error(path, error)),
         }
+    }
+
+    /// Reads a file that the node can do without. One that is corrupt, or stays unreadable, counts as absent.
+    pub async fn read_optional_file<T: DeserializeOwned>(
+        &self,
+        runtime: &Runtime,
+        path: &Path,
+    ) -> Option<T> {
+        const READ_BACKOFF: Backoff = Backoff::for_bulk_io().with_timeout(Duration::from_secs(10));
+        let is_transient = |error: &io::Error| error.kind() != io::ErrorKind::InvalidData;
+        let read = READ_BACKOFF.retry_operation(|| self.read_file(runtime, path), is_transient);
+        (read.await)
+            .inspect_err(|error| tracing::warn!(%error, "continuing without an unreadable file"))
+            .unwrap_or_default()
     }
 
     fn verify_content<'a>(&self, content: &'a [u8]) -> Result<(u32, &'a [u8]), String> {

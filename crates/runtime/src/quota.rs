@@ -186,6 +186,10 @@ impl Disk for QuotaAwareDisk {
         self.disk.sync_directory(path).await
     }
 
+    fn list_request_sequences(&self) -> Vec<u64> {
+        self.disk.list_request_sequences()
+    }
+
     async fn has_path(&self, path: &Path) -> io::Result<bool> {
         self.disk.has_path(path).await
     }
@@ -214,6 +218,10 @@ impl File for WritableFile {
 
     async fn is_cached(&self, range: Range<u64>) -> io::Result<bool> {
         self.file.is_cached(range).await
+    }
+
+    async fn evict_cached_pages(&self, range: Range<u64>) -> io::Result<()> {
+        self.file.evict_cached_pages(range).await
     }
 
     async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()> {

@@ -222,6 +222,10 @@ impl Disk for HostDisk {
         self.run_operation(path, sync_directory).await
     }
 
+    fn list_request_sequences(&self) -> Vec<u64> {
+        self.context.list_request_sequences()
+    }
+
     async fn has_path(&self, path: &Path) -> io::Result<bool> {
         self.run_operation(path, Path::try_exists).await
     }

@@ -3,6 +3,7 @@
 use std::{
     fs,
     io::{self, ErrorKind, IoSliceMut},
+    num::NonZeroU64,
     ops::Range,
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::Path,
@@ -37,6 +38,9 @@ const MAX_INLINE_READ_BYTES: usize = 1 << 20;
 const EARLY_COPY_BYTES_PER_SECOND: f64 = 150e6;
 /// The kernel may write back all bytes of one copy together, so this must fit in one request.
 const EARLY_COPY_STEP_BYTES: usize = 128 << 10;
+
+/// The kernel evicts only whole folios, which have at most this size.
+const MAX_FOLIO_BYTES: u64 = 2 << 20;
 
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
@@ -87,6 +91,19 @@ impl IoContext {
             bulk_scheduler: BulkScheduler::new(core_count, read_thread_count)?,
             descriptors: Arc::new(descriptors),
         })
+    }
+
+    /// Omits the commit thread, which the WAL times, and the copy threads, which wait for idle CPUs.
+    pub fn list_request_sequences(&self) -> Vec<u64> {
+        [
+            &self.general_pool,
+            &self.read_pool,
+            &self.expensive_read_pool,
+        ]
+        .into_iter()
+        .flat_map(ThreadPool::iterate_job_sequences)
+        .chain([self.bulk_scheduler.get_request_sequence()])
+        .collect()
     }
 
     /// Runs an idempotent metadata operation that may need a free descriptor.
@@ -252,6 +269,15 @@ impl File for HostFile {
     async fn is_cached(&self, range: Range<u64>) -> io::Result<bool> {
         self.run_operation(|file| is_range_cached(file, range))
             .await
+    }
+
+    async fn evict_cached_pages(&self, range: Range<u64>) -> io::Result<()> {
+        let offset = range.start - range.start % MAX_FOLIO_BYTES;
+        let length = NonZeroU64::new(range.end.next_multiple_of(MAX_FOLIO_BYTES) - offset);
+        self.run_operation(move |file| {
+            Ok(rustix::fs::fadvise(file, offset, length, Advice::DontNeed)?)
+        })
+        .await
     }
 
     async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()> {

@@ -8,7 +8,10 @@ use std::{
     collections::VecDeque,
     io,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -96,6 +99,24 @@ pub(super) fn spawn_thread(name: &str, body: impl FnOnce() + Send + 'static) -> 
         .map(drop)
 }
 
+/// Rises at the start and at the end of each job of one thread. The alignment prevents false sharing.
+#[derive(Default)]
+#[repr(align(64))]
+pub(super) struct JobSequence(AtomicU64);
+
+impl JobSequence {
+    pub fn track_job<T>(&self, job: impl FnOnce() -> T) -> T {
+        self.0.fetch_add(1, Relaxed);
+        let output = job();
+        self.0.fetch_add(1, Relaxed);
+        output
+    }
+
+    pub fn get_value(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
 /// After a drop, the threads run the remaining jobs and exit.
 pub(super) struct ThreadPool(Arc<Shared>);
 
@@ -103,6 +124,8 @@ pub(super) struct ThreadPool(Arc<Shared>);
 struct Shared {
     queue: Mutex<Queue>,
     queue_changed: Condvar,
+    /// One per thread.
+    job_sequences: Vec<JobSequence>,
 }
 
 #[derive(Default)]
@@ -114,20 +137,27 @@ struct Queue {
 
 impl ThreadPool {
     pub fn new(name: &str, thread_count: usize, priority: ThreadPriority) -> io::Result<Self> {
-        let pool = Self(Arc::default());
-        for _ in 0..thread_count {
+        let pool = Self(Arc::new(Shared {
+            job_sequences: (0..thread_count).map(|_| JobSequence::default()).collect(),
+            ..Shared::default()
+        }));
+        for thread_index in 0..thread_count {
             let shared = pool.0.clone();
             spawn_thread(name, move || {
                 priority.apply_to_current_thread();
                 while let Some(job) = shared.wait_for_job() {
-                    match priority {
+                    shared.job_sequences[thread_index].track_job(|| match priority {
                         ThreadPriority::Lowest => run_and_yield(job, std::thread::yield_now),
                         _ => job(),
-                    }
+                    });
                 }
             })?;
         }
         Ok(pool)
+    }
+
+    pub fn iterate_job_sequences(&self) -> impl Iterator<Item = u64> {
+        self.0.job_sequences.iter().map(JobSequence::get_value)
     }
 
     pub fn submit_job(&self, job: Job) {

@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, ErrorKind},
+    ops::Range,
     path::Path,
     sync::Arc,
 };
@@ -125,6 +126,10 @@ impl Disk for DiskHandle {
         .await
     }
 
+    fn list_request_sequences(&self) -> Vec<u64> {
+        vec![self.device.state.lock().has_hung_write.into()]
+    }
+
     async fn get_space(&self) -> io::Result<DiskSpace> {
         let state = self.lock_state()?;
         let total_bytes = state.capacity_bytes.unwrap_or(DEFAULT_CAPACITY_BYTES);
@@ -154,6 +159,10 @@ struct FileHandle {
 }
 
 impl FileHandle {
+    fn is_byte_in_range(&self, &(inode_id, offset): &(InodeId, u64), range: &Range<u64>) -> bool {
+        inode_id == self.inode_id && range.contains(&offset)
+    }
+
     async fn change_file(&self, change: Change) -> io::Result<()> {
         assert_ne!(
             self.options.mode,
@@ -194,14 +203,42 @@ impl File for FileHandle {
         let state = self.disk.lock_state()?;
         let content = state.file_system.get_content(self.inode_id);
         let data = content.get(offset as usize..offset as usize + length);
-        Ok(Bytes::copy_from_slice(
-            data.ok_or(ErrorKind::UnexpectedEof)?,
-        ))
+        let mut data = data.ok_or(ErrorKind::UnexpectedEof)?.to_vec();
+        let is_read = |byte| self.is_byte_in_range(byte, &(offset..offset + length as u64));
+        if state.unreadable_bytes.iter().any(is_read) {
+            return Err(io::Error::other("unreadable sector"));
+        }
+        for byte in &state.corrupt_cached_bytes {
+            if !self.options.is_direct && is_read(byte) {
+                data[(byte.1 - offset) as usize] ^= u8::MAX;
+            }
+        }
+        Ok(data.into())
+    }
+
+    async fn evict_cached_pages(&self, range: Range<u64>) -> io::Result<()> {
+        let mut state = self.disk.lock_state()?;
+        (state.corrupt_cached_bytes).retain(|byte| !self.is_byte_in_range(byte, &range));
+        Ok(())
     }
 
     async fn write_at(&self, offset: u64, data: Bytes) -> io::Result<()> {
         if data.is_empty() {
             return Ok(());
+        }
+        let is_hung = {
+            let (mut state, range) = (
+                self.disk.device.state.lock(),
+                offset..offset + data.len() as u64,
+            );
+            (state.unreadable_bytes).retain(|byte| !self.is_byte_in_range(byte, &range));
+            let is_hung = self.options.priority != IoPriority::Foreground
+                && std::mem::take(&mut state.hangs_next_bulk_write);
+            state.has_hung_write |= is_hung;
+            is_hung
+        };
+        if is_hung {
+            return std::future::pending().await;
         }
         let (offset, is_direct) = (offset as usize, self.options.is_direct);
         assert!(

@@ -16,7 +16,10 @@ use liveshard_runtime::{Disk, IoPriority, QuotaAwareDisk};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
-use self::{file_system::FileSystem, handles::DiskHandle};
+use self::{
+    file_system::{FileSystem, InodeId},
+    handles::DiskHandle,
+};
 use crate::{environment::Environment, process::Process};
 
 /// The kinds of operation that can be held or made to fail.
@@ -61,6 +64,12 @@ struct State {
     failure_probabilities: [f64; OPERATION_COUNT],
     operation_counts: [u64; OPERATION_COUNT],
     byte_counts: [u64; OPERATION_COUNT],
+    /// The inode and the offset of each byte whose cached copy is inverted.
+    corrupt_cached_bytes: Vec<(InodeId, u64)>,
+    /// The inode and the offset of each byte that fails every read until it is overwritten.
+    unreadable_bytes: Vec<(InodeId, u64)>,
+    hangs_next_bulk_write: bool,
+    has_hung_write: bool,
 }
 
 impl State {
@@ -93,6 +102,10 @@ impl SimulatedDisk {
             failure_probabilities: Default::default(),
             operation_counts: Default::default(),
             byte_counts: Default::default(),
+            corrupt_cached_bytes: Vec::new(),
+            unreadable_bytes: Vec::new(),
+            hangs_next_bulk_write: false,
+            has_hung_write: false,
         };
         Self(Arc::new(Device {
             environment,
@@ -143,6 +156,11 @@ impl SimulatedDisk {
             .send_modify(|held| held[operation as usize] = true);
     }
 
+    /// The next bulk write never completes, while all other operations do.
+    pub fn hang_next_bulk_write(&self) {
+        self.0.state.lock().hangs_next_bulk_write = true;
+    }
+
     pub fn hold_all_operations(&self) {
         self.0.held_operations.send_replace([true; OPERATION_COUNT]);
     }
@@ -167,6 +185,8 @@ impl SimulatedDisk {
             "stop the process before replacing its disk"
         );
         state.file_system = image.0.clone();
+        state.corrupt_cached_bytes.clear();
+        state.unreadable_bytes.clear();
     }
 
     /// Empties the disk. The process must be stopped.
@@ -184,6 +204,20 @@ impl SimulatedDisk {
         file_system
             .get_content_mut(inode_id)
             .flip_bits(offset as usize, mask);
+    }
+
+    /// Inverts the byte at `offset` in the file `path` for all but direct reads, until it is evicted.
+    pub fn corrupt_cached_byte(&self, path: impl AsRef<Path>, offset: u64) {
+        let mut state = self.0.state.lock();
+        let inode_id = state.file_system.resolve_file(path.as_ref());
+        (state.corrupt_cached_bytes).push((inode_id.expect("path names a file"), offset));
+    }
+
+    /// Fails each read that includes `offset` in the file `path`, until that byte is overwritten.
+    pub fn make_byte_unreadable(&self, path: impl AsRef<Path>, offset: u64) {
+        let mut state = self.0.state.lock();
+        let inode_id = state.file_system.resolve_file(path.as_ref());
+        (state.unreadable_bytes).push((inode_id.expect("path names a file"), offset));
     }
 
     /// Returns the sorted paths of all files below `directory`, which may be missing.

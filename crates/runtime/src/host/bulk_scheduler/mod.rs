@@ -21,7 +21,7 @@ use self::foreground_requests::ForegroundRequests;
 use super::{
     cpu_limit::{CpuLimit, take_thread_cpu_time},
     pacer::{BulkOperation, ForegroundOperation, Pacer},
-    thread_pool::{ThreadPriority, spawn_thread},
+    thread_pool::{JobSequence, ThreadPriority, spawn_thread},
 };
 use crate::BulkClass;
 
@@ -43,6 +43,7 @@ struct Shared {
     queue: Mutex<Queue<Box<dyn Job>>>,
     queue_changed: Condvar,
     foreground_requests: ForegroundRequests,
+    request_sequence: JobSequence,
 }
 
 /// Weighted round robin among classes, and plain round robin within one.
@@ -129,6 +130,7 @@ impl BulkScheduler {
             queue: Mutex::new(Queue::new()),
             queue_changed: Condvar::new(),
             foreground_requests: ForegroundRequests::new(read_thread_count / 2),
+            request_sequence: JobSequence::default(),
         });
         let (thread_shared, cpu_limit) =
             (shared.clone(), CpuLimit::new(core_count, IDLE_CPU_FACTOR)?);
@@ -151,6 +153,10 @@ impl BulkScheduler {
         self.0.foreground_requests.record_end(generation);
         self.0.pacer.lock().record_foreground(operation, interval);
         result
+    }
+
+    pub fn get_request_sequence(&self) -> u64 {
+        self.0.request_sequence.get_value()
     }
 
     pub fn get_write_bytes_per_second(&self) -> f64 {
@@ -202,7 +208,9 @@ impl Shared {
                 .lock()
                 .choose_request_bytes(operation, Instant::now());
             let start_time = Instant::now();
-            let result = job.run_request(max_bytes);
+            let result = self
+                .request_sequence
+                .track_job(|| job.run_request(max_bytes));
             let end_time = Instant::now();
             let delay = result
                 .as_ref()
