@@ -56,8 +56,17 @@ impl FileHeader {
     }
 
     pub fn from_content(content: &[u8]) -> io::Result<Self> {
-        let header_bytes = FILE_FORMAT.encode_value(&Self::default()).len();
-        FILE_FORMAT.decode_value(content.get(..header_bytes).unwrap_or(content))
+        Self::decode_content(FILE_FORMAT, content)
+    }
+
+    /// False for the intact header of a newer format version.
+    pub fn is_damaged(content: &[u8]) -> bool {
+        Self::decode_content(FILE_FORMAT.with_version(u32::MAX), content).is_err()
+    }
+
+    fn decode_content(format: FileFormat, content: &[u8]) -> io::Result<Self> {
+        let header_bytes = format.encode_value(&Self::default()).len();
+        format.decode_value(content.get(..header_bytes).unwrap_or(content))
     }
 }
 
@@ -134,22 +143,34 @@ impl Record {
 pub(crate) struct BatchHeader {
     checksum: u32,
     payload_bytes: u32,
-    salt: u64,
+    pub salt: u64,
     pub batch_number: u64,
     first_sequence: WalSequence,
 }
 
 impl BatchHeader {
     /// Returns the header at the start of `content` if it has the expected `salt`.
-    pub fn from_content(mut content: &[u8], salt: u64) -> Option<Self> {
-        let header = (content.len() >= BATCH_HEADER_BYTES).then(|| Self {
+    pub fn from_content(content: &[u8], salt: u64) -> Option<Self> {
+        Self::decode_fields(content).filter(|header| header.salt == salt)
+    }
+
+    /// Returns the header at the start of `content` if its batch is intact, whatever its salt.
+    pub fn from_intact_batch(content: &[u8]) -> Option<Self> {
+        Self::decode_fields(content).filter(|header| {
+            header.batch_number < MAX_NUMBER
+                && (1..MAX_NUMBER).contains(&header.first_sequence)
+                && header.is_checksum_valid(content)
+        })
+    }
+
+    fn decode_fields(mut content: &[u8]) -> Option<Self> {
+        (content.len() >= BATCH_HEADER_BYTES).then(|| Self {
             checksum: content.get_u32_le(),
             payload_bytes: content.get_u32_le(),
             salt: content.get_u64_le(),
             batch_number: content.get_u64_le(),
             first_sequence: content.get_u64_le(),
-        });
-        header.filter(|header| header.salt == salt)
+        })
     }
 
     /// Returns the size of the batch without padding.

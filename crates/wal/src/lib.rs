@@ -6,6 +6,7 @@
 //!
 //! `journal/wal.md` explains the design.
 
+mod damaged_file;
 mod format;
 mod group;
 mod log;

@@ -1,15 +1,13 @@
 //! Rebuilds the in-memory state from the log files.
 
-use std::{
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use liveshard_runtime::{BLOCK_BYTES, Backoff, IoPriority, OpenMode, Runtime};
+use liveshard_runtime::{BLOCK_BYTES, IoPriority, OpenMode, Runtime};
 
 use crate::{
     WalError,
+    damaged_file::FileContent,
     format::{
         Batch, BatchHeader, DIRECTORY, FIRST_BATCH_OFFSET, FIRST_FILE_NUMBER, FileHeader,
         format_log_path, parse_log_name,
@@ -18,10 +16,6 @@ use crate::{
     state::{BULK_PRIORITY, LogFile, State, open_direct_file},
     summary::{SUMMARY_PATH, Summary},
 };
-
-/// A file that is unreadable for this long, as with a bad sector, counts as corrupt.
-pub(crate) const READ_BACKOFF: Backoff =
-    Backoff::for_bulk_io().with_timeout(Duration::from_secs(10));
 
 pub(crate) struct RecoveredLog {
     pub state: State,
@@ -32,6 +26,12 @@ pub(crate) struct RecoveredLog {
     summary: Option<Summary>,
     /// Describes the first skipped batch, until the summary proves that none is needed.
     damage: Option<String>,
+    /// Describes an unreadable block that can hold batch `next_batch_number`. Unlike a torn write, that
+    /// batch may have been acknowledged.
+    unreadable_batch: Option<String>,
+    /// Describes the first damaged file header. An intact one must confirm the format version.
+    header_damage: Option<String>,
+    has_intact_header: bool,
 }
 
 /// Replays all files and makes what it found durable.
@@ -51,6 +51,9 @@ pub(crate) async fn recover_log(runtime: &Runtime) -> Result<RecoveredLog, WalEr
         next_batch_number: 0,
         summary: Summary::read_file(runtime).await,
         damage: None,
+        unreadable_batch: None,
+        header_damage: None,
+        has_intact_header: false,
     };
     for entry in disk.list_directory(directory).await? {
         let path = directory.join(&entry.name);
@@ -60,10 +63,9 @@ pub(crate) async fn recover_log(runtime: &Runtime) -> Result<RecoveredLog, WalEr
             let bulk_handle =
                 open_direct_file(runtime, &path, OpenMode::Read, BULK_PRIORITY).await?;
             let length = bulk_handle.get_len().await?;
-            let read = || bulk_handle.read_at(0, length as usize);
-            let header = (READ_BACKOFF.retry_operation(read, |_| true).await)
+            let header = (FileContent::read_file(&*bulk_handle, length as usize).await)
                 .map_err(|error| error.to_string())
-                .and_then(|content| log.replay_file(file_number, &content))
+                .and_then(|content| log.replay_file(runtime, file_number, &content))
                 .map_err(|message| WalError::Corrupt(format!("{}: {message}", path.display())))?;
             log.state.files.insert(
                 file_number,
@@ -93,8 +95,51 @@ pub(crate) async fn recover_log(runtime: &Runtime) -> Result<RecoveredLog, WalEr
 }
 
 impl RecoveredLog {
-    fn replay_file(&mut self, file_number: u64, content: &Bytes) -> Result<FileHeader, String> {
-        let file_header = FileHeader::from_content(content).map_err(|error| error.to_string())?;
+    fn recover_header(
+        &mut self,
+        runtime: &Runtime,
+        file_number: u64,
+        file: &FileContent,
+    ) -> Result<FileHeader, String> {
+        let error = match FileHeader::from_content(&file.bytes) {
+            Ok(header) => {
+                self.has_intact_header = true;
+                return Ok(header);
+            }
+            Err(error) => error,
+        };
+        // Only the summary shows whether a file without an intact batch had any.
+        if self.summary.is_none() || !FileHeader::is_damaged(&file.bytes) {
+            return Err(error.to_string());
+        }
+        let salt = file.recover_salt(self.next_batch_number)?;
+        if salt.is_none() && (file.bytes.len() as u64) < 2 * FIRST_BATCH_OFFSET {
+            return Err(error.to_string());
+        }
+        tracing::warn!(file_number, %error, "the header of a WAL file is damaged");
+        self.state.damaged_file_number = Some(file_number);
+        (self.header_damage)
+            .get_or_insert_with(|| format!("{}: {error}", format_log_path(file_number).display()));
+        Ok(FileHeader {
+            file_number,
+            salt: salt.unwrap_or_else(|| runtime.generate_random_u64()),
+        })
+    }
+
+    fn replay_file(
+        &mut self,
+        runtime: &Runtime,
+        file_number: u64,
+        file: &FileContent,
+    ) -> Result<FileHeader, String> {
+        let (content, file_header) = (
+            &file.bytes,
+            self.recover_header(runtime, file_number, file)?,
+        );
+        if !file.unreadable_offsets.is_empty() {
+            tracing::warn!(file_number, offsets = ?file.unreadable_offsets, "a WAL file has unreadable blocks");
+            self.state.damaged_file_number = Some(file_number);
+        }
         if file_header.file_number != file_number {
             return Err(format!(
                 "header has file number {}, expected {file_number}",
@@ -146,6 +191,15 @@ impl RecoveredLog {
                 offset += BLOCK_BYTES;
             }
         }
+        let next_header = (content.get(expected_offset..))
+            .and_then(|rest| BatchHeader::from_content(rest, file_header.salt));
+        let batch_bytes = next_header.map_or(1, |header| header.get_batch_bytes());
+        if file.has_unreadable_block(expected_offset..expected_offset + batch_bytes) {
+            self.unreadable_batch = Some(format!(
+                "{}: the batch at offset {expected_offset} is unreadable",
+                format_log_path(file_number).display()
+            ));
+        }
         Ok(file_header)
     }
 
@@ -173,6 +227,7 @@ impl RecoveredLog {
         self.state.store_batch(&batch, offset as u64, extents);
         self.tail_offset = (offset + header.get_batch_bytes().next_multiple_of(BLOCK_BYTES)) as u64;
         self.next_batch_number = batch.batch_number + 1;
+        self.unreadable_batch = None;
         Ok(())
     }
 
@@ -191,7 +246,14 @@ impl RecoveredLog {
     }
 
     fn check_completeness(&self) -> Result<(), String> {
-        if let Some(damage) = &self.damage {
+        let header_damage = self
+            .header_damage
+            .as_ref()
+            .filter(|_| !self.has_intact_header);
+        if let Some(damage) = header_damage
+            .or(self.damage.as_ref())
+            .or(self.unreadable_batch.as_ref())
+        {
             return Err(damage.clone());
         }
         if let Some(summary) = &self.summary

@@ -14,7 +14,6 @@ use tokio::time::timeout;
 use crate::{
     LogPosition, WalSequence,
     group::Group,
-    recovery::READ_BACKOFF,
     state::{Shared, State},
 };
 
@@ -79,11 +78,9 @@ impl Summary {
 
     /// The log does not depend on the file, so an unreadable one counts as absent.
     pub async fn read_file(runtime: &Runtime) -> Option<Self> {
-        let read = || FORMAT.read_file(runtime, Path::new(SUMMARY_PATH));
-        let is_transient = |error: &io::Error| error.kind() != io::ErrorKind::InvalidData;
-        (READ_BACKOFF.retry_operation(read, is_transient).await)
-            .inspect_err(|error| tracing::warn!(%error, "cannot check that the WAL is complete"))
-            .unwrap_or_default()
+        FORMAT
+            .read_optional_file(runtime, Path::new(SUMMARY_PATH))
+            .await
     }
 
     async fn write_file(&self, runtime: &Runtime) -> io::Result<()> {

@@ -101,3 +101,57 @@ fn damaged_batch_is_an_error_only_if_it_holds_a_retained_entry() {
         }
     });
 }
+
+#[test]
+fn unreadable_block_or_damaged_file_header_is_an_error_only_if_an_entry_may_be_lost() {
+    run_scenario(async |node, wal| {
+        enable_summary(&node);
+        // This entry keeps all files.
+        let retained_entries = vec![create_entry(1, 200)];
+        wal.wait_until_durable(wal.append_entries(OTHER_GROUP, retained_entries.clone()))
+            .await;
+        commit_entries(&wal, 1..=20).await;
+        wal.wait_until_durable(wal.purge_prefix(GROUP, 20)).await;
+        sleep(TIMEOUT).await;
+        let (disk, paths) = (node.get_disk(), list_log_files(&node));
+        let (image, expected_state) = (disk.save_image(), wal.get_group_state(GROUP));
+        let spare_path = paths.last().unwrap();
+        let header_cases = paths
+            .iter()
+            .flat_map(|path| [(path, 22, false, true), (path, 0, true, true)]);
+        let content = disk.get_file_content(&paths[0]).unwrap();
+        let entry_offset = content.windows(200).position(|data| data == [1; 200]);
+        let batch_cases = [
+            (&paths[0], entry_offset.unwrap() as u64, true, false),
+            (&paths[1], 4096, true, true),
+            // A batch that is newer than the summary can be in the first of these blocks.
+            (spare_path, 4096, true, false),
+            (spare_path, 8192, true, true),
+        ];
+        for (path, offset, is_unreadable, is_recoverable) in header_cases.chain(batch_cases) {
+            node.kill_process();
+            disk.restore_image(&image);
+            match is_unreadable {
+                true => disk.make_byte_unreadable(path, offset),
+                false => disk.flip_bit(path, offset),
+            }
+            let result = open_wal(&node).await;
+            assert_eq!(
+                result.is_ok(),
+                is_recoverable,
+                "{path:?} at offset {offset}"
+            );
+            let Ok(wal) = result else { continue };
+            assert_eq!(wal.get_group_state(GROUP), expected_state);
+            enable_summary(&node);
+            commit_entries(&wal, 21..=40).await;
+            let wal = open_wal(&node).await.unwrap();
+            let read_entries = |id, indexes| wal.read_entries(id, indexes, usize::MAX);
+            assert_eq!(read_entries(GROUP, 21..41).await.unwrap().len(), 20);
+            assert_eq!(
+                read_entries(OTHER_GROUP, 1..2).await.unwrap(),
+                retained_entries
+            );
+        }
+    });
+}
