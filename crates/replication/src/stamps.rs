@@ -169,7 +169,9 @@ impl Stamps {
         options: &ReplicationOptions,
         truncation: Truncation,
     ) -> io::Result<Arc<Self>> {
-        let file = FILE_FORMAT.read_file(runtime, Path::new(FILE_NAME)).await?;
+        let file = FILE_FORMAT
+            .read_optional_file(runtime, Path::new(FILE_NAME))
+            .await;
         let mut file: StampFile = file.unwrap_or_default();
         let process_id = generate_process_id(runtime, file.process_id);
         let ids = StartIds {

@@ -4,18 +4,22 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
 use liveshard_index::Codebook;
 use liveshard_model::{ContentHash, Error, Result};
-use liveshard_runtime::{BulkClass, Pool, Runtime};
+use liveshard_runtime::{Backoff, BulkClass, Pool, Runtime};
 use parking_lot::Mutex;
 
 use crate::{
     StorageOptions, StoredFile,
     files::{DescriptorBuilder, FileDirectory},
 };
+
+/// A file that is unreadable for this long counts as corrupt.
+const READ_BACKOFF: Backoff = Backoff::for_bulk_io().with_timeout(Duration::from_secs(2));
 
 /// A loaded codebook. Holding it prevents its garbage collection.
 pub struct StoredCodebook {
@@ -60,10 +64,19 @@ impl CodebookStore {
         };
         store.directory.sync_names().await?;
         for entry in runtime.get_disk().list_directory(path).await? {
-            let content = runtime
-                .get_bulk_io()
-                .read_file(&path.join(&entry.name), BulkClass::Flush)
-                .await?;
+            let file_path = path.join(&entry.name);
+            let read = || {
+                runtime
+                    .get_bulk_io()
+                    .read_file(&file_path, BulkClass::Flush)
+            };
+            let content = match READ_BACKOFF.retry_operation(read, |_| true).await {
+                Ok(content) => content,
+                Err(error) => {
+                    tracing::warn!(name = entry.name, %error, "deleting an unreadable codebook file");
+                    continue;
+                }
+            };
             let builder = DescriptorBuilder::new(options.chunk_bytes);
             let job = move || {
                 (
