@@ -20,6 +20,7 @@ mod reconciler;
 mod repair;
 mod restore;
 mod scrub;
+mod scrub_schedule;
 mod shard_recovery;
 mod snapshot_scrub;
 mod snapshot_sources;
