@@ -4,6 +4,7 @@
 mod checkpoint_state;
 mod command;
 mod growth;
+mod input_check;
 mod restore_state;
 mod shard_replica;
 mod shard_table;

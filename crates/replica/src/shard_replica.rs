@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use crate::{
     ShardResponse,
     checkpoint_state::CheckpointState,
+    input_check::check_command_inputs,
     restore_state::RestoreState,
     state_machine::{ShardState, ShardStateMachine},
 };
@@ -198,6 +199,9 @@ impl ShardReplica {
         command: Bytes,
         is_growth: bool,
     ) -> Result<(u64, ShardResponse), ProposeError> {
+        if let Err(error) = check_command_inputs(self, &command).await {
+            return Ok((0, ShardResponse::Rejected(error)));
+        }
         let applied = match is_growth {
             true => self.group.propose_growth(Some(request_id), command).await?,
             false => {

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Vectors take less, and filters more.
-const DECODING_COST_NS_PER_BYTE: usize = 1;
+pub(crate) const DECODING_COST_NS_PER_BYTE: usize = 1;
 
 /// What the apply task changes and readers observe.
 pub(crate) struct ShardState {

@@ -14,7 +14,7 @@ use crate::{
     transaction::Mutation,
 };
 
-const PAYLOAD_LOG_NUMBER: usize = 0;
+pub(crate) const PAYLOAD_LOG_NUMBER: usize = 0;
 
 /// The encoded vectors of one write, by column index and codebook.
 type NewPostings = BTreeMap<(usize, ContentHash), Vec<(Row, EncodedVector)>>;
@@ -205,11 +205,11 @@ impl State {
     }
 
     fn remove_record(&mut self, log_number: usize, row: Row) {
-        let sequence = self
-            .get_view_mut()
-            .get_log_mut(log_number)
-            .get_sequence(row);
-        self.is_compaction_due |=
-            self.layouts[log_number].remove_record(sequence, &self.context.options);
+        let log = Arc::make_mut(&mut self.view).get_log_mut(log_number);
+        self.is_compaction_due |= self.layouts[log_number].remove_record(
+            log,
+            log.get_sequence(row),
+            &self.context.options,
+        );
     }
 }

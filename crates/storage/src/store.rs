@@ -62,12 +62,12 @@ impl ReplicaStore {
             )
             .await?;
         let cancellation = CancellationToken::new();
+        let maintenance = futures::future::join(
+            run_scheduler(replica.clone()),
+            replica.directory.maintain_suspect_markers(),
+        );
         runtime
-            .spawn_task(
-                cancellation
-                    .clone()
-                    .run_until_cancelled_owned(run_scheduler(replica.clone())),
-            )
+            .spawn_task(cancellation.clone().run_until_cancelled_owned(maintenance))
             .detach();
         replica.directory.enable_removals();
         Ok(Self {

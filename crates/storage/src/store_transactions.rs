@@ -23,26 +23,27 @@ const MAX_RETAINED_STEP_COUNT: usize = 8;
 const SORT_COST_NS_PER_POINT: usize = 200;
 
 /// The points of one step.
-struct StepPlan {
+pub(crate) struct StepPlan {
     transaction: Arc<Transaction>,
-    item_indexes: Range<usize>,
+    pub item_indexes: Range<usize>,
     /// The stored row on which each point depends.
-    rows: Vec<Option<Row>>,
+    pub rows: Vec<Option<Row>>,
     /// An upper bound.
-    size: StepSize,
-    cost_ns: usize,
+    pub size: StepSize,
+    pub cost_ns: usize,
+    pub writes_vectors: bool,
 }
 
 #[derive(Default)]
-struct Step {
-    mutations: Vec<StagedMutation>,
+pub(crate) struct Step {
+    pub mutations: Vec<StagedMutation>,
     size: StepSize,
     failures: Vec<Failure>,
 }
 
 impl StepPlan {
     /// `payloads` are those of the stored `rows`.
-    fn stage_points(&self, view: &View, payloads: Vec<Payload>) -> Step {
+    pub fn stage_points(&self, view: &View, payloads: Vec<Payload>) -> Step {
         let (mut step, mut payloads) = (Step::default(), payloads.into_iter());
         let points = self.transaction.iterate_points(self.item_indexes.start);
         for (row, items) in self.rows.iter().zip(points) {
@@ -68,15 +69,13 @@ impl ReplicaStore {
         write: ShardWrite,
     ) -> Result<WriteOutcome> {
         let (context, view) = (&self.replica.context, self.get_applied_view());
-        let cost_ns = write.count_points() * SORT_COST_NS_PER_POINT;
         let adds_records = !write.is_deletion();
-        let job = move || Arc::new(Transaction::new(&view, log_index, write));
-        let transaction = context.runtime.run_apply_job(cost_ns, job).await;
+        let transaction = self.create_transaction(view, log_index, write).await;
 
         let max_retained_bytes = MAX_RETAINED_STEP_COUNT * context.options.write_step_bytes;
         let (mut retained_steps, mut retained_item_count, mut retained_bytes) = (Vec::new(), 0, 0);
         let (mut item_index, mut rewritten_bytes, mut first_failure) = (0, 0, None);
-        while let Some(plan) = self.plan_step(&transaction, item_index) {
+        while let Some(plan) = self.plan_step(&self.get_applied_view(), &transaction, item_index) {
             let (mut step, _) = self.stage_step(&plan, false).await?;
             let failures = first_failure.into_iter().chain(step.failures.drain(..));
             first_failure = failures.min_by_key(|(item, _)| item.position);
@@ -109,7 +108,7 @@ impl ReplicaStore {
             self.apply_staged_step(step, reservation, log_index).await?;
         }
         item_index = retained_item_count;
-        while let Some(plan) = self.plan_step(&transaction, item_index) {
+        while let Some(plan) = self.plan_step(&self.get_applied_view(), &transaction, item_index) {
             let (step, reservation) = self.stage_step(&plan, adds_records).await?;
             self.apply_staged_step(step, reservation, log_index).await?;
             item_index = plan.item_indexes.end;
@@ -120,16 +119,27 @@ impl ReplicaStore {
         })
     }
 
-    /// Returns `None` at the end of the transaction.
-    fn plan_step(
+    pub(crate) async fn create_transaction(
         &self,
+        view: Arc<View>,
+        log_index: u64,
+        write: ShardWrite,
+    ) -> Arc<Transaction> {
+        let cost_ns = write.count_points() * SORT_COST_NS_PER_POINT;
+        let job = move || Arc::new(Transaction::new(&view, log_index, write));
+        self.get_runtime().run_apply_job(cost_ns, job).await
+    }
+
+    /// Returns `None` at the end of the transaction.
+    pub(crate) fn plan_step(
+        &self,
+        view: &View,
         transaction: &Arc<Transaction>,
         item_index: usize,
     ) -> Option<Arc<StepPlan>> {
         if item_index == transaction.get_item_count() {
             return None;
         }
-        let view = self.get_applied_view();
         let mut plan = StepPlan {
             transaction: transaction.clone(),
             item_indexes: item_index..item_index,
@@ -139,16 +149,18 @@ impl ReplicaStore {
                 ..StepSize::default()
             },
             cost_ns: 0,
+            writes_vectors: false,
         };
         for items in transaction.iterate_points(item_index) {
             if self.is_step_full(plan.rows.len(), plan.size) {
                 break;
             }
-            let row = transaction.find_input_row(&view, items);
+            let row = transaction.find_input_row(view, items);
             let stored_bytes = row.map_or(0, |row| view.get_payload_len(row));
             let estimate = transaction.estimate_point(items, stored_bytes);
             plan.size.record_bytes += stored_bytes + estimate.max_payload_bytes;
             if estimate.writes_vectors {
+                plan.writes_vectors = true;
                 let dimensions = view
                     .iterate_vector_columns()
                     .map(|column| column.get_params().dimension);

@@ -1,17 +1,20 @@
 //! Replaces the corrupt chunks of a running replica with those of other replicas.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, time::Duration};
 
-use liveshard_model::Result;
+use bytes::Bytes;
+use liveshard_model::{ClusterVersion, Result, ShardKey};
 use liveshard_runtime::{Backoff, BulkClass};
-use liveshard_storage::{ReplicaStore, StoredFile};
+use liveshard_storage::{RecordDescriptor, ReplicaStore, StoredFile};
 use tokio::sync::watch;
 
 use crate::{
     chunk_source::ChunkSource,
     context::Context,
-    peer::{PeerSource, Target},
+    peer::{PeerSource, ReadRecord, Target, call_peer},
 };
+
+const READ_RECORD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Repairs each file in which any reader has failed. `needs_checkpoint` is true while some vector or
 /// payload file cannot be repaired, usually because no other replica has a file with the same content.
@@ -72,4 +75,36 @@ pub(crate) async fn restore_corrupt_chunks(
         }
     }
     file.verify_content(BulkClass::Flush).await
+}
+
+/// The last resort, for a replica that could not stage a checkpoint: it is the only one, or the others
+/// have corrupt files too.
+pub(crate) async fn repair_records(context: &Context, shard_key: ShardKey) {
+    let fetch = |descriptor| fetch_record(context, shard_key, descriptor);
+    if let Some(replica) = context.find_replica(shard_key)
+        && let Err(error) = replica.get_store().rewrite_record_files(fetch).await
+    {
+        tracing::error!(%shard_key, %error, "cannot rewrite a corrupt file; delete or upsert the points whose reads fail");
+    }
+}
+
+async fn fetch_record(
+    context: &Context,
+    shard_key: ShardKey,
+    descriptor: RecordDescriptor,
+) -> Option<Bytes> {
+    if context.runtime.get_cluster_version() < ClusterVersion::V3 {
+        return None;
+    }
+    let (transport, request) = (&context.transport, ReadRecord(shard_key, descriptor));
+    let node_ids = context.list_peer_ids(&context.cluster.load_map(), shard_key);
+    for node_id in node_ids {
+        if transport.get_peer_status(node_id).is_reachable
+            && let Ok(Some(record)) =
+                call_peer(transport, node_id, &request, READ_RECORD_TIMEOUT).await
+        {
+            return Some(record);
+        }
+    }
+    None
 }

@@ -17,7 +17,7 @@ use crate::{
     garbage::wait_for_deletion_version,
     installer::{Installer, find_running_transfer},
     peer::Target,
-    repair::repair_files,
+    repair::{repair_files, repair_records},
     staging::Staging,
 };
 
@@ -293,7 +293,10 @@ impl Supervisor {
             };
             match result {
                 Ok(manifest) => return Some(manifest),
-                Err(error) => self.installer.handle_failure(error).await,
+                Err(error) => {
+                    repair_records(&self.context, self.shard.key).await;
+                    self.installer.handle_failure(error).await;
+                }
             }
         }
     }

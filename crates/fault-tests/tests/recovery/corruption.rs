@@ -45,7 +45,7 @@ fn list_files(host: &Host, directory: &str, is_intact: bool) -> Vec<PathBuf> {
     paths
 }
 
-fn has_magic(host: &Host, path: &Path, magic: &[u8]) -> bool {
+pub fn has_magic(host: &Host, path: &Path, magic: &[u8]) -> bool {
     let content = host.machine.get_disk().get_file_content(path).unwrap();
     content.windows(magic.len()).any(|window| window == magic)
 }
@@ -64,7 +64,7 @@ pub async fn get_shard_health(host: &Host) -> ShardHealth {
     overview.await.unwrap().shards[0].health
 }
 
-async fn wait_for_indexes(cluster: &TestCluster) {
+pub async fn wait_for_indexes(cluster: &TestCluster) {
     cluster
         .retry_request(|node| async move {
             match node.get_collection_info(NAME).await?.status {
@@ -83,7 +83,7 @@ fn corrupt_all_files(host: &Host, directory: &str) {
     }
 }
 
-async fn wait_for_repair(host: &Host, directory: &str) {
+pub async fn wait_for_repair(host: &Host, directory: &str) {
     wait_until(RECOVERY_TIMEOUT, || {
         list_files(host, directory, false).is_empty()
     })

@@ -1,6 +1,7 @@
 //! Recovery from corrupt files, lost majorities, full disks and planned downtime.
 
 mod accepted_truncation;
+mod confined_damage;
 mod corrupt_wal;
 mod corruption;
 mod damaged_wal;

@@ -186,11 +186,10 @@ async fn read_checkpoint(
             path.display()
         )));
     }
-    let content = context
-        .runtime
-        .get_bulk_io()
-        .read_file(&path, BulkClass::Flush)
-        .await?;
+    // The page cache can keep a corrupt copy across restarts of the process.
+    let bulk_io = context.runtime.get_bulk_io();
+    let reader = bulk_io.open_reader(&path, BulkClass::Flush).await?;
+    let content = reader.read_at(0, reader.get_len() as usize).await?;
     let mut manifest = Manifest::from_bytes(&content)
         .map_err(|error| Error::Internal(format!("{}: {error}", path.display())))?;
     let codebooks: BTreeMap<_, _> = manifest
@@ -467,5 +466,5 @@ fn restore_log(
     validate_log(entry, &files, &snapshot.extents, &live_sequences)?;
     log.files = Arc::new(files);
     log.active_buffer.sequences = entry.next_sequence..entry.next_sequence;
-    Ok(Layout::new(snapshot, live_sequences.into_iter()))
+    Ok(Layout::new(snapshot, log, live_sequences.into_iter()))
 }

@@ -40,7 +40,8 @@ impl StoredFile {
             self.descriptor.get_chunk_range(chunk_index),
         );
         let bulk_io = self.get_runtime().get_bulk_io();
-        self.check_chunk(chunk_index, bulk_io.read_range(&path, range, class).await)
+        let result = self.check_chunk(chunk_index, bulk_io.read_range(&path, range, class).await);
+        self.evict_after_error(result).await
     }
 
     /// Verifies the device's copy of one chunk.
@@ -92,7 +93,17 @@ impl StoredFile {
             }
             decode(content).map_err(|error| file.report_error(error))
         };
-        self.get_runtime().run_blocking(Pool::Background, job).await
+        let result = self.get_runtime().run_blocking(Pool::Background, job).await;
+        self.evict_after_error(result).await
+    }
+
+    /// A corrupt cached page would fail every retry, although the device's copy is intact.
+    async fn evict_after_error<T>(&self, result: Result<T>) -> Result<T> {
+        if result.is_err() {
+            let bulk_io = self.get_runtime().get_bulk_io();
+            drop(bulk_io.evict_file(&self.get_path()).await);
+        }
+        result
     }
 
     pub(crate) fn verify_size(&self, actual_bytes: u64) -> Result<()> {
@@ -207,14 +218,17 @@ impl FileDirectory {
     }
 
     /// Removes every entry that has no reference and is not named `retained_name`.
-    /// No writer may be active.
+    /// It loads and keeps the suspect markers of referenced files. No writer may be active.
     pub async fn remove_orphans(&self, retained_name: Option<&str>) -> Result<()> {
         for entry in self.runtime.get_disk().list_directory(&self.path).await? {
             let is_referenced = entry
                 .name
                 .parse()
                 .is_ok_and(|hash: ContentHash| self.references.lock().files.contains_key(&hash));
-            if !is_referenced && retained_name != Some(&entry.name) {
+            if !is_referenced
+                && retained_name != Some(&entry.name)
+                && !self.load_suspect_marker(&entry.name)
+            {
                 self.runtime
                     .get_reclaimer()
                     .move_to_trash(&self.path.join(entry.name))
@@ -225,10 +239,26 @@ impl FileDirectory {
     }
 
     pub(super) async fn rename_file(&self, source: PathBuf, target_name: &str) -> io::Result<()> {
-        let (sender, receiver) = oneshot::channel();
         let (disk, target) = (self.runtime.get_disk().clone(), self.path.join(target_name));
-        let rename = async move { drop(sender.send(disk.rename_path(&source, &target).await)) };
-        drop(self.commands.send(Command::Run(Box::pin(rename))));
+        self.run_in_order(async move { disk.rename_path(&source, &target).await })
+            .await
+    }
+
+    /// The result stays valid while the caller holds a reference to the file.
+    pub(super) async fn has_file(&self, name: &str) -> io::Result<bool> {
+        let (disk, path) = (self.runtime.get_disk().clone(), self.path.join(name));
+        self.run_in_order(async move { disk.has_path(&path).await })
+            .await
+    }
+
+    /// Runs `operation` after the enqueued renames and removals.
+    async fn run_in_order<T: Send + 'static>(
+        &self,
+        operation: impl Future<Output = io::Result<T>> + Send + 'static,
+    ) -> io::Result<T> {
+        let (sender, receiver) = oneshot::channel();
+        let command = async move { drop(sender.send(operation.await)) };
+        drop(self.commands.send(Command::Run(Box::pin(command))));
         receiver
             .await
             .map_err(|_| io::Error::other(format!("{} is closed", self.path.display())))?

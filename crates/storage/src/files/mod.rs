@@ -3,6 +3,7 @@
 mod descriptor;
 mod directory;
 mod integrity;
+mod suspect_markers;
 mod unowned;
 mod writer;
 

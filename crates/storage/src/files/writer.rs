@@ -90,15 +90,51 @@ impl FileWriter {
 
     /// The content is durable on return, and the name after [`FileDirectory::sync_names`].
     pub async fn finish_file(self) -> Result<Arc<StoredFile>> {
-        self.writer.finish_file().await?;
-        let file = self
-            .temporary_file
-            .directory
-            .reference_file(self.descriptor_builder.into_descriptor());
-        self.temporary_file
+        let (temporary_file, file) = self.sync_content().await?;
+        temporary_file
             .rename_file(&file.get_descriptor().get_file_name())
             .await?;
         Ok(file)
+    }
+
+    /// Like `finish_file`, but keeps an existing inode of that name, and repairs it if necessary. After
+    /// a rename, its open handles would refer to content that no scrub verifies and no repair changes.
+    pub async fn finish_or_repair_file(self) -> Result<Arc<StoredFile>> {
+        let (temporary_file, file) = self.sync_content().await?;
+        let (descriptor, directory) = (file.get_descriptor(), &temporary_file.directory);
+        if !directory.has_file(&descriptor.get_file_name()).await? {
+            temporary_file
+                .rename_file(&descriptor.get_file_name())
+                .await?;
+            return Ok(file);
+        }
+        if file.verify_content(BulkClass::Flush).await.is_ok() {
+            return Ok(file);
+        }
+        for chunk_index in 0..descriptor.get_chunk_count() {
+            if file
+                .verify_chunk(chunk_index, BulkClass::Flush)
+                .await
+                .is_err()
+            {
+                let (bulk_io, range) = (
+                    directory.runtime.get_bulk_io(),
+                    descriptor.get_chunk_range(chunk_index),
+                );
+                let chunk = bulk_io.read_range(&temporary_file.path, range, BulkClass::Flush);
+                file.restore_chunk(chunk_index, chunk.await?).await?;
+            }
+        }
+        file.truncate_appended_bytes().await?;
+        file.verify_content(BulkClass::Flush).await?;
+        Ok(file)
+    }
+
+    async fn sync_content(self) -> Result<(TemporaryFile, Arc<StoredFile>)> {
+        self.writer.finish_file().await?;
+        let descriptor = self.descriptor_builder.into_descriptor();
+        let file = self.temporary_file.directory.reference_file(descriptor);
+        Ok((self.temporary_file, file))
     }
 }
 

@@ -1,6 +1,7 @@
 //! The background jobs of a replica. Each works on an immutable view and installs its result
 //! with one short update, so writes continue meanwhile.
 
+mod compaction_plan;
 mod field_conversion;
 mod field_indexing;
 mod posting_merge;

@@ -46,6 +46,11 @@ impl AscendingList {
 
     /// `value` must be in the list.
     pub fn find_index(&self, value: u64) -> usize {
+        self.search_value(value).expect("value is in the list")
+    }
+
+    /// `value` must lie between the first and the last value of the list.
+    pub fn search_value(&self, value: u64) -> Option<usize> {
         let index = match self {
             Self::Arithmetic { first, step } => ((value - first) / step) as usize,
             Self::Narrow { first, differences } => {
@@ -53,8 +58,7 @@ impl AscendingList {
             }
             Self::Wide(values) => values.partition_point(|&other| other < value),
         };
-        assert_eq!(self.get_value(index), value, "value is not in the list");
-        index
+        (self.get_value(index) == value).then_some(index)
     }
 }
 

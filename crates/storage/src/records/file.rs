@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use itertools::Itertools;
 use liveshard_model::Result;
-use liveshard_runtime::{BulkClass, CachePolicy, File, FileFormat, Pool};
+use liveshard_runtime::{BulkClass, CachePolicy, File, FileFormat, Pool, Runtime};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,52 @@ fn is_footer_valid(footer: &[FooterEntry], footer_offset: u64) -> bool {
         && sum_field(|entry| entry.length_bytes) == Some(footer_offset)
 }
 
+pub(crate) struct RecordWriter {
+    runtime: Runtime,
+    writer: FileWriter,
+    footer: Vec<FooterEntry>,
+    previous_sequence: u64,
+}
+
+impl RecordWriter {
+    pub async fn create(directory: &FileDirectory, class: BulkClass) -> Result<Self> {
+        Ok(Self {
+            runtime: directory.runtime.clone(),
+            writer: FileWriter::create(directory, class, CachePolicy::Retain).await?,
+            footer: Vec::new(),
+            previous_sequence: 0,
+        })
+    }
+
+    /// `sequences` has one element for each of `records`, and ascends across all calls.
+    pub async fn append_records(mut self, sequences: &[u64], records: Vec<Bytes>) -> Result<Self> {
+        let job = move || {
+            let summaries = records
+                .iter()
+                .map(|record| (record.len() as u64, crc32fast::hash(record)));
+            (summaries.collect_vec(), Bytes::from(records.concat()))
+        };
+        let (summaries, content) = self.runtime.run_blocking(Pool::Background, job).await;
+        for (&sequence, (length_bytes, checksum)) in sequences.iter().zip(summaries) {
+            self.footer.push(FooterEntry {
+                sequence_increment: sequence - self.previous_sequence,
+                length_bytes,
+                checksum,
+            });
+            self.previous_sequence = sequence;
+        }
+        self.writer = self.writer.append_bytes(content).await?;
+        Ok(self)
+    }
+
+    pub async fn finish_file(self) -> Result<Arc<RecordFile>> {
+        let job = move || FOOTER_FORMAT.encode_value(&self.footer);
+        let footer_bytes = self.runtime.run_blocking(Pool::Background, job).await;
+        let writer = self.writer.append_bytes(footer_bytes.clone()).await?;
+        RecordFile::from_footer(writer.finish_or_repair_file().await?, footer_bytes).await
+    }
+}
+
 /// An open record file with its footer in memory. It has at least one record.
 pub(crate) struct RecordFile {
     /// Closed before `stored_file` is dropped: only a file without handles is deleted in steps.
@@ -65,38 +111,13 @@ impl RecordFile {
         class: BulkClass,
         batch_rows: usize,
     ) -> Result<Arc<Self>> {
-        let runtime = &directory.runtime;
         let sequences: Vec<u64> = sequences.iter().collect();
-        let mut writer = FileWriter::create(directory, class, CachePolicy::Retain).await?;
-        let mut footer = Vec::with_capacity(sequences.len());
-        let mut previous_sequence = 0;
+        let mut writer = RecordWriter::create(directory, class).await?;
         for batch in log.split_batches(&sequences, batch_rows, |sequence| sequence) {
             let records = log.read_sequences(batch, ReadPriority::Bulk).await?;
-            let job = move || {
-                let summaries = records
-                    .iter()
-                    .map(|record| (record.len() as u64, crc32fast::hash(record)));
-                (summaries.collect_vec(), Bytes::from(records.concat()))
-            };
-            let (summaries, content) = runtime.run_blocking(Pool::Background, job).await;
-            for (&sequence, (length_bytes, checksum)) in batch.iter().zip(summaries) {
-                footer.push(FooterEntry {
-                    sequence_increment: sequence - previous_sequence,
-                    length_bytes,
-                    checksum,
-                });
-                previous_sequence = sequence;
-            }
-            writer = writer.append_bytes(content).await?;
+            writer = writer.append_records(batch, records).await?;
         }
-        let job = move || FOOTER_FORMAT.encode_value(&footer);
-        let footer_bytes = runtime.run_blocking(Pool::Background, job).await;
-        let stored_file = writer
-            .append_bytes(footer_bytes.clone())
-            .await?
-            .finish_file()
-            .await?;
-        Self::from_footer(stored_file, footer_bytes).await
+        writer.finish_file().await
     }
 
     pub async fn open(stored_file: Arc<StoredFile>, footer_offset: u64) -> Result<Arc<Self>> {
@@ -158,6 +179,11 @@ impl RecordFile {
 
     pub fn iterate_sequences(&self) -> impl Iterator<Item = u64> {
         (0..self.checksums.len()).map(|index| self.sequences.get_value(index))
+    }
+
+    pub fn has_record(&self, sequence: u64) -> bool {
+        (self.first_sequence..=self.last_sequence).contains(&sequence)
+            && self.sequences.search_value(sequence).is_some()
     }
 
     /// Returns the byte range and the checksum of a record of this file.

@@ -10,7 +10,7 @@ use bytes::{Bytes, BytesMut};
 use liveshard_rows::Row;
 use roaring::RoaringTreemap;
 
-use super::RecordLog;
+use super::{RecordFile, RecordLog};
 use crate::StorageOptions;
 
 /// The target file size is the live size divided by this. Many small replicas then buffer little
@@ -18,6 +18,9 @@ use crate::StorageOptions;
 const FILE_SIZE_DIVISOR: u64 = 16;
 /// An extent is collected when more than one in this many of its records is dead.
 const GARBAGE_DIVISOR: u64 = 4;
+/// It is also collected when more than one in this many of its bytes is dead. With similar record sizes
+/// the count decides, as in releases up to 0.2.0, so a rolling upgrade keeps the files of replicas equal.
+const GARBAGE_BYTES_DIVISOR: u64 = 3;
 /// Buffered records share allocations of up to this size. Separate ones would lie between the long-lived
 /// tree nodes, and leave unusable gaps after each flush; see `journal/memory.md`.
 const BUFFER_BLOCK_BYTES: usize = 128 << 10;
@@ -66,29 +69,79 @@ pub(crate) struct LayoutSnapshot {
     pub tail_bytes: u64,
 }
 
+/// The live records of an extent or of the tail.
+#[derive(Clone, Default)]
+pub(crate) struct Usage {
+    pub live_sequences: RoaringTreemap,
+    pub live_bytes: u64,
+    /// The size of `Extent::sequences`. Zero for the tail.
+    pub planned_bytes: u64,
+}
+
 pub(crate) struct Layout {
     pub snapshot: LayoutSnapshot,
-    /// The live records of each extent, then those of the tail.
-    live_sequences: Vec<RoaringTreemap>,
+    /// One per extent, then that of the tail.
+    usages: Vec<Usage>,
     live_count: u64,
+    live_bytes: u64,
     /// The unused part of the allocation that holds the latest buffered records.
     buffer_block: BytesMut,
 }
 
 impl Layout {
-    pub fn new(snapshot: LayoutSnapshot, live_sequences: impl Iterator<Item = u64>) -> Self {
+    /// The files of `log` have all records of the extents, and all `live_sequences`.
+    pub fn new(
+        snapshot: LayoutSnapshot,
+        log: &RecordLog,
+        live_sequences: impl Iterator<Item = u64>,
+    ) -> Self {
         let mut layout = Self {
-            live_sequences: vec![RoaringTreemap::new(); snapshot.extents.len() + 1],
+            usages: vec![Usage::default(); snapshot.extents.len() + 1],
             live_count: 0,
+            live_bytes: 0,
             buffer_block: BytesMut::new(),
             snapshot,
         };
         for sequence in live_sequences {
             let position = layout.find_extent(sequence);
-            layout.live_sequences[position].insert(sequence);
+            layout.usages[position].live_sequences.insert(sequence);
             layout.live_count += 1;
         }
+        for usage in &mut layout.usages {
+            usage.live_bytes = sum_record_bytes(log, &usage.live_sequences);
+            layout.live_bytes += usage.live_bytes;
+        }
+        for (usage, extent) in layout.usages.iter_mut().zip(&layout.snapshot.extents) {
+            let dead_sequences = &*extent.sequences - &usage.live_sequences;
+            usage.planned_bytes = usage.live_bytes + sum_record_bytes(log, &dead_sequences);
+        }
         layout
+    }
+
+    pub fn iterate_extents(&self) -> impl Iterator<Item = (&Extent, &Usage)> {
+        self.snapshot.extents.iter().zip(&self.usages)
+    }
+
+    pub fn get_tail_usage(&self) -> &Usage {
+        &self.usages[self.snapshot.extents.len()]
+    }
+
+    pub fn is_record_live(&self, sequence: u64) -> bool {
+        self.usages[self.find_extent(sequence)]
+            .live_sequences
+            .contains(sequence)
+    }
+
+    pub fn get_tail_files<'a>(&self, log: &'a RecordLog) -> &'a [Arc<RecordFile>] {
+        &log.files[log.find_files(self.snapshot.tail_sequence, u64::MAX)]
+    }
+
+    /// Whether the files of the tail are due for a collection. They differ between replicas anyway.
+    pub fn has_tail_garbage(&self, log: &RecordLog) -> bool {
+        let files = self.get_tail_files(log).iter();
+        let stored_bytes: u64 = files.map(|file| file.get_footer_offset()).sum();
+        stored_bytes.saturating_sub(self.get_tail_usage().live_bytes) * GARBAGE_DIVISOR
+            > stored_bytes
     }
 
     /// Appends the record of `row`. Returns whether that completed an extent.
@@ -99,11 +152,14 @@ impl Layout {
         record: &[u8],
         options: &StorageOptions,
     ) -> bool {
-        self.snapshot.tail_bytes += record.len() as u64;
+        let record_bytes = record.len() as u64;
+        self.snapshot.tail_bytes += record_bytes;
         let record = self.copy_record(record, log.active_buffer.size_bytes);
         let sequence = log.append_record(row, record);
         let tail_position = self.snapshot.extents.len();
-        self.live_sequences[tail_position].insert(sequence);
+        self.usages[tail_position].live_sequences.insert(sequence);
+        self.usages[tail_position].live_bytes += record_bytes;
+        self.live_bytes += record_bytes;
         self.live_count += 1;
 
         let mean_record_bytes =
@@ -111,12 +167,14 @@ impl Layout {
         let is_complete =
             self.snapshot.tail_bytes >= self.compute_target_bytes(mean_record_bytes, options);
         if is_complete {
-            let sequences = Arc::new(self.live_sequences[tail_position].clone());
+            let usage = &mut self.usages[tail_position];
+            usage.planned_bytes = usage.live_bytes;
+            let sequences = Arc::new(usage.live_sequences.clone());
             log.seal_buffer(sequences.clone());
             self.snapshot
                 .extents
                 .push(Extent::new(sequences, mean_record_bytes));
-            self.live_sequences.push(RoaringTreemap::new());
+            self.usages.push(Usage::default());
             (self.snapshot.tail_sequence, self.snapshot.tail_bytes) = (sequence + 1, 0);
         }
         is_complete
@@ -141,24 +199,37 @@ impl Layout {
         self.buffer_block = BytesMut::new();
         let buffered_sequences = log.active_buffer.sequences.clone();
         if !buffered_sequences.is_empty() {
-            let mut sequences = self.live_sequences[self.snapshot.extents.len()].clone();
+            let mut sequences = self.get_tail_usage().live_sequences.clone();
             sequences.remove_range(..buffered_sequences.start);
             log.seal_buffer(Arc::new(sequences));
         }
     }
 
-    /// Marks a record as dead. Returns whether that changed the extents.
-    pub fn remove_record(&mut self, sequence: u64, options: &StorageOptions) -> bool {
+    /// Marks a record as dead. Returns whether that made a compaction due.
+    pub fn remove_record(
+        &mut self,
+        log: &RecordLog,
+        sequence: u64,
+        options: &StorageOptions,
+    ) -> bool {
         let position = self.find_extent(sequence);
+        let usage = &mut self.usages[position];
         assert!(
-            self.live_sequences[position].remove(sequence),
+            usage.live_sequences.remove(sequence),
             "record {sequence} is not live"
         );
+        let record_bytes = log.get_record_len(sequence) as u64;
+        usage.live_bytes -= record_bytes;
+        self.live_bytes -= record_bytes;
         self.live_count -= 1;
-        let is_collection_due = self.snapshot.extents.get(position).is_some_and(|extent| {
-            let stored_count = extent.sequences.len();
-            (stored_count - self.live_sequences[position].len()) * GARBAGE_DIVISOR > stored_count
-        });
+        let Some(extent) = self.snapshot.extents.get(position) else {
+            return self.has_tail_garbage(log);
+        };
+        let stored_count = extent.sequences.len();
+        let is_collection_due = (stored_count - usage.live_sequences.len()) * GARBAGE_DIVISOR
+            > stored_count
+            || (usage.planned_bytes - usage.live_bytes) * GARBAGE_BYTES_DIVISOR
+                > usage.planned_bytes;
         if is_collection_due {
             self.collect_extent(position, options);
         }
@@ -167,31 +238,38 @@ impl Layout {
 
     /// Reduces an extent to its live records, together with each neighbor that fits in one file.
     fn collect_extent(&mut self, position: usize, options: &StorageOptions) {
-        if self.live_sequences[position].is_empty() {
+        if self.usages[position].live_sequences.is_empty() {
             self.snapshot.extents.remove(position);
-            self.live_sequences.remove(position);
+            self.usages.remove(position);
             return;
         }
         let extents = &self.snapshot.extents;
-        let estimate_bytes = |position: usize| {
-            self.live_sequences[position].len() * extents[position].mean_record_bytes
-        };
         let target_bytes = self.compute_target_bytes(extents[position].mean_record_bytes, options);
         let mut positions = position..position + 1;
-        let mut size_bytes = estimate_bytes(position);
+        let mut size_bytes = self.usages[position].live_bytes;
         for neighbor in [position.wrapping_sub(1), position + 1] {
-            if neighbor < extents.len() && size_bytes + estimate_bytes(neighbor) <= target_bytes {
-                size_bytes += estimate_bytes(neighbor);
+            if neighbor < extents.len()
+                && size_bytes + self.usages[neighbor].live_bytes <= target_bytes
+            {
+                size_bytes += self.usages[neighbor].live_bytes;
                 positions = positions.start.min(neighbor)..positions.end.max(neighbor + 1);
             }
         }
-        let mut sequences = RoaringTreemap::new();
-        for live_sequences in &mut self.live_sequences[positions.clone()] {
-            sequences |= mem::take(live_sequences);
+        let mut live_sequences = RoaringTreemap::new();
+        for usage in &mut self.usages[positions.clone()] {
+            live_sequences |= mem::take(&mut usage.live_sequences);
         }
-        let extent = Extent::new(Arc::new(sequences.clone()), size_bytes / sequences.len());
+        let extent = Extent::new(
+            Arc::new(live_sequences.clone()),
+            size_bytes / live_sequences.len(),
+        );
         self.snapshot.extents.splice(positions.clone(), [extent]);
-        self.live_sequences.splice(positions, [sequences]);
+        let usage = Usage {
+            live_sequences,
+            live_bytes: size_bytes,
+            planned_bytes: size_bytes,
+        };
+        self.usages.splice(positions, [usage]);
     }
 
     /// Returns the number of extents for a sequence of the tail.
@@ -201,8 +279,17 @@ impl Layout {
             .partition_point(|extent| extent.last_sequence < sequence)
     }
 
+    /// The estimate from `mean_record_bytes` gives the same cuts as in releases up to 0.2.0. It is bounded,
+    /// because it can be far too high with mixed record sizes.
     fn compute_target_bytes(&self, mean_record_bytes: u64, options: &StorageOptions) -> u64 {
-        (self.live_count * mean_record_bytes / FILE_SIZE_DIVISOR)
+        ((self.live_count * mean_record_bytes).min(2 * self.live_bytes) / FILE_SIZE_DIVISOR)
             .clamp(options.min_record_file_bytes, options.max_record_file_bytes)
     }
+}
+
+fn sum_record_bytes(log: &RecordLog, sequences: &RoaringTreemap) -> u64 {
+    sequences
+        .iter()
+        .map(|sequence| log.get_record_len(sequence) as u64)
+        .sum()
 }

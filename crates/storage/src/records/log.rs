@@ -44,6 +44,23 @@ const RECORD_OVERHEAD_BYTES: u64 = 96;
 const MAX_BATCH_BYTES: usize = 4 << 20;
 
 impl RecordLog {
+    /// Returns a log without rows, for reads by sequence.
+    pub fn from_files(files: Vec<Arc<RecordFile>>) -> Self {
+        Self {
+            files: Arc::new(files),
+            ..Self::default()
+        }
+    }
+
+    /// Whether a file or a buffer has the record, which may be dead.
+    pub fn has_record(&self, sequence: u64) -> bool {
+        let sealed_buffers = self.sealed_buffers.iter().map(|sealed| &sealed.buffer);
+        let mut buffers = sealed_buffers.chain([&self.active_buffer]);
+        buffers.any(|buffer| buffer.sequences.contains(&sequence))
+            || (self.files[self.find_files(sequence, sequence)].iter())
+                .any(|file| file.has_record(sequence))
+    }
+
     pub fn get_sequence(&self, row: Row) -> u64 {
         *self.sequences.get(row).expect("row has a record")
     }

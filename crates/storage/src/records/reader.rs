@@ -100,7 +100,10 @@ impl RecordLog {
             let contents =
                 try_join_all(reads.iter().map(|read| read.read_content(priority))).await?;
             for (read, content) in reads.iter().zip(contents) {
-                read.extract_records(&content, &mut records)?;
+                if read.extract_records(&content, &mut records).is_err() {
+                    let content = Box::pin(read.read_device_content(priority)).await?;
+                    read.extract_records(&content, &mut records)?;
+                }
             }
         }
         Ok(records)
@@ -145,6 +148,15 @@ impl RangeRead<'_> {
             }
         };
         content.map_err(|error| stored_file.report_error(error))
+    }
+
+    /// Replaces the cached pages, which can be corrupt while the device's copy is intact.
+    async fn read_device_content(&self, priority: ReadPriority) -> Result<Bytes> {
+        self.file
+            .handle
+            .evict_cached_pages(self.range.clone())
+            .await?;
+        self.read_content(priority).await
     }
 
     fn extract_records(&self, content: &Bytes, records: &mut [Bytes]) -> Result<()> {

@@ -104,15 +104,20 @@ impl TestReplica {
         self.reference.check_view(&self.store.load_view()).await;
     }
 
-    /// Kills the process, checks the recovered checkpoint, and replays the rest of the log.
-    pub async fn restart_node(&mut self) {
-        let durable_index = self.store.get_checkpoint().get_manifest().get_log_index();
+    /// Kills the process, and loads the latest checkpoint.
+    pub async fn reopen_store(&mut self) {
         self.context = StorageContext::open(self.node.restart_process(), self.options.clone())
             .await
             .unwrap();
         self.store = ReplicaStore::open(&self.context, DIRECTORY.as_ref())
             .await
             .unwrap();
+    }
+
+    /// Kills the process, checks the recovered checkpoint, and replays the rest of the log.
+    pub async fn restart_node(&mut self) {
+        let durable_index = self.store.get_checkpoint().get_manifest().get_log_index();
+        self.reopen_store().await;
         let manifest = self.store.get_checkpoint().get_manifest().clone();
         assert!(manifest.get_log_index() >= durable_index);
         assert_eq!(

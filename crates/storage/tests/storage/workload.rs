@@ -79,6 +79,10 @@ pub fn create_payload(value: Value) -> Payload {
     Payload::from_object(value.as_object().unwrap())
 }
 
+pub fn format_marker(id: u64) -> String {
+    format!("<point {id}>")
+}
+
 pub struct Workload(ChaCha8Rng);
 
 impl Workload {
@@ -103,6 +107,21 @@ impl Workload {
                 .map(|id| self.generate_point(PointId::Integer(id), codebook_index))
                 .collect(),
         )
+    }
+
+    /// The payload of each point has its `format_marker`, and then `padding_bytes` spaces.
+    pub fn generate_padded_upsert(
+        &mut self,
+        ids: impl IntoIterator<Item = u64>,
+        padding_bytes: usize,
+    ) -> ShardWrite {
+        let points = ids.into_iter().map(|id| PointWrite {
+            payload: create_payload(
+                json!({"text": format_marker(id) + &" ".repeat(padding_bytes)}),
+            ),
+            ..self.generate_point(PointId::Integer(id), None)
+        });
+        ShardWrite::Upsert(points.collect())
     }
 
     /// Any kind of write, with duplicate and unknown ids, missing vectors and both codebooks.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 pub(crate) use checkpoint::PeerCheckpoint;
 use liveshard_model::{ClusterVersion, ContentHash, Error, NodeId, ReplicaId, Result, ShardKey};
 use liveshard_runtime::Runtime;
-use liveshard_storage::FileDescriptor;
+use liveshard_storage::{FileDescriptor, RecordDescriptor};
 use liveshard_transport::{Rpc, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
 pub(crate) use server::start_server;
@@ -83,6 +83,16 @@ impl Rpc for ReadChunk {
     const NAME: &'static str = "transfer.read_chunk";
     const CLASS: TrafficClass = TrafficClass::Transfer;
     type Response = Result<Bytes>;
+}
+
+/// Returns a vector or a payload, if the node has an intact copy. Requires cluster version 3.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadRecord(pub ShardKey, pub RecordDescriptor);
+
+impl Rpc for ReadRecord {
+    const NAME: &'static str = "transfer.read_record";
+    const CLASS: TrafficClass = TrafficClass::Transfer;
+    type Response = Option<Bytes>;
 }
 
 /// Returns `BulkIo::has_transfer_backlog`. Requires cluster version 3.

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     DescribeCodebook, HasTransferBacklog, LEASE_RENEWAL_INTERVAL, LEASE_TIMEOUT, LeaseCheckpoint,
-    LeaseId, ReadChunk, ReleaseLease, RenewLease, Target,
+    LeaseId, ReadChunk, ReadRecord, ReleaseLease, RenewLease, Target,
 };
 use crate::context::Context;
 
@@ -56,6 +56,11 @@ pub(crate) fn start_server(context: &Arc<Context>) {
                 .find_file(None, hash)
                 .map(|file| file.get_descriptor().clone()),
         )
+    });
+    let handler = server.clone();
+    transport.register_handler(move |_, ReadRecord(shard_key, descriptor)| {
+        let replica = handler.context.find_replica(shard_key);
+        async move { replica?.get_store().read_record(descriptor).await }
     });
     let bulk_io = context.runtime.get_bulk_io().clone();
     transport.register_handler(move |_, HasTransferBacklog| ready(bulk_io.has_transfer_backlog()));

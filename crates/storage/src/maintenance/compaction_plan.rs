@@ -1,0 +1,114 @@
+//! Chooses the record files to drop and to rewrite.
+
+use std::sync::Arc;
+
+use roaring::RoaringTreemap;
+
+use crate::{
+    merge_policy::count_merge_inputs,
+    records::{Layout, RecordFile, RecordLog},
+    state::State,
+};
+
+/// Each checkpoint adds a file to the tail of a log. Beyond this count, the newest are combined.
+const MAX_TAIL_FILES: usize = 8;
+
+pub(super) struct CompactionPlan {
+    pub log_number: usize,
+    pub files: Vec<Arc<RecordFile>>,
+    /// The records to keep. Never empty.
+    pub sequences: Arc<RoaringTreemap>,
+    /// An upper bound on the size of `sequences`.
+    pub output_bytes: u64,
+}
+
+impl CompactionPlan {
+    /// The input bytes per 100 bytes of output.
+    fn compute_priority(&self) -> u64 {
+        sum_record_bytes(&self.files) * 100 / self.output_bytes.max(1)
+    }
+}
+
+/// Drops the files that have no live record, and returns the most effective compaction of all logs.
+/// One that exceeds `free_bytes`, or has a suspect input, stays due and delays no other.
+pub(super) fn plan_compaction(state: &mut State, free_bytes: u64) -> Option<CompactionPlan> {
+    let view = Arc::make_mut(&mut state.view);
+    let mut plans = Vec::new();
+    for (log_number, layout) in state.layouts.iter().enumerate() {
+        let log = view.get_log_mut(log_number);
+        // A pending flush reads and replaces the files of its extent, so they must stay.
+        let flush_sequence = (log.sealed_buffers.iter())
+            .filter_map(|sealed| sealed.flushed_sequences.min())
+            .fold(layout.snapshot.tail_sequence, u64::min);
+        state.checkpoints.has_obsolete_files |= drop_dead_files(log, layout, flush_sequence);
+        let extents = (layout.iterate_extents())
+            .take_while(|(extent, _)| extent.last_sequence < flush_sequence)
+            .filter(|(extent, _)| extent.find_file(log).is_none());
+        plans.extend(extents.map(|(extent, usage)| CompactionPlan {
+            log_number,
+            files: log.files[log.find_files(extent.first_sequence, extent.last_sequence)].to_vec(),
+            sequences: extent.sequences.clone(),
+            output_bytes: usage.planned_bytes,
+        }));
+        plans.extend(plan_tail_compaction(log_number, log, layout));
+    }
+    state.is_compaction_due = !plans.is_empty();
+    (plans.into_iter())
+        .filter(|plan| plan.output_bytes <= free_bytes)
+        .filter(|plan| !plan.files.iter().any(|file| file.stored_file.is_suspect()))
+        .max_by_key(CompactionPlan::compute_priority)
+}
+
+/// Keeps the extents from `flush_sequence` on. Returns whether it dropped a file.
+fn drop_dead_files(log: &mut RecordLog, layout: &Layout, flush_sequence: u64) -> bool {
+    let extents = &layout.snapshot.extents;
+    let is_needed = |file: &Arc<RecordFile>| {
+        if file.first_sequence >= layout.snapshot.tail_sequence {
+            return has_any_record(file, &layout.get_tail_usage().live_sequences);
+        }
+        let position = extents.partition_point(|extent| extent.last_sequence < file.first_sequence);
+        file.last_sequence >= flush_sequence
+            || extents
+                .get(position)
+                .is_some_and(|extent| has_any_record(file, &extent.sequences))
+    };
+    let has_dead_file = !log.files.iter().all(is_needed);
+    if has_dead_file {
+        Arc::make_mut(&mut log.files).retain(is_needed);
+    }
+    has_dead_file
+}
+
+fn plan_tail_compaction(
+    log_number: usize,
+    log: &RecordLog,
+    layout: &Layout,
+) -> Option<CompactionPlan> {
+    let (mut files, usage) = (layout.get_tail_files(log), layout.get_tail_usage());
+    if !layout.has_tail_garbage(log) {
+        if files.len() <= MAX_TAIL_FILES {
+            return None;
+        }
+        let sizes = files.iter().rev().map(|file| file.get_footer_offset());
+        files = &files[files.len() - count_merge_inputs(sizes, 0, 1, u64::MAX).max(2)..];
+    }
+    let mut sequences = usage.live_sequences.clone();
+    sequences.remove_range(..files.first()?.first_sequence);
+    sequences.remove_range(files.last()?.last_sequence + 1..);
+    Some(CompactionPlan {
+        log_number,
+        files: files.to_vec(),
+        sequences: Arc::new(sequences),
+        output_bytes: usage.live_bytes.min(sum_record_bytes(files)),
+    })
+}
+
+/// Whether one of `sequences` lies in the range of `file`.
+fn has_any_record(file: &RecordFile, sequences: &RoaringTreemap) -> bool {
+    sequences.contains(file.first_sequence)
+        || sequences.rank(file.last_sequence) > sequences.rank(file.first_sequence)
+}
+
+fn sum_record_bytes(files: &[Arc<RecordFile>]) -> u64 {
+    files.iter().map(|file| file.get_footer_offset()).sum()
+}

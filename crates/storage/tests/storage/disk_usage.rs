@@ -1,0 +1,126 @@
+//! Record files stay proportional to the live bytes, for any mix of record sizes.
+
+use std::time::Duration;
+
+use liveshard_simulator::{Simulation, run_simulation};
+use liveshard_storage::StorageOptions;
+use tokio::time::sleep;
+
+use crate::{
+    harness::{TestReplica, wait_for_background_work},
+    workload::{Workload, create_deletion, create_price_update, create_schema},
+};
+
+const MIN_FILE_BYTES: u64 = 64 << 10;
+
+async fn create_replica(simulation: &Simulation) -> TestReplica {
+    let options = StorageOptions {
+        min_record_file_bytes: MIN_FILE_BYTES,
+        ..StorageOptions::default()
+    };
+    TestReplica::create_with(simulation.add_node("a"), options, &create_schema()).await
+}
+
+/// Returns the sizes of the files that contain `bytes`, once the background work has ended.
+async fn list_final_file_sizes(replica: &TestReplica, bytes: &[u8]) -> Vec<u64> {
+    replica.take_final_checkpoint().await;
+    wait_for_background_work().await;
+    replica.check_content().await;
+    let disk = replica.node.get_disk();
+    (replica.find_files(bytes).iter())
+        .map(|path| disk.get_file_content(path).unwrap().len() as u64)
+        .collect()
+}
+
+async fn measure_payload_bytes(replica: &TestReplica) -> u64 {
+    list_final_file_sizes(replica, b"<point").await.iter().sum()
+}
+
+#[test]
+fn deletions_free_the_files_of_the_tail() {
+    run_simulation(1, async |simulation| {
+        let mut replica = create_replica(&simulation).await;
+        (replica.apply_write(Workload::new(1).generate_padded_upsert(0..50, 1000))).await;
+        assert!(measure_payload_bytes(&replica).await > 50_000);
+        replica.apply_write(create_deletion(10..50)).await;
+        assert!(measure_payload_bytes(&replica).await < 11_000);
+        replica.restart_node().await;
+        replica.apply_write(create_deletion(0..10)).await;
+        assert!(
+            list_final_file_sizes(&replica, b"LSRECORD")
+                .await
+                .is_empty()
+        );
+        replica.restart_node().await;
+    });
+}
+
+#[test]
+fn deletion_of_few_large_records_frees_their_bytes() {
+    run_simulation(2, async |simulation| {
+        let (mut replica, mut workload) = (create_replica(&simulation).await, Workload::new(2));
+        for id in (0..400).step_by(20) {
+            (replica.apply_write(workload.generate_padded_upsert(id + 1..id + 20, 0))).await;
+            (replica.apply_write(workload.generate_padded_upsert([id], 70_000))).await;
+        }
+        replica.start_checkpoint().await;
+        replica.restart_node().await;
+        (replica.apply_write(create_deletion((0..400).step_by(20)))).await;
+        assert!(measure_payload_bytes(&replica).await < 20_000);
+    });
+}
+
+#[test]
+fn dead_small_records_do_not_make_large_ones_fit_in_one_file() {
+    run_simulation(3, async |simulation| {
+        let (mut replica, mut workload) = (create_replica(&simulation).await, Workload::new(3));
+        (replica.apply_write(workload.generate_padded_upsert(0..200, 0))).await;
+        for id in 200..240 {
+            (replica.apply_write(workload.generate_padded_upsert([id], 20_000))).await;
+            replica.apply_write(create_price_update(0..200, id)).await;
+        }
+        let sizes = list_final_file_sizes(&replica, b"<point").await;
+        assert!(
+            sizes.iter().all(|&size| size < 2 * MIN_FILE_BYTES),
+            "{sizes:?}"
+        );
+    });
+}
+
+#[test]
+fn compaction_starts_only_if_its_output_fits() {
+    run_simulation(4, async |simulation| {
+        let mut replica = create_replica(&simulation).await;
+        (replica.apply_write(Workload::new(4).generate_padded_upsert(0..14, 10_000))).await;
+        let initial_bytes = measure_payload_bytes(&replica).await;
+        let disk = replica.node.get_disk().clone();
+        let retries = replica.node.get_failpoints().count_hits("storage.retry");
+        disk.set_capacity(Some(disk.get_used_bytes() + 8_000));
+        (replica.apply_write(create_deletion((0..14).step_by(2)))).await;
+        assert_eq!(measure_payload_bytes(&replica).await, initial_bytes);
+        assert_eq!(retries.get_hit_count(), 0);
+        disk.set_capacity(None);
+        assert!(measure_payload_bytes(&replica).await < initial_bytes * 3 / 4);
+    });
+}
+
+#[test]
+fn payload_compaction_does_not_starve_vector_compaction() {
+    run_simulation(5, async |simulation| {
+        let mut replica = TestReplica::create(simulation.add_node("a")).await;
+        let mut workload = Workload::new(5);
+        replica.node.get_disk().set_sync_latency_ms(20..=20);
+        for _ in 0..1000 {
+            let ids = [(); 10].map(|()| simulation.generate_in_range(0..300));
+            (replica.apply_write(workload.generate_padded_upsert(ids, 200))).await;
+            sleep(Duration::from_millis(1)).await;
+        }
+        let disk = replica.node.get_disk();
+        let vector_paths = &replica.find_files(b"LSRECORD") - &replica.find_files(b"<point");
+        let stored_bytes: usize = (vector_paths.iter())
+            .map(|path| disk.get_file_content(path).unwrap().len())
+            .sum();
+        let live_bytes = 300 * 2 * 16 * size_of::<f32>();
+        assert!(stored_bytes < 6 * live_bytes, "{stored_bytes} bytes");
+    });
+}
