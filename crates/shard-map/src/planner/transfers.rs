@@ -112,7 +112,38 @@ impl Planner<'_> {
                 None => TransferCause::Operator,
             },
         };
+        self.check_racks_after_aborts(shard, &request)?;
         self.plan_queued_request(shard, request)
+    }
+
+    /// Fails if `request` would make `shard` depend on a rack after the abort of undecided transfers.
+    /// The controller repeats an aborted rebuild, so those count as successful.
+    fn check_racks_after_aborts(&self, shard: &Shard, request: &TransferRequest) -> Result<()> {
+        const MAX_SUBSET_COUNT: usize = 256;
+        let apply_request = |node_ids: &[NodeId], request: &TransferRequest| {
+            replace_replica(node_ids, request.removed_node_id, request.added_node_id)
+        };
+        let abortable_ids = (self.map.iter_undecided_transfers(shard.key))
+            .filter(|(_, other)| other.removed_node_id.is_none_or(|id| self.is_reachable(id)))
+            .map(|(id, _)| id);
+        for aborted_ids in abortable_ids.powerset().skip(1).take(MAX_SUBSET_COUNT) {
+            let node_ids = (self.map.iter_undecided_transfers(shard.key))
+                .filter(|(id, _)| !aborted_ids.contains(id))
+                .fold(shard.list_node_ids(), |node_ids, (_, other)| {
+                    apply_request(&node_ids, &other)
+                });
+            if node_ids.len() >= self.get_expected_replica_count(shard)
+                && self.find_critical_rack(&node_ids).is_none()
+                && let Some(rack) = self.find_critical_rack(&apply_request(&node_ids, request))
+            {
+                return Err(Error::InvalidInput(format!(
+                    "With this replica, shard {} would depend on rack `{rack}` if transfer {} were \
+                     aborted. Repeat the request after that transfer",
+                    shard.key.shard_id, aborted_ids[0]
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn plan_queued_request(&self, shard: &Shard, request: TransferRequest) -> Result<Command> {

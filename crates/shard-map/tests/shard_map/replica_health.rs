@@ -167,3 +167,20 @@ fn a_replica_that_is_seeded_during_a_rebuild_preserves_rack_tolerance() {
         }
     }
 }
+
+#[test]
+fn a_seeded_replica_is_refused_if_its_rack_tolerance_depends_on_a_move() {
+    let mut fixture = Fixture::new(3, 3).with_collection(1, 3);
+    let to_node_id = fixture.join_node(create_location(3, 3));
+    let receiver_id = fixture.join_node(create_location(4, 0));
+    let operation = ShardOperation::Move {
+        from_node_id: NodeId(1),
+        to_node_id,
+    };
+    fixture.request_operation(0, operation).unwrap();
+    let key = fixture.get_shard(0).key;
+    let result = fixture.get_planner().plan_seeded_replica(key, receiver_id);
+    assert!(matches!(result, Err(Error::InvalidInput(_))), "{result:?}");
+    fixture.run_until_idle();
+    (fixture.get_planner().plan_seeded_replica(key, receiver_id)).unwrap();
+}
