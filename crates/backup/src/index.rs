@@ -78,6 +78,12 @@ impl SnapshotIndex {
         FORMAT.encode_value(self)
     }
 
+    pub fn get_codebook_hashes(&self) -> BTreeMap<VectorName, ContentHash> {
+        (self.codebooks.iter())
+            .map(|(name, codebook)| (name.clone(), codebook.hash))
+            .collect()
+    }
+
     pub fn to_create_request(&self) -> CreateCollection {
         CreateCollection {
             vectors: self.config.vectors.clone(),

@@ -202,12 +202,13 @@ impl ChunkSource for HolderSource {
             hash: file.hash,
             range: file.get_chunk_range(chunk_index),
         };
-        let chunk = self
-            .repository
-            .call_with_retries(self.holder_id, &request)
-            .await?;
-        file.verify_chunk(chunk_index, &chunk)?;
-        Ok(chunk)
+        let (repository, holder_id) = (&self.repository, self.holder_id);
+        (repository
+            .call_with_retries(holder_id, &request)
+            .await
+            .flatten())
+        .and_then(|chunk| file.verify_chunk(chunk_index, &chunk).map(|()| chunk))
+        .inspect_err(|_| repository.record_failure(holder_id, file.hash))
     }
 
     fn find_local_path(&self, file: &FileDescriptor) -> Option<PathBuf> {

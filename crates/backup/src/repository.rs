@@ -1,7 +1,7 @@
 //! One node's access to the files of snapshots and backups.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     path::Path,
     sync::{Arc, Weak},
@@ -15,12 +15,12 @@ use liveshard_model::{
     CollectionId, ContentHash, Error, MapVersion, NodeId, Result, ShardId, ShardKey, SnapshotId,
 };
 use liveshard_runtime::{Backoff, Runtime};
-use liveshard_shard_map::{FileLocation, SnapshotContents};
-use liveshard_storage::{Checkpoint, FileDescriptor};
+use liveshard_shard_map::{FileLocation, Shard, SnapshotContents};
+use liveshard_storage::{Checkpoint, FileDescriptor, ReplicaStore};
 use liveshard_transfer::{ChunkSource, ShardSnapshot, SnapshotSources};
 use liveshard_transport::{Rpc, Transport};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     BackupOptions, BackupPlan, BackupStore, SnapshotIndex, SnapshotReader,
@@ -32,6 +32,10 @@ const MANIFEST_CHUNK_BYTES: u32 = 1 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
 /// Outlasts the restart of a holder.
 const CALL_BACKOFF: Backoff = Backoff::for_background().with_timeout(Duration::from_secs(15));
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Holders, each with a file that it could not supply.
+type HolderFailures = BTreeSet<(NodeId, ContentHash)>;
 
 /// Clones are cheap and share all state.
 #[derive(Clone)]
@@ -41,6 +45,7 @@ pub struct Repository {
     pub(crate) cluster: Cluster,
     options: BackupOptions,
     seeds: Arc<Mutex<BTreeMap<ShardKey, Weak<SnapshotContents>>>>,
+    failures: Option<Arc<Mutex<HolderFailures>>>,
 }
 
 impl Repository {
@@ -57,9 +62,31 @@ impl Repository {
             cluster,
             options,
             seeds: Arc::default(),
+            failures: None,
         };
         protocol::register_handlers(&repository);
         repository
+    }
+
+    /// Returns a clone whose reads and uploads record their failed holders for `take_failures`.
+    pub fn with_failure_log(&self) -> Self {
+        Self {
+            failures: Some(Arc::default()),
+            ..self.clone()
+        }
+    }
+
+    pub fn take_failures(&self) -> HolderFailures {
+        let failures = self.failures.as_ref();
+        failures
+            .map(|failures| std::mem::take(&mut *failures.lock()))
+            .unwrap_or_default()
+    }
+
+    pub(crate) fn record_failure(&self, holder_id: NodeId, hash: ContentHash) {
+        if let Some(failures) = &self.failures {
+            failures.lock().insert((holder_id, hash));
+        }
     }
 
     pub fn require_store(&self) -> Result<&BackupStore> {
@@ -181,7 +208,7 @@ impl Repository {
             file,
             backup_name: backup_name.to_owned(),
         };
-        self.call_with_retries(holder_id, &request).await?;
+        self.call_uploader(holder_id, &request, &request).await?;
         if self
             .require_store()?
             .has_file(backup_name, &request.file)
@@ -215,7 +242,8 @@ impl Repository {
             },
             holder_id,
         };
-        self.call_with_retries(reader_id, &request).await
+        self.call_uploader(reader_id, &request, &request.upload)
+            .await
     }
 
     /// Deletes the local directories of the snapshots that have left the map.
@@ -257,17 +285,66 @@ impl Repository {
         )))
     }
 
-    pub(crate) async fn call_with_retries<T>(
+    /// Like `call_holder`, but also fails once the disk of `holder_id` counts as hung.
+    pub async fn call_healthy_holder<R: Rpc>(
         &self,
         holder_id: NodeId,
-        request: &impl Rpc<Response = Result<T>>,
-    ) -> Result<T> {
+        request: &R,
+    ) -> Result<R::Response> {
+        let wait_for_hung_disk = async {
+            loop {
+                sleep(HEALTH_POLL_INTERVAL).await;
+                let status = self.transport.get_peer_status(holder_id);
+                if status.is_reachable && !status.is_healthy() {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.call_holder(holder_id, request) => result,
+            () = wait_for_hung_disk => Err(Error::Unavailable(format!(
+                "{} failed on peer {holder_id}: its disk does not respond",
+                R::NAME
+            ))),
+        }
+    }
+
+    /// The outer error means that `holder_id` did not respond.
+    pub(crate) async fn call_with_retries<R: Rpc>(
+        &self,
+        holder_id: NodeId,
+        request: &R,
+    ) -> Result<R::Response> {
         CALL_BACKOFF
             .retry_operation(
-                || self.call_holder(holder_id, request),
+                || self.call_healthy_holder(holder_id, request),
                 |error| matches!(error, Error::Unavailable(_)),
             )
-            .await?
+            .await
+    }
+
+    /// `request` makes `node_id` perform `upload`.
+    async fn call_uploader(
+        &self,
+        node_id: NodeId,
+        request: &impl Rpc<Response = Result<()>>,
+        upload: &UploadFile,
+    ) -> Result<()> {
+        let (store, hash) = (self.require_store()?, upload.file.hash);
+        let mut result = self.call_with_retries(node_id, request).await;
+        // A node that has not reached the store since its start does not wait for the end of an
+        // outage. This node has written the plan, so its own request does.
+        if matches!(result, Ok(Err(Error::Unavailable(_)))) {
+            store.require_no_tombstone(&upload.backup_name).await?;
+            result = self.call_with_retries(node_id, request).await;
+        }
+        // Errors of the store have other kinds.
+        if matches!(result, Err(_) | Ok(Err(Error::Internal(_)))) {
+            store.require_no_tombstone(&upload.backup_name).await?;
+            self.record_failure(node_id, hash);
+        }
+        result?
     }
 
     async fn find_latest_backup(&self, shard_key: ShardKey) -> Result<Option<SnapshotContents>> {
@@ -302,6 +379,19 @@ impl SnapshotSources for Repository {
             manifest,
             source: reader.sources[&shard_id].clone(),
         })
+    }
+
+    async fn validate_shard(
+        &self,
+        contents: &SnapshotContents,
+        shard_id: ShardId,
+        store: &ReplicaStore,
+    ) -> Result<()> {
+        let index = SnapshotIndex::from_bytes(&contents.index)?;
+        let id_hashes = Shard::compute_hash_range(shard_id, index.config.shard_count);
+        store
+            .validate_content(&index.get_codebook_hashes(), id_hashes)
+            .await
     }
 
     fn get_collection_id(&self, contents: &SnapshotContents) -> Result<CollectionId> {

@@ -23,6 +23,7 @@ use liveshard_model::{BackupInfo, ByteStream, ClusterId, ContentHash, Error, Res
 use liveshard_storage::FileDescriptor;
 use liveshard_transfer::ChunkSource;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, path::Path};
+use tokio::time::error::Elapsed;
 
 use crate::{
     index::verify_hash,
@@ -49,6 +50,10 @@ pub struct BackupStore {
 }
 
 impl BackupStore {
+    pub const PLANS_PREFIX: &str = PLANS_PREFIX;
+    pub const FILES_PREFIX: &str = FILES_PREFIX;
+    pub const DELETED_PREFIX: &str = DELETED_PREFIX;
+
     /// `url` names the root of `objects` in the `location` of a restore.
     pub fn new(objects: Arc<dyn ObjectStore>, url: &str) -> Self {
         Self {
@@ -470,7 +475,7 @@ impl BackupStore {
         })
     }
 
-    async fn require_no_tombstone(&self, name: &str) -> Result<()> {
+    pub(crate) async fn require_no_tombstone(&self, name: &str) -> Result<()> {
         if self.has_object(DELETED_PREFIX, name).await? {
             return Err(Error::NotFound(format!(
                 "Backup `{name}` was deleted while it ran"
@@ -548,6 +553,8 @@ impl ChunkSource for BackupSource {
                 Ok(()) => return Ok(chunk),
                 Err(error) => error,
             },
+            // A request for the size would wait as long again.
+            Err(error) if is_timeout(&error) => return Err(convert_error(error)),
             Err(error) => match self.store.find_object_size(&path).await? {
                 None if self
                     .store
@@ -566,6 +573,10 @@ impl ChunkSource for BackupSource {
             },
         };
         Err(self.store.record_damage(&self.plan, error).await)
+    }
+
+    fn is_trusted(&self, file: &FileDescriptor) -> bool {
+        !self.plan.files.contains_key(&file.hash)
     }
 }
 
@@ -599,6 +610,10 @@ fn ignore_not_found<T>(result: Result<T>) -> Result<Option<T>> {
 
 fn build_not_found_error(name: &str) -> Error {
     Error::NotFound(format!("Backup `{name}` does not exist"))
+}
+
+fn is_timeout(error: &object_store::Error) -> bool {
+    matches!(error, object_store::Error::Generic { source, .. } if source.is::<Elapsed>())
 }
 
 fn convert_error(error: object_store::Error) -> Error {

@@ -73,7 +73,7 @@ impl HttpService for RetryingClient {
             let is_reachable = self.has_received_response.fetch_or(result.is_ok(), Relaxed);
             let is_transient = match &result {
                 Ok(response) => matches!(response.status().as_u16(), 429 | 500 | 502..=504),
-                Err(error) => is_reachable && error.kind() == HttpErrorKind::Connect,
+                Err(error) => is_reachable && error.kind() != HttpErrorKind::Decode,
             };
             if !is_transient || backoff.is_expired() {
                 return result;
@@ -180,6 +180,37 @@ mod tests {
         std::fs::write(plans_path.join("p".repeat(250)), "").unwrap();
         std::fs::rename(plans_path, store_path.join("plans")).unwrap();
         store.list_backups().await.unwrap_err();
+    }
+
+    /// Fails all requests before the given time with an error of the given kind.
+    #[derive(Debug)]
+    struct FailingConnection(Instant, HttpErrorKind);
+
+    #[async_trait]
+    impl HttpService for FailingConnection {
+        async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+            match Instant::now() < self.0 {
+                true => Err(HttpError::new(self.1, std::io::Error::other("no backend"))),
+                false => Ok(HttpResponse::new(String::new().into())),
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_outlast_closed_connections_and_timeouts() {
+        for kind in [
+            HttpErrorKind::Request,
+            HttpErrorKind::Interrupted,
+            HttpErrorKind::Timeout,
+        ] {
+            let outage_end_time = Instant::now() + Duration::from_secs(90);
+            let client = RetryingClient {
+                client: HttpClient::new(FailingConnection(outage_end_time, kind)),
+                has_received_response: true.into(),
+            };
+            let request = HttpRequest::new(HttpRequestBody::empty());
+            client.call(request).await.unwrap();
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -23,6 +23,15 @@ pub trait ChunkSource: Send + Sync {
     fn find_local_path(&self, _file: &FileDescriptor) -> Option<PathBuf> {
         None
     }
+
+    /// False if `file` may come from outside the cluster. Its hash must then be verified, because the
+    /// checksum of a chunk can be forged.
+    fn is_trusted(&self, _file: &FileDescriptor) -> bool {
+        true
+    }
+
+    /// Reports that the chunks of `file` had another hash, so that later reads use another copy.
+    fn reject_file(&self, _file: &FileDescriptor) {}
 }
 
 /// Returns the chunks of `file` from `first_index` on, in order. Reads continue while the consumer

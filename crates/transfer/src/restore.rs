@@ -8,13 +8,13 @@ use std::{sync::Arc, time::Duration};
 use liveshard_model::{Error, ReplicaId, Result, ShardId};
 use liveshard_replica::ShardReplica;
 use liveshard_runtime::{Backoff, Runtime, SpacePurpose};
-use liveshard_shard_map::{Restore, SnapshotCommand};
+use liveshard_shard_map::{FileLocation, Restore, SnapshotCommand};
 use liveshard_storage::{Checkpoint, Manifest, ReplicaStore, StoredCodebook};
 use tokio::time::Instant;
 
 use crate::{ShardSnapshot, codebooks::copy_codebooks, context::Context, staging::Staging};
 
-/// A restore is aborted by an error other than `Error::Unavailable` after this time without progress.
+/// A restore is aborted by a permanent error after this time without progress.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A restore is aborted once its source has been unavailable for this long without progress.
 const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(300);
@@ -57,8 +57,9 @@ impl RestoreInstaller {
     async fn install_with_retries(&self) -> Result<Arc<Checkpoint>> {
         let (mut max_staged_bytes, mut first_failure_time) = (0, None);
         let mut backoff = Backoff::for_background();
+        let mut is_source_unavailable = false;
         loop {
-            let error = match self.install_files().await {
+            let error = match self.install_files(is_source_unavailable).await {
                 Ok(checkpoint) => return Ok(checkpoint),
                 Err(error) => error,
             };
@@ -69,12 +70,19 @@ impl RestoreInstaller {
                 tracing::warn!(%error, "cannot delete the staged files");
             }
             let staged_bytes = self.staging.get_progress().staged_byte_count;
+            is_source_unavailable = matches!(error, Error::Unavailable(_));
+            // The source may be available to the other side of a partition.
+            if !self.context.cluster.has_node_majority() {
+                backoff.record_success();
+            }
             if staged_bytes > max_staged_bytes {
                 (max_staged_bytes, first_failure_time) = (staged_bytes, None);
                 backoff.record_success();
             }
             let has_timed_out = match error {
-                Error::Unavailable(_) => backoff.get_outage_duration() >= UNAVAILABILITY_TIMEOUT,
+                Error::Unavailable(_) | Error::Overloaded(_) => {
+                    backoff.get_outage_duration() >= UNAVAILABILITY_TIMEOUT
+                }
                 _ => {
                     first_failure_time
                         .get_or_insert_with(Instant::now)
@@ -90,19 +98,15 @@ impl RestoreInstaller {
         }
     }
 
-    async fn install_files(&self) -> Result<Arc<Checkpoint>> {
+    async fn install_files(&self, is_source_unavailable: bool) -> Result<Arc<Checkpoint>> {
         match self.verify_install().await {
             Err(Error::NotFound(_)) => {}
             result => return result,
         }
         // Only the download is cancelled, so no rename can overlap the start of the supervisor.
-        let (manifest, _codebooks) = tokio::select! {
-            biased;
-            () = self.wait_for_decision() => {
-                return Err(Error::NotFound(format!("restore {} is not running", self.restore.id)));
-            }
-            result = self.stage_files() => result?,
-        };
+        let (manifest, _codebooks) = self
+            .run_while_undecided(self.stage_files(is_source_unavailable))
+            .await?;
         let continues_versions = self
             .context
             .cluster
@@ -113,12 +117,18 @@ impl RestoreInstaller {
         self.verify_install().await
     }
 
-    async fn stage_files(&self) -> Result<(Manifest, Vec<Arc<StoredCodebook>>)> {
+    async fn stage_files(
+        &self,
+        is_source_unavailable: bool,
+    ) -> Result<(Manifest, Vec<Arc<StoredCodebook>>)> {
+        let open_shard =
+            || (self.context.snapshot_sources).open_shard(&self.restore.contents, self.shard_id);
+        // A source that hangs must not keep the permits from the restores of other sources.
+        if is_source_unavailable {
+            open_shard().await?;
+        }
         let _permit = self.context.restore_permits.acquire().await;
-        let sources = &self.context.snapshot_sources;
-        let ShardSnapshot { manifest, source } = sources
-            .open_shard(&self.restore.contents, self.shard_id)
-            .await?;
+        let ShardSnapshot { manifest, source } = open_shard().await?;
         let codebooks = copy_codebooks(&self.context, &source, &manifest).await?;
         self.staging
             .stage_files(&source, manifest.get_files(), SpacePurpose::Import)
@@ -133,7 +143,29 @@ impl RestoreInstaller {
         let store =
             ReplicaStore::open(&self.context.storage, self.staging.get_replica_directory()).await?;
         store.close_store().await;
+        // An upload is validated before its restore begins, and replicas have written a snapshot.
+        if matches!(self.restore.contents.location, FileLocation::Backup { .. }) {
+            self.run_while_undecided(self.validate_content(&store))
+                .await?;
+        }
         Ok(store.get_checkpoint())
+    }
+
+    async fn validate_content(&self, store: &ReplicaStore) -> Result<()> {
+        let sources = &self.context.snapshot_sources;
+        sources
+            .validate_shard(&self.restore.contents, self.shard_id, store)
+            .await
+    }
+
+    async fn run_while_undecided<T>(&self, step: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            () = self.wait_for_decision() => {
+                Err(Error::NotFound(format!("restore {} is not running", self.restore.id)))
+            }
+            result = step => result,
+        }
     }
 
     async fn abort_restore(&self, cause: Error) {

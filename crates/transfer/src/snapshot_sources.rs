@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use liveshard_model::{CollectionId, ContentHash, Error, Result, ShardId, ShardKey};
 use liveshard_shard_map::SnapshotContents;
-use liveshard_storage::{FileDescriptor, Manifest};
+use liveshard_storage::{FileDescriptor, Manifest, ReplicaStore};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -28,6 +28,14 @@ pub trait SnapshotSources: Send + Sync {
         contents: &SnapshotContents,
         shard_id: ShardId,
     ) -> Result<ShardSnapshot>;
+
+    /// Fails unless valid requests could have written `store`, the install of `shard_id` of `contents`.
+    async fn validate_shard(
+        &self,
+        contents: &SnapshotContents,
+        shard_id: ShardId,
+        store: &ReplicaStore,
+    ) -> Result<()>;
 
     /// Returns the collection that `contents` was taken from.
     fn get_collection_id(&self, contents: &SnapshotContents) -> Result<CollectionId>;
@@ -88,5 +96,13 @@ impl ChunkSource for SeededSource {
                 .retain(|hash| is_seed_available && *hash != file.hash);
         }
         self.peers.read_chunk(file, chunk_index).await
+    }
+
+    fn is_trusted(&self, file: &FileDescriptor) -> bool {
+        self.seed.is_trusted(file)
+    }
+
+    fn reject_file(&self, file: &FileDescriptor) {
+        self.seeded_hashes.lock().remove(&file.hash);
     }
 }

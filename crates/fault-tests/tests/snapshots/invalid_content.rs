@@ -1,13 +1,15 @@
-//! Uploads whose checksums are valid, and whose content no request could have written.
+//! Uploads and backups whose checksums are valid, and whose content no request could have written.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io::Read};
 
 use bytes::Bytes;
-use liveshard_backup::{SnapshotIndex, list_files};
+use liveshard_backup::{BackupPlan, SnapshotIndex, list_files};
 use liveshard_fault_tests::create_point;
 use liveshard_model::*;
+use liveshard_runtime::FileFormat;
 use liveshard_simulator::run_simulation;
 use liveshard_storage::{FileDescriptor, ReplicaStore, ShardWrite, StorageContext};
+use object_store::ObjectStoreExt;
 
 use crate::fixture::*;
 
@@ -154,5 +156,106 @@ fn upload_is_refused_unless_every_node_that_handles_it_has_the_memory() {
         restore_target(hosts[0].clone(), create_upload(&archive))
             .await
             .unwrap();
+    });
+}
+
+/// Stores the entries of `archive` as a complete backup.
+async fn store_as_backup(fixture: &Fixture, archive: &[u8]) -> RestoreInput {
+    let name = "forged".to_owned();
+    let mut archive = tar::Archive::new(archive);
+    let mut contents = archive.entries().unwrap().map(|entry| {
+        let mut content = Vec::new();
+        entry.unwrap().read_to_end(&mut content).unwrap();
+        Bytes::from(content)
+    });
+    let mut plan = BackupPlan {
+        name: name.clone(),
+        index: SnapshotIndex::from_bytes(&contents.next().unwrap()).unwrap(),
+        point_count: 1,
+        holder_ids: BTreeMap::new(),
+        files: BTreeMap::new(),
+    };
+    let put_object = async |path: String, content: Bytes| {
+        fixture
+            .objects
+            .put(&path.into(), content.into())
+            .await
+            .unwrap();
+    };
+    for content in contents {
+        let file = FileDescriptor::from_content(&content, 1 << 20);
+        plan.files
+            .insert(file.hash, (file.size_bytes, name.clone()));
+        put_object(format!("files/{name}/{}", file.hash), content).await;
+    }
+    let format = FileFormat {
+        magic: *b"LSBACKUP",
+        version: 1,
+    };
+    put_object(format!("plans/{name}"), format.encode_value(&plan)).await;
+    put_object(format!("completed/{name}"), Bytes::new()).await;
+    RestoreInput::Backup { name }
+}
+
+#[test]
+fn invalid_payload_in_a_backup_aborts_its_restore() {
+    run_simulation(0, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 10).await;
+        let point = Point {
+            payload: Payload::from_stored_bytes("not JSON".into()),
+            ..create_point(1, 0)
+        };
+        let input = store_as_backup(&fixture, &build_archive(&fixture, point, 1).await).await;
+        let error = restore_target(fixture.cluster.get_host(0), input)
+            .await
+            .unwrap_err();
+        assert!(error.to_string().contains("JSON objects"), "{error}");
+        fixture.check_target(&[]).await;
+    });
+}
+
+#[test]
+fn damage_that_preserves_the_chunk_checksums_aborts_a_restore() {
+    const CRC_POLYNOMIAL: u64 = 0x1_DB71_0641;
+    run_simulation(0, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 10).await;
+        let host = fixture.cluster.get_host(0);
+        let name = create_backup(host.clone()).await.unwrap().name;
+        for object in fixture.list_objects("files").await {
+            let original = fixture.objects.get(&object.location).await.unwrap();
+            let mut content = original.bytes().await.unwrap().to_vec();
+            if liveshard_storage::Manifest::from_bytes(&content).is_err() {
+                for (byte, mask) in content.iter_mut().zip(CRC_POLYNOMIAL.to_le_bytes()) {
+                    *byte ^= mask;
+                }
+                fixture
+                    .objects
+                    .put(&object.location, content.into())
+                    .await
+                    .unwrap();
+            }
+        }
+        let error = restore_target(host, RestoreInput::Backup { name })
+            .await
+            .unwrap_err();
+        assert!(error.to_string().contains("has hash"), "{error}");
+    });
+}
+
+#[test]
+fn upload_is_refused_without_the_memory_to_parse_a_payload() {
+    run_simulation(0, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 10).await;
+        let text = format!("{{\"values\":[{}0]}}", "0,".repeat(2 << 20));
+        let point = Point {
+            payload: Payload::from_stored_bytes(text.into()),
+            ..create_point(1, 0)
+        };
+        let archive = build_archive(&fixture, point, 1).await;
+        for host in fixture.cluster.list_hosts() {
+            host.machine.set_available_memory_bytes(128 << 20);
+        }
+        let result = restore_target(fixture.cluster.get_host(0), create_upload(&archive)).await;
+        assert!(matches!(result, Err(Error::Overloaded(_))), "{result:?}");
     });
 }

@@ -6,6 +6,7 @@ mod faulty_store;
 mod fixture;
 mod holders;
 mod invalid_content;
+mod replica_faults;
 mod restore_indexes;
 mod restore_memory;
 mod restore_outcomes;

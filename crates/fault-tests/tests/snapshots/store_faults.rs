@@ -260,3 +260,15 @@ fn backup_after_one_with_a_corrupt_plan_is_restorable() {
         assert_eq!(verify_backup(&host, &backup).await, Ok(Vec::new()));
     });
 }
+
+#[test]
+fn backup_is_deleted_after_a_failed_write_of_its_plan() {
+    run_simulation(9, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 100).await;
+        let host = fixture.cluster.get_host(0);
+        let store = FaultyStore::connect_host(&fixture, &host).await;
+        store.set_fault(Fault::LostWriteResponse, "plans");
+        create_backup(host.clone()).await.unwrap_err();
+        assert_eq!(list_backups(&host).await, []);
+    });
+}

@@ -1,73 +1,105 @@
-//! An object store in a directory, whose listings are complete or fail.
-//!
-//! `LocalFileSystem::list` omits an entry after any error of `stat`. The deletion of a backup would
-//! then remove the files of a backup whose plan was omitted.
+//! An object store in a directory, whose listings are complete or fail, and whose requests time out.
 
-use std::{fmt, io, path::PathBuf};
+mod directory;
+#[cfg(test)]
+mod tests;
+mod timeouts;
+
+use std::{
+    fmt, io,
+    path::PathBuf,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use futures::{
-    StreamExt, TryFutureExt,
+    StreamExt, TryFutureExt, TryStreamExt,
     stream::{self, BoxStream},
 };
+use liveshard_node::BackupStore;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
-    local::LocalFileSystem, path::Path,
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    path::Path,
 };
-use walkdir::{DirEntry, WalkDir};
+use tokio::{runtime::Handle, task::spawn_blocking, time::timeout};
+
+use self::{
+    directory::Directory,
+    timeouts::{
+        READ_TIMEOUT, UploadWithTimeout, WRITE_TIMEOUT, apply_timeout, create_error, run_blocking,
+        stream_range,
+    },
+};
+
+/// After this time, a node starts without its store.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(3);
+const PARALLEL_DELETION_COUNT: usize = 10;
 
 #[derive(Clone, Debug)]
 pub struct DirectoryStore {
     root: PathBuf,
-    files: LocalFileSystem,
+    directory: Arc<OnceLock<Directory>>,
 }
 
 impl DirectoryStore {
-    /// Creates `root` if it is missing.
+    /// Creates `root` if it is missing. If it does not respond, a later request opens it.
     pub fn open_directory(root: &std::path::Path) -> anyhow::Result<Self> {
-        std::fs::create_dir_all(root)?;
-        Ok(Self {
-            root: root.canonicalize()?,
-            files: LocalFileSystem::new_with_prefix(root)?
-                .with_fsync(true)
-                .with_automatic_cleanup(true),
-        })
+        let store = Self {
+            root: root.to_owned(),
+            directory: Arc::default(),
+        };
+        let ((sender, receiver), opened_store) = (mpsc::channel(), store.clone());
+        std::thread::spawn(move || sender.send(opened_store.open_blocking().map(drop)));
+        receiver.recv_timeout(STARTUP_TIMEOUT).unwrap_or(Ok(()))?;
+        Ok(store)
     }
 
-    fn list_objects(&self, prefix: &Path) -> anyhow::Result<Vec<ObjectMeta>> {
-        let mut objects = Vec::new();
-        for entry in WalkDir::new(self.root.join(prefix.as_ref())).follow_links(true) {
-            let read_metadata = |entry: DirEntry| Ok((entry.metadata()?, entry.into_path()));
-            let (metadata, path) = match entry.and_then(read_metadata) {
-                Err(error) if is_entry_absent(&error) => continue,
-                result => result?,
-            };
-            let location = Path::parse(path.strip_prefix(&self.root)?.to_string_lossy())?;
-            // The temporary file of an upload has no valid location.
-            if metadata.is_file() && self.files.path_to_filesystem(&location).is_ok() {
-                objects.push(ObjectMeta {
-                    location,
-                    last_modified: metadata.modified()?.into(),
-                    size: metadata.len(),
-                    e_tag: None,
-                    version: None,
-                });
-            }
+    /// Waits for no other attempt, because that may hang on a mount that has been replaced.
+    fn open_blocking(&self) -> anyhow::Result<&Directory> {
+        if let Some(directory) = self.directory.get() {
+            return Ok(directory);
         }
-        Ok(objects)
+        let directory = Directory::open(&self.root)?;
+        Ok(self.directory.get_or_init(|| directory))
+    }
+
+    async fn get_directory(&self) -> Result<&Directory> {
+        if self.directory.get().is_none() {
+            self.run_on_directory(READ_TIMEOUT, |_| Ok(())).await?;
+        }
+        Ok(self.directory.get().expect("the directory is open"))
+    }
+
+    async fn run_on_directory<T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        job: impl FnOnce(&Directory) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let store = self.clone();
+        run_blocking(timeout, move || Ok(job(store.open_blocking()?)?)).await
     }
 }
 
-/// The target of a dangling symbolic link may be on a file system that is not mounted.
-fn is_entry_absent(error: &walkdir::Error) -> bool {
-    error.io_error().map(io::Error::kind) == Some(io::ErrorKind::NotFound)
-        && error.path().is_some_and(|path| !path.is_symlink())
+fn is_out_of_space(error: &Error) -> bool {
+    let mut causes =
+        anyhow::Chain::new(error).filter_map(|cause| cause.downcast_ref::<io::Error>());
+    causes.any(|cause| {
+        matches!(
+            cause.kind(),
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+        )
+    })
 }
 
 impl fmt::Display for DirectoryStore {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        self.files.fmt(formatter)
+        self.root.display().fmt(formatter)
     }
 }
 
@@ -76,12 +108,17 @@ impl ObjectStore for DirectoryStore {
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let (store, prefix) = (self.clone(), prefix.cloned().unwrap_or_default());
         let listing = async move {
-            let result = tokio::task::spawn_blocking(move || store.list_objects(&prefix)).await?;
-            let objects = result.map_err(|error| Error::Generic {
-                store: "directory",
-                source: error.into(),
-            })?;
-            Ok(stream::iter(objects).map(Ok))
+            let has_progress = Arc::new(AtomicBool::new(false));
+            let flag = has_progress.clone();
+            let mut task =
+                spawn_blocking(move || store.open_blocking()?.list_objects(&prefix, &flag));
+            loop {
+                match timeout(READ_TIMEOUT, &mut task).await {
+                    Ok(objects) => return Ok(stream::iter(objects?.map_err(create_error)?).map(Ok)),
+                    Err(_) if has_progress.swap(false, Relaxed) => {}
+                    Err(error) => return Err(create_error(error)),
+                }
+            }
         };
         listing.try_flatten_stream().boxed()
     }
@@ -99,7 +136,31 @@ impl ObjectStore for DirectoryStore {
         payload: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
-        self.files.put_opts(path, payload, options).await
+        let files = &self.get_directory().await?.files;
+        if path.prefix_matches(&BackupStore::PLANS_PREFIX.into())
+            && let Err(error) = self
+                .run_on_directory(READ_TIMEOUT, Directory::create_reserve)
+                .await
+        {
+            tracing::warn!(%error, "cannot reserve space for the deletion of backups");
+        }
+        let put_object = || {
+            apply_timeout(
+                WRITE_TIMEOUT,
+                files.put_opts(path, payload.clone(), options.clone()),
+            )
+        };
+        let result = put_object().await;
+        if path.prefix_matches(&BackupStore::DELETED_PREFIX.into())
+            && result.as_ref().is_err_and(is_out_of_space)
+        {
+            // A concurrent deletion may have released it.
+            let _ = self
+                .run_on_directory(WRITE_TIMEOUT, Directory::release_reserve)
+                .await;
+            return put_object().await;
+        }
+        result
     }
 
     async fn put_multipart_opts(
@@ -107,21 +168,42 @@ impl ObjectStore for DirectoryStore {
         path: &Path,
         options: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        self.files.put_multipart_opts(path, options).await
+        // Unlike the other methods of `LocalFileSystem`, this one blocks its thread.
+        let path = path.clone();
+        let create_upload = move |directory: &Directory| {
+            Ok(Handle::current().block_on(directory.files.put_multipart_opts(&path, options)))
+        };
+        let upload = self
+            .run_on_directory(WRITE_TIMEOUT, create_upload)
+            .await??;
+        Ok(Box::new(UploadWithTimeout(upload)))
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.files.get_opts(path, options).await
+        let files = &self.get_directory().await?.files;
+        let mut result = apply_timeout(READ_TIMEOUT, files.get_opts(path, options)).await?;
+        if let GetResultPayload::File(file, _) = result.payload {
+            result.payload = GetResultPayload::Stream(stream_range(file, result.range.clone()));
+        }
+        Ok(result)
     }
 
     fn delete_stream(
         &self,
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        self.files.delete_stream(paths)
+        let store = self.clone();
+        let deletions = paths.map_ok(move |path| {
+            let store = store.clone();
+            let delete_object =
+                move |directory: &Directory| directory.delete_object(&path).map(|()| path);
+            async move { store.run_on_directory(WRITE_TIMEOUT, delete_object).await }
+        });
+        deletions.try_buffered(PARALLEL_DELETION_COUNT).boxed()
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
-        self.files.copy_opts(from, to, options).await
+        let files = &self.get_directory().await?.files;
+        apply_timeout(WRITE_TIMEOUT, files.copy_opts(from, to, options)).await
     }
 }

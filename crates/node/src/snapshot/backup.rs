@@ -6,10 +6,12 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use liveshard_backup::{BackupPlan, BackupStore};
 use liveshard_model::{BackupInfo, ClusterVersion, Error, Result, ShardId, SnapshotId};
 use liveshard_runtime::{Backoff, Executor};
+use liveshard_shard_map::Collection;
 use liveshard_storage::{FileDescriptor, Manifest};
 
 use super::{
     capture::{Capture, capture_shards},
+    failover::Failover,
     lease::SnapshotLease,
 };
 use crate::context::Context;
@@ -19,7 +21,7 @@ const PARALLEL_UPLOAD_COUNT: usize = 4;
 /// The outage that fails a backup also fails the first attempts to delete or complete it.
 const OUTAGE_BACKOFF: Backoff = Backoff::for_bulk_io().with_timeout(Duration::from_hours(24));
 
-/// A temporary snapshot, and a plan that lists no file yet.
+/// A temporary snapshot, and a plan that lists no file until `begin_backup`.
 struct PreparedBackup {
     lease: SnapshotLease,
     plan: BackupPlan,
@@ -29,14 +31,11 @@ struct PreparedBackup {
 
 async fn prepare_backup(
     context: &Arc<Context>,
-    collection_name: &str,
+    failover: &Failover,
+    collection: &Collection,
     is_full: bool,
 ) -> Result<PreparedBackup> {
     let store = context.repository.require_store()?;
-    let collection = context
-        .resolve_current_target(collection_name)
-        .await?
-        .collection;
     let cluster_id = context.cluster.load_map().cluster_id;
     let parent = match is_full {
         true => None,
@@ -53,7 +52,7 @@ async fn prepare_backup(
         reader,
         manifests,
         ..
-    } = capture_shards(context, &collection, None, &preferred_ids).await?;
+    } = capture_shards(context, failover, collection, None, &preferred_ids).await?;
     let files = reader.list_all_files(&manifests);
     let plan = BackupPlan {
         name: lease.name.clone(),
@@ -76,7 +75,12 @@ pub(super) async fn preview_backup(
     is_full: bool,
 ) -> Result<BackupInfo> {
     let store = context.repository.require_store()?;
-    let mut backup = prepare_backup(&context, &collection_name, is_full).await?;
+    let collection = context
+        .resolve_current_target(&collection_name)
+        .await?
+        .collection;
+    let mut backup =
+        prepare_backup(&context, &Failover::new(&context), &collection, is_full).await?;
     let descriptors = backup.files.into_iter().map(|(_, file)| file).collect();
     store
         .assign_files(&mut backup.plan, descriptors, backup.parent.as_ref())
@@ -90,48 +94,83 @@ pub(super) async fn create_backup(
     is_full: bool,
     is_asynchronous: bool,
 ) -> Result<BackupInfo> {
-    let store = context.repository.require_store()?;
-    let PreparedBackup {
-        lease,
-        mut plan,
-        parent,
-        files,
-    } = prepare_backup(&context, &collection_name, is_full).await?;
-    context.runtime.pass_failpoint("backup.write_plan").await;
-    let descriptors = files.iter().map(|(_, file)| file.clone()).collect();
-    store
-        .begin_backup(&mut plan, descriptors, parent.as_ref())
-        .await?;
-
-    let info = plan.to_info(!is_asynchronous);
-    let completion = finish_backup(context.clone(), lease, plan, files);
-    if is_asynchronous {
-        context
-            .runtime
-            .spawn_task_on(Executor::Bulk, completion)
-            .detach();
-    } else {
-        completion.await?;
+    context.repository.require_store()?;
+    let collection = context
+        .resolve_current_target(&collection_name)
+        .await?
+        .collection;
+    let (runtime, mut failover) = (context.runtime.clone(), Failover::new(&context));
+    let mut backup = begin_backup(&context, &mut failover, &collection, is_full).await?;
+    let initial_info = backup.plan.to_info(false);
+    let completion = async move {
+        loop {
+            let info = backup.plan.to_info(true);
+            match finish_backup(&context, &failover, backup).await {
+                // An operator has deleted the backup.
+                Err(error @ Error::NotFound(_)) => return Err(error),
+                Err(error) if failover.prepare_retry(&context, &error) => {}
+                result => return result.map(|()| info),
+            }
+            backup = (begin_backup(&context, &mut failover, &collection, is_full).await)
+                .inspect_err(
+                    |error| tracing::warn!(name = info.name, %error, "cannot repeat the backup"),
+                )?;
+        }
+    };
+    if !is_asynchronous {
+        return completion.await;
     }
-    Ok(info)
+    runtime.spawn_task_on(Executor::Bulk, completion).detach();
+    Ok(initial_info)
+}
+
+/// Captures the shards, and stores the plan.
+async fn begin_backup(
+    context: &Arc<Context>,
+    failover: &mut Failover,
+    collection: &Collection,
+    is_full: bool,
+) -> Result<PreparedBackup> {
+    let mut backup = loop {
+        match prepare_backup(context, failover, collection, is_full).await {
+            Err(error) if failover.prepare_retry(context, &error) => {}
+            result => break result?,
+        }
+    };
+    context.runtime.pass_failpoint("backup.write_plan").await;
+    let descriptors = backup.files.iter().map(|(_, file)| file.clone()).collect();
+    let store = context.repository.require_store()?;
+    match store
+        .begin_backup(&mut backup.plan, descriptors, backup.parent.as_ref())
+        .await
+    {
+        Ok(()) => Ok(backup),
+        Err(error) => Err(delete_failed_backup(context, &backup.plan.name, error).await),
+    }
+}
+
+/// Returns `error`.
+async fn delete_failed_backup(context: &Context, name: &str, error: Error) -> Error {
+    let deletion = store_outcome(context, name, Outcome::Failed).await;
+    tracing::warn!(name, %error, ?deletion, "the backup failed");
+    error
 }
 
 /// Deletes the backup if it lacks a file. From the first attempt to complete it, other nodes may
 /// list it as complete, so only an operator deletes it.
 async fn finish_backup(
-    context: Arc<Context>,
-    lease: SnapshotLease,
-    plan: BackupPlan,
-    files: Vec<(ShardId, FileDescriptor)>,
+    context: &Context,
+    failover: &Failover,
+    backup: PreparedBackup,
 ) -> Result<()> {
+    let PreparedBackup {
+        lease, plan, files, ..
+    } = backup;
     let name = plan.name.as_str();
-    let result = store_files(&context, lease.id, &plan, files).await;
-    if let Err(error) = result {
-        let deletion = store_outcome(&context, name, Outcome::Failed).await;
-        tracing::warn!(name, %error, ?deletion, "the backup failed");
-        return Err(error);
+    if let Err(error) = store_files(context, failover, lease.id, &plan, files).await {
+        return Err(delete_failed_backup(context, name, error).await);
     }
-    let completion = store_outcome(&context, name, Outcome::Complete).await;
+    let completion = store_outcome(context, name, Outcome::Complete).await;
     completion.map_err(|error| {
         tracing::warn!(name, %error, "cannot complete the backup");
         match error {
@@ -147,11 +186,12 @@ async fn finish_backup(
 /// Uploads the new `files` of `plan`, and verifies the shared ones.
 async fn store_files(
     context: &Context,
+    failover: &Failover,
     snapshot_id: SnapshotId,
     plan: &BackupPlan,
     files: Vec<(ShardId, FileDescriptor)>,
 ) -> Result<()> {
-    let (repository, mut queues) = (&context.repository, BTreeMap::<_, Vec<_>>::new());
+    let (repository, mut queues) = (&failover.repository, BTreeMap::<_, Vec<_>>::new());
     let can_peers_verify = context.runtime.get_cluster_version() >= ClusterVersion::V3;
     for (shard_id, file) in files {
         let holder_id = plan.holder_ids[&shard_id];

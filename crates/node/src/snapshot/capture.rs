@@ -1,20 +1,22 @@
 //! Makes one replica of each shard link a current checkpoint into a snapshot directory.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use liveshard_backup::{SnapshotIndex, SnapshotReader};
-use liveshard_model::{Error, NodeId, Result, ShardId, ShardKey, SnapshotId};
+use liveshard_model::{Error, NodeId, Result, ShardId, ShardKey, SnapshotId, SpaceLevel};
 use liveshard_shard_map::{Collection, FileLocation, SnapshotContents};
 use liveshard_storage::{FileDescriptor, Manifest};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::lease::SnapshotLease;
+use super::{failover::Failover, lease::SnapshotLease};
 use crate::{context::Context, retry::ShardBackoff};
 
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a request waits for a checkpoint that may not fit on the disk.
+const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(5);
 const PARALLEL_SHARD_COUNT: usize = 16;
 
 /// Returns the manifest file of a checkpoint that has every write acknowledged before the request.
@@ -42,6 +44,7 @@ pub(super) struct Capture {
 /// Captures `shard_id`, or else all shards, each on its node of `preferred_ids` if possible.
 pub(super) async fn capture_shards(
     context: &Arc<Context>,
+    failover: &Failover,
     collection: &Collection,
     shard_id: Option<ShardId>,
     preferred_ids: &BTreeMap<ShardId, NodeId>,
@@ -63,6 +66,7 @@ pub(super) async fn capture_shards(
         let preferred_id = preferred_ids.get(&shard_key.shard_id).copied();
         let result = capture_shard(
             context,
+            failover,
             LinkCheckpoint {
                 snapshot_id,
                 shard_key,
@@ -89,7 +93,7 @@ pub(super) async fn capture_shards(
         index: index.to_bytes(),
         location,
     };
-    let mut reader = context.repository.open_contents(&contents).await?;
+    let mut reader = failover.repository.open_contents(&contents).await?;
     let manifests = reader.read_manifests().await?;
     reader.index.codebooks.retain(|_, codebook| {
         (manifests.values().flat_map(Manifest::get_codebooks))
@@ -105,9 +109,11 @@ pub(super) async fn capture_shards(
     })
 }
 
-/// Tries the replicas in turn. The preferred leader, which has the most foreground work, is last.
+/// Tries the replicas in turn, those on working nodes first. Among equals the preferred leader, which
+/// has the most foreground work, is last.
 async fn capture_shard(
     context: &Context,
+    failover: &Failover,
     request: LinkCheckpoint,
     preferred_id: Option<NodeId>,
 ) -> Result<(NodeId, FileDescriptor)> {
@@ -122,13 +128,21 @@ async fn capture_shard(
             shard.ok_or_else(|| Error::NotFound("The collection has been deleted".into()))?;
         let mut node_ids = shard.list_node_ids();
         node_ids.reverse();
-        node_ids.sort_by_key(|&node_id| Some(node_id) != preferred_id);
+        node_ids.sort_by_key(|&node_id| {
+            let status = context.transport.get_peer_status(node_id);
+            (
+                !status.is_healthy(),
+                failover.failed_node_ids.contains(&node_id),
+                Some(node_id) != preferred_id,
+                !status.is_responsive(),
+            )
+        });
         let mut message =
             format!("No replica of shard {shard_id} can provide a current checkpoint");
         for node_id in node_ids {
             match context
                 .repository
-                .call_holder(node_id, &request)
+                .call_healthy_holder(node_id, &request)
                 .await
                 .flatten()
             {
@@ -162,7 +176,21 @@ pub(super) async fn link_checkpoint(
     if context.may_be_replaced(&replica).await {
         return Err(create_error());
     }
-    group.create_checkpoint().await.ok_or_else(create_error)?;
+    {
+        let mut creation = pin!(group.create_checkpoint());
+        loop {
+            match timeout(FULL_DISK_TIMEOUT, &mut creation).await {
+                Ok(Some(_)) => break,
+                Ok(None) => return Err(create_error()),
+                Err(_) if context.storage.get_space_level() == SpaceLevel::Exhausted => {
+                    return Err(Error::DiskFull(
+                        "the disk has too little space for a checkpoint".into(),
+                    ));
+                }
+                Err(_) => {}
+            }
+        }
+    }
     let checkpoint = replica.get_store().get_checkpoint();
     drop(replica);
     context

@@ -6,7 +6,10 @@ use liveshard_backup::{compute_checksum, stream_archive};
 use liveshard_model::{Error, Result, ShardId, SnapshotId, SnapshotInfo, SnapshotScope};
 use liveshard_shard_map::{Collection, ShardMap, SnapshotCommand, SnapshotPublication};
 
-use super::capture::{Capture, capture_shards};
+use super::{
+    capture::{Capture, capture_shards},
+    failover::Failover,
+};
 use crate::{context::Context, target::require_collection};
 
 pub(super) const ARCHIVE_EXTENSION: &str = ".snapshot";
@@ -30,6 +33,21 @@ pub(super) async fn create_snapshot(
     collection: Arc<Collection>,
     shard_id: Option<ShardId>,
 ) -> Result<SnapshotInfo> {
+    let mut failover = Failover::new(&context);
+    loop {
+        match try_create_snapshot(&context, &failover, &collection, shard_id).await {
+            Err(error) if failover.prepare_retry(&context, &error) => {}
+            result => return result,
+        }
+    }
+}
+
+async fn try_create_snapshot(
+    context: &Arc<Context>,
+    failover: &Failover,
+    collection: &Collection,
+    shard_id: Option<ShardId>,
+) -> Result<SnapshotInfo> {
     let local_id = context.cluster.get_node_id();
     let preferred_ids = BTreeMap::from_iter(shard_id.map(|shard_id| (shard_id, local_id)));
     let Capture {
@@ -37,7 +55,7 @@ pub(super) async fn create_snapshot(
         contents,
         reader,
         ..
-    } = capture_shards(&context, &collection, shard_id, &preferred_ids).await?;
+    } = capture_shards(context, failover, collection, shard_id, &preferred_ids).await?;
     let creation_time = reader.index.creation_time;
     let (size_bytes, checksum) = compute_checksum(stream_archive(reader).await?).await?;
     let info = SnapshotInfo {
@@ -55,7 +73,7 @@ pub(super) async fn create_snapshot(
         info: info.clone(),
         contents,
     };
-    publish_snapshot(&context, lease.id, publication).await?;
+    publish_snapshot(context, lease.id, publication).await?;
     Ok(info)
 }
 

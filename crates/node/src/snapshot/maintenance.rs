@@ -8,7 +8,9 @@ use liveshard_replica::ShardCommand;
 use liveshard_shard_map::{ShardMap, Snapshot, SnapshotCommand};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{restore_driver::drive_restore, restore_progress::is_silent};
+use super::{
+    majority_timer::MajorityTimer, restore_driver::drive_restore, restore_progress::is_silent,
+};
 use crate::context::Context;
 
 const SCAN_INTERVAL: Duration = Duration::from_millis(500);
@@ -17,11 +19,13 @@ const DIRECTORY_SCAN_INTERVAL: Duration = Duration::from_secs(5);
 const OWNER_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) fn start_tasks(context: &Arc<Context>) {
-    let runtime = &context.runtime;
-    runtime.spawn_task(drive_restores(context.clone())).detach();
+    let (runtime, majority) = (&context.runtime, MajorityTimer::start(context));
+    runtime
+        .spawn_task(drive_restores(context.clone(), majority.clone()))
+        .detach();
     runtime.spawn_task(unseal_shards(context.clone())).detach();
     runtime
-        .spawn_task(delete_abandoned_snapshots(context.clone()))
+        .spawn_task(delete_abandoned_snapshots(context.clone(), majority))
         .detach();
     runtime
         .spawn_task(delete_snapshot_directories(context.clone()))
@@ -34,7 +38,7 @@ fn is_responsible(context: &Context, map: &ShardMap) -> bool {
     !lower_nodes.any(|(&node_id, _)| context.transport.get_peer_status(node_id).is_reachable)
 }
 
-async fn drive_restores(context: Arc<Context>) {
+async fn drive_restores(context: Arc<Context>, majority: Arc<MajorityTimer>) {
     let (mut maps, mut tasks) = (context.cluster.subscribe_map(), BTreeMap::new());
     loop {
         let map = maps.borrow_and_update().clone();
@@ -42,9 +46,11 @@ async fn drive_restores(context: Arc<Context>) {
         tasks.retain(|id, _| is_driver && map.restores.contains_key(id));
         for (&id, restore) in map.restores.iter().filter(|_| is_driver) {
             let start_task = || {
-                context
-                    .runtime
-                    .spawn_task(drive_restore(context.clone(), restore.clone()))
+                context.runtime.spawn_task(drive_restore(
+                    context.clone(),
+                    restore.clone(),
+                    majority.clone(),
+                ))
             };
             tasks.entry(id).or_insert_with(start_task);
         }
@@ -79,7 +85,7 @@ async fn unseal_shards(context: Arc<Context>) {
     }
 }
 
-async fn delete_abandoned_snapshots(context: Arc<Context>) {
+async fn delete_abandoned_snapshots(context: Arc<Context>, majority: Arc<MajorityTimer>) {
     let start_time = Instant::now();
     let is_abandoned = |map: &ShardMap, snapshot: &Snapshot| match snapshot.owner_node_id {
         _ if snapshot.publication.is_some() => false,
@@ -87,7 +93,11 @@ async fn delete_abandoned_snapshots(context: Arc<Context>) {
             .leased_snapshot_names
             .lock()
             .contains(&snapshot.name),
-        id => is_silent(&context, id, start_time, OWNER_TIMEOUT) && is_responsible(&context, map),
+        id => {
+            is_silent(&context, id, start_time, OWNER_TIMEOUT)
+                && majority.has_majority_for(OWNER_TIMEOUT)
+                && is_responsible(&context, map)
+        }
     };
     let find_abandoned_id = |map: &ShardMap| {
         let mut snapshots = map.snapshots.iter();

@@ -3,9 +3,11 @@
 mod backup;
 mod capture;
 mod catalog;
+mod failover;
 mod lease;
 mod location;
 mod maintenance;
+mod majority_timer;
 mod restore;
 mod restore_config;
 mod restore_driver;
@@ -25,6 +27,7 @@ use crate::context::Context;
 
 pub(crate) fn start_tasks(context: &Arc<Context>) {
     context.register_handler(capture::link_checkpoint);
+    context.register_handler(failover::verify_replica_file);
     context.register_handler(restore_progress::report_replicas);
     context.register_handler(validation::validate_shard);
     maintenance::start_tasks(context);

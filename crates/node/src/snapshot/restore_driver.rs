@@ -14,6 +14,7 @@ use liveshard_shard_map::{Replica, Restore, SnapshotCommand};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
+    majority_timer::MajorityTimer,
     restore_config::build_completion,
     restore_progress::{
         POLL_INTERVAL, SILENCE_TIMEOUT, collect_report, is_silent, wait_for_decision,
@@ -27,14 +28,21 @@ use crate::{
 
 /// A restore is aborted once the majority of a shard has been silent for this long.
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(300);
+/// A driver that has had the node majority for less time may not have reconnected to all live peers.
+const MIN_MAJORITY_DURATION: Duration = Duration::from_secs(60);
 /// How long an asynchronous request waits for its seals.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The caller cancels the task once the map has decided `restore`.
-pub(super) async fn drive_restore(context: Arc<Context>, restore: Arc<Restore>) {
+pub(super) async fn drive_restore(
+    context: Arc<Context>,
+    restore: Arc<Restore>,
+    majority: Arc<MajorityTimer>,
+) {
     let mut driver = Driver {
         context: &context,
         restore: &restore,
+        majority: &majority,
         start_time: Instant::now(),
         sealed_founders: Vec::new(),
         seal_deadline: Instant::now() + MAJORITY_TIMEOUT,
@@ -58,6 +66,7 @@ pub(super) async fn drive_restore(context: Arc<Context>, restore: Arc<Restore>) 
 struct Driver<'a> {
     context: &'a Context,
     restore: &'a Restore,
+    majority: &'a MajorityTimer,
     start_time: Instant,
     /// The founders of the groups that have been sealed. A recovery founds an unsealed group.
     sealed_founders: Vec<Replica>,
@@ -83,7 +92,9 @@ impl Driver<'_> {
                 (founders, Instant::now() + MAJORITY_TIMEOUT);
             return Ok(true);
         }
-        match Instant::now() < self.seal_deadline {
+        match Instant::now() < self.seal_deadline
+            || !self.majority.has_majority_for(MIN_MAJORITY_DURATION)
+        {
             true => Ok(false),
             false => Err(create_seal_error(restore, MAJORITY_TIMEOUT)),
         }
@@ -106,9 +117,12 @@ impl Driver<'_> {
                     > replicas.len()
             })
         };
-        if !has_majorities(&|replica| {
-            !is_silent(context, replica.node_id, start_time, MAJORITY_TIMEOUT)
-        }) {
+        if !has_majorities(
+            &|replica| match self.majority.has_majority_for(MIN_MAJORITY_DURATION) {
+                true => !is_silent(context, replica.node_id, start_time, MAJORITY_TIMEOUT),
+                false => !context.cluster.load_map().is_node_removed(replica.node_id),
+            },
+        ) {
             return Err(Error::Unavailable(format!(
                 "The majority of a shard's peers has been removed, or unreachable for {MAJORITY_TIMEOUT:?}"
             )));

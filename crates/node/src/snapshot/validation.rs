@@ -45,9 +45,7 @@ pub(super) async fn validate_shard(
         .iter()
         .map(|file| file.hash)
         .collect();
-    let current_codebooks = (index.codebooks.into_iter())
-        .map(|(name, codebook)| (name, codebook.hash))
-        .collect();
+    let current_codebooks = index.get_codebook_hashes();
     let (directory, id_hashes) = (
         get_directory(snapshot_id),
         Shard::compute_hash_range(shard_id, index.config.shard_count),

@@ -1,4 +1,4 @@
-//! Validates a checkpoint that a client has supplied, before any replica installs it.
+//! Validates a checkpoint from a client or a backup store, before any replica serves it.
 
 use std::{collections::BTreeMap, io, ops::RangeInclusive, path::Path, sync::Arc};
 
@@ -10,12 +10,12 @@ use liveshard_runtime::BulkClass;
 
 use super::{
     Manifest,
-    import_memory::reserve_replica_memory,
+    import_memory::{ImportMemory, reserve_replica_memory},
     loader::{IndexErrorPolicy, load_checkpoint, reference_files},
     validation::check_invariant,
 };
 use crate::{
-    StorageContext, StoredCodebook,
+    ReplicaStore, StorageContext, StoredCodebook,
     files::FileDirectory,
     records::{ReadPriority, RecordLog},
     replica::Replica,
@@ -23,6 +23,10 @@ use crate::{
 
 /// Exceeds the rounding error of a normalization.
 const MAX_COSINE_NORM: f64 = 1.001;
+/// The validation of a smaller record reserves no memory.
+const LARGE_RECORD_BYTES: usize = 256 << 10;
+/// The approximate size of one value in a JSON tree.
+const PARSED_VALUE_BYTES: usize = 150;
 
 /// Loads `manifest`, whose files and codebooks are in `path`, and parses all its records. Changes no
 /// file. Fails with `Error::InvalidInput` unless valid requests could have written the content, and
@@ -74,6 +78,26 @@ pub async fn validate_import(
     Err(Error::InvalidInput(error.to_string()))
 }
 
+impl ReplicaStore {
+    /// Applies the checks of [`validate_import`] that opening the store has not.
+    pub async fn validate_content(
+        &self,
+        current_codebooks: &BTreeMap<VectorName, ContentHash>,
+        id_hashes: RangeInclusive<u64>,
+    ) -> Result<()> {
+        let checkpoint = self.get_checkpoint();
+        for path in checkpoint.manifest.indexed_fields.keys() {
+            path.validate()?;
+        }
+        validate_codebooks(
+            &checkpoint.manifest,
+            &checkpoint.codebooks,
+            current_codebooks,
+        )?;
+        validate_points(&self.replica, id_hashes).await
+    }
+}
+
 async fn load_codebooks(
     directory: &FileDirectory,
     manifest: &Manifest,
@@ -84,6 +108,15 @@ async fn load_codebooks(
         let file = directory.reference_file(descriptor.clone());
         codebooks.insert(descriptor.hash, StoredCodebook::load_file(file).await?);
     }
+    validate_codebooks(manifest, &codebooks, current_codebooks)?;
+    Ok(codebooks)
+}
+
+fn validate_codebooks(
+    manifest: &Manifest,
+    codebooks: &BTreeMap<ContentHash, Arc<StoredCodebook>>,
+    current_codebooks: &BTreeMap<VectorName, ContentHash>,
+) -> Result<()> {
     for (name, hash) in current_codebooks {
         check_invariant(
             codebooks.get(hash).is_none_or(|codebook| {
@@ -92,7 +125,7 @@ async fn load_codebooks(
             "current codebooks that fit their vectors",
         )?;
     }
-    Ok(codebooks)
+    Ok(())
 }
 
 async fn validate_points(replica: &Replica, id_hashes: RangeInclusive<u64>) -> Result<()> {
@@ -101,12 +134,21 @@ async fn validate_points(replica: &Replica, id_hashes: RangeInclusive<u64>) -> R
         view.get_live_rows().len() as u64 == replica.checkpoint.load().manifest.point_count,
         "the point count of the manifest",
     )?;
-    validate_records(replica, &view.payloads, validate_payload).await?;
+    validate_records(
+        replica,
+        &view.payloads,
+        estimate_payload_memory,
+        validate_payload,
+    )
+    .await?;
     for column in &view.columns {
         let distance = column.get_params().distance;
-        validate_records(replica, &column.log, move |record| {
-            validate_vector(&record, distance)
-        })
+        validate_records(
+            replica,
+            &column.log,
+            |_| 0,
+            move |record| validate_vector(&record, distance),
+        )
         .await?;
     }
     let job = move || {
@@ -119,9 +161,11 @@ async fn validate_points(replica: &Replica, id_hashes: RangeInclusive<u64>) -> R
     Ok(replica.run_in_background(job).await?)
 }
 
+/// `estimate_memory` returns the bytes that `validate_record` allocates for a record.
 async fn validate_records(
     replica: &Replica,
     log: &RecordLog,
+    estimate_memory: fn(&Bytes) -> usize,
     validate_record: impl Fn(Bytes) -> io::Result<()> + Copy + Send + 'static,
 ) -> Result<()> {
     let batch_rows = replica.get_options().batch_rows;
@@ -135,11 +179,25 @@ async fn validate_records(
         let sequences: Vec<_> = file.iterate_sequences().collect();
         for batch in log.split_batches(&sequences, batch_rows, |sequence| sequence) {
             let records = log.read_sequences(batch, ReadPriority::Bulk).await?;
+            let mut memory = ImportMemory::new(&replica.context);
+            let large_records = records
+                .iter()
+                .filter(|record| record.len() >= LARGE_RECORD_BYTES);
+            if let Some(byte_count) = large_records.map(estimate_memory).max() {
+                memory.reserve_bytes(byte_count as u64)?;
+            }
             let job = move || records.into_iter().try_for_each(validate_record);
             replica.run_in_background(job).await?;
         }
     }
     Ok(())
+}
+
+/// Unlike `estimate_json_tree_bytes`, it ignores the commas and brackets in strings, so that a long
+/// text cannot make a backup unrestorable.
+fn estimate_payload_memory(record: &Bytes) -> usize {
+    let value_count = Payload::from_stored_bytes(record.clone()).count_values();
+    3 * record.len() + PARSED_VALUE_BYTES * value_count
 }
 
 fn validate_payload(record: Bytes) -> io::Result<()> {

@@ -17,6 +17,7 @@ use std::{
     },
 };
 
+use blake3::Hasher;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use liveshard_model::{ContentHash, Error, ReplicaId, Result, TransferProgress};
@@ -303,7 +304,7 @@ impl Staging {
             .chain(source.find_local_path(&file).map(|path| (path, false)))
         {
             if (is_verified
-                || self.count_valid_chunks(&local_path, &file).await
+                || self.count_valid_chunks(&local_path, &file, None).await
                     == Some(file.get_chunk_count()))
                 && disk.create_hard_link(&local_path, &path).await.is_ok()
             {
@@ -312,11 +313,20 @@ impl Staging {
             }
         }
         let partial_path = self.directory.join(name + PARTIAL_SUFFIX);
-        self.download_file(&source, &file, &partial_path, &reservation)
-            .await?;
+        let mut result = self
+            .download_file(&source, &file, &partial_path, &reservation)
+            .await;
+        if matches!(result, Err(Error::InvalidInput(_))) && !source.is_trusted(&file) {
+            source.reject_file(&file);
+            result = self
+                .download_file(&source, &file, &partial_path, &reservation)
+                .await;
+        }
+        result?;
         Ok(disk.rename_path(&partial_path, &path).await?)
     }
 
+    /// Fails with `Error::InvalidInput` if an untrusted `file` has another hash.
     async fn download_file(
         &self,
         source: &Arc<dyn ChunkSource>,
@@ -327,7 +337,11 @@ impl Staging {
         // The written pages stay cached, which warms the replica without a second read (F17).
         let (class, cache_policy) = (BulkClass::Transfer, CachePolicy::Retain);
         let bulk_io = self.runtime.get_bulk_io();
-        let first_index = self.count_valid_chunks(path, file).await.unwrap_or(0);
+        let mut hasher = (!source.is_trusted(file)).then(Box::<Hasher>::default);
+        let first_index = self
+            .count_valid_chunks(path, file, hasher.as_deref_mut())
+            .await
+            .unwrap_or(0);
         let offset = file.get_chunk_range(first_index).start;
         let mut writer = match offset {
             0 => bulk_io.create_writer(path, class, cache_policy).await?,
@@ -344,14 +358,32 @@ impl Staging {
             writer.write_all(&chunk).await?;
             reservation.record_write(chunk.len() as u64);
             self.record_copy(chunk.len() as u64);
+            if let Some(hasher) = &mut hasher {
+                hasher.update(&chunk);
+            }
         }
         writer.finish_file().await?;
+        let hash = hasher.map_or(file.hash, |hasher| ContentHash(hasher.finalize().into()));
+        if hash != file.hash {
+            self.runtime.get_reclaimer().move_to_trash(path).await?;
+            let staged_bytes = &mut self.progress.lock().staged_byte_count;
+            *staged_bytes = staged_bytes.saturating_sub(file.size_bytes);
+            return Err(Error::InvalidInput(format!(
+                "file {} is corrupt: it has hash {hash}",
+                file.hash
+            )));
+        }
         Ok(())
     }
 
     /// Returns the number of leading chunks of `file` that `path` holds, or `None` if `path` cannot
-    /// be opened or is longer than `file`.
-    async fn count_valid_chunks(&self, path: &Path, file: &FileDescriptor) -> Option<usize> {
+    /// be opened or is longer than `file`. Those chunks are added to `hasher`.
+    async fn count_valid_chunks(
+        &self,
+        path: &Path,
+        file: &FileDescriptor,
+        mut hasher: Option<&mut Hasher>,
+    ) -> Option<usize> {
         let reader = self
             .runtime
             .get_bulk_io()
@@ -365,8 +397,14 @@ impl Staging {
             let chunk = reader
                 .read_at(range.start, (range.end - range.start) as usize)
                 .await;
-            if !chunk.is_ok_and(|chunk| file.verify_chunk(chunk_index, &chunk).is_ok()) {
+            let Some(chunk) = chunk
+                .ok()
+                .filter(|chunk| file.verify_chunk(chunk_index, chunk).is_ok())
+            else {
                 return Some(chunk_index);
+            };
+            if let Some(hasher) = &mut hasher {
+                hasher.update(&chunk);
             }
             self.activity.record_event();
         }

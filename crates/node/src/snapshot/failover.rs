@@ -1,0 +1,74 @@
+//! Repeats the creation of a snapshot or a backup on other replicas after a holder has failed.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use liveshard_backup::Repository;
+use liveshard_model::{ClusterVersion, ContentHash, Error, NodeId};
+use liveshard_runtime::BulkClass;
+use liveshard_transport::{Rpc, TrafficClass};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+
+const MAX_ATTEMPT_COUNT: u32 = 4;
+
+/// Makes the replicas of a node verify their copies of a file, which starts the repair of a corrupt
+/// one. Requires cluster version 3.
+#[derive(Serialize, Deserialize)]
+pub(super) struct VerifyReplicaFile(ContentHash);
+
+impl Rpc for VerifyReplicaFile {
+    const NAME: &'static str = "snapshot.verify_replica_file";
+    const CLASS: TrafficClass = TrafficClass::Bulk;
+    type Response = ();
+}
+
+pub(super) async fn verify_replica_file(
+    context: Arc<Context>,
+    VerifyReplicaFile(hash): VerifyReplicaFile,
+) {
+    let files: Vec<_> = (context.reconciler.load_table().values())
+        .filter_map(|replica| replica.get_store().get_checkpoint().get_file(hash).cloned())
+        .collect();
+    for file in files {
+        // An error makes the file a suspect.
+        let _ = file.verify_content(BulkClass::Transfer).await;
+    }
+}
+
+/// The state that the attempts of one request share.
+pub(super) struct Failover {
+    /// Each attempt must read the holders' files through this.
+    pub repository: Repository,
+    pub failed_node_ids: BTreeSet<NodeId>,
+    attempt_count: u32,
+}
+
+impl Failover {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            repository: context.repository.with_failure_log(),
+            failed_node_ids: BTreeSet::new(),
+            attempt_count: 0,
+        }
+    }
+
+    /// Returns whether another attempt should follow the one that failed with `error`.
+    pub fn prepare_retry(&mut self, context: &Context, error: &Error) -> bool {
+        let mut has_new_failure = false;
+        for (node_id, hash) in self.repository.take_failures() {
+            has_new_failure |= self.failed_node_ids.insert(node_id);
+            if context.runtime.get_cluster_version() >= ClusterVersion::V3 {
+                let (repository, request) = (context.repository.clone(), VerifyReplicaFile(hash));
+                let call = async move { repository.call_holder(node_id, &request).await };
+                context.runtime.spawn_task(call).detach();
+            }
+        }
+        self.attempt_count += 1;
+        let is_retried = has_new_failure && self.attempt_count < MAX_ATTEMPT_COUNT;
+        if is_retried {
+            tracing::warn!(%error, peer_ids = ?self.failed_node_ids, "capturing the shards on other peers");
+        }
+        is_retried
+    }
+}
