@@ -44,7 +44,8 @@ pub struct SnapshotFile {
 }
 
 impl SnapshotIndex {
-    /// Validates everything that a request to create the collection would have to satisfy.
+    /// Validates what a request to create the collection would have to satisfy, except the limits
+    /// that a collection of an earlier release can exceed.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let index: Self = (FORMAT.decode_value(bytes))
             .map_err(|error| build_format_error(format!("cannot decode the index: {error}")))?;
@@ -55,9 +56,9 @@ impl SnapshotIndex {
                 "tuning parameters are not a JSON object",
             ));
         }
-        index.to_create_request().validate()?;
+        index.to_create_request().validate_for_restore()?;
         for (key, schema) in &config.payload_schema {
-            config.validate_payload_index(key, schema)?;
+            schema.validate_for_key(key)?;
         }
         for name in index.codebooks.keys() {
             config.get_vector_params(name)?;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, Result, ShardKey};
 use liveshard_replication::Replication;
-use liveshard_shard_map::{Command, ShardMap, WorkingReplicas};
+use liveshard_shard_map::{Command, ShardMap, WorkingReplicas, check_size_limits};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -163,6 +163,7 @@ impl Cluster {
         if !is_membership_command {
             self.require_node_majority().await?;
         }
+        check_size_limits(&self.load_map(), &command)?;
         let command = match guard {
             Some(guard) if self.membership.runtime.get_cluster_version() >= ClusterVersion::V3 => {
                 command.with_guard(guard)

@@ -14,7 +14,7 @@ use std::{
 use arc_swap::ArcSwap;
 use liveshard_model::MapVersion;
 use liveshard_runtime::{FileFormat, Runtime};
-use liveshard_shard_map::{Command, ShardMap, apply_command};
+use liveshard_shard_map::{Command, ShardMap, apply_command, count_serialized_bytes};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -26,6 +26,8 @@ use crate::Cluster;
 
 /// A node that is further behind receives the whole map.
 const HISTORY_LENGTH: usize = 256;
+/// A larger command replaces the earlier ones in the history, which must fit in one peer message.
+const LARGE_COMMAND_BYTES: usize = 256 << 10;
 const CACHE_PATH: &str = "shard-map";
 const CACHE_FORMAT: FileFormat = FileFormat {
     magic: *b"LSHDSMAP",
@@ -127,7 +129,9 @@ impl MapStore {
                 for command in commands.into_iter().skip(known_count) {
                     let next_map = apply_command(&map, &command);
                     map = Arc::new(next_map.expect("the command succeeded on a metadata voter"));
-                    if history.len() == HISTORY_LENGTH {
+                    if count_serialized_bytes(&command) > LARGE_COMMAND_BYTES {
+                        history.clear();
+                    } else if history.len() == HISTORY_LENGTH {
                         history.pop_front();
                     }
                     history.push_back(command);
@@ -271,22 +275,45 @@ pub(crate) async fn wait_for_map(
 
 #[cfg(test)]
 mod tests {
-    use liveshard_model::ClusterId;
+    use liveshard_model::{AliasOperation, ClusterId};
     use liveshard_shard_map::{JoinToken, NodeLocation};
     use liveshard_simulator::run_simulation;
 
     use super::*;
+
+    fn create_map() -> ShardMap {
+        let location = NodeLocation {
+            peer_address: "a:1".into(),
+            rack: "a".into(),
+        };
+        ShardMap::new(ClusterId::default(), JoinToken(1), location)
+    }
+
+    #[test]
+    fn update_contains_at_most_one_large_command() {
+        run_simulation(1, async |simulation| {
+            let runtime = simulation.add_node("a").get_runtime();
+            let store = MapStore::open_store(&runtime, Arc::new(create_map())).await;
+            let alias_name = "x".repeat(LARGE_COMMAND_BYTES);
+            let command = Arc::new(Command::UpdateAliases {
+                operations: vec![AliasOperation::Delete { alias_name }],
+                rebind_version: None,
+            });
+            store.receive_update(MapUpdate::Commands {
+                base_version: MapVersion(1),
+                commands: vec![command; 3],
+            });
+            let update = store.create_update(MapVersion(1)).unwrap();
+            assert!(count_serialized_bytes(&update) < 2 * LARGE_COMMAND_BYTES);
+        });
+    }
 
     #[test]
     #[allow(clippy::disallowed_methods, reason = "the race needs two threads")]
     fn subscription_is_never_older_than_a_loaded_map() {
         const LAST_VERSION: MapVersion = MapVersion(100_000);
         run_simulation(1, async |simulation| {
-            let location = NodeLocation {
-                peer_address: "a:1".into(),
-                rack: "a".into(),
-            };
-            let mut map = ShardMap::new(ClusterId::default(), JoinToken(1), location);
+            let mut map = create_map();
             let runtime = simulation.add_node("a").get_runtime();
             let store = MapStore::open_store(&runtime, Arc::new(map.clone())).await;
             std::thread::scope(|scope| {

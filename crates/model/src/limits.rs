@@ -43,6 +43,31 @@ pub const PAYLOAD_INDEX_COUNT: Limit = Limit::new("the number of payload indexes
 /// Every node holds the tuning parameters in its shard map.
 pub const TUNING_BYTE_COUNT: Limit =
     Limit::new("the size of tuning parameters in bytes", 0, 1 << 20);
+/// The index of a snapshot contains these definitions, and has a limit of its own.
+pub const PAYLOAD_SCHEMA_BYTE_COUNT: Limit = Limit::new(
+    "the size in bytes of the definitions of a collection's payload indexes",
+    0,
+    8 << 20,
+);
+pub const ALIAS_COUNT: Limit = Limit::new("the number of aliases", 0, 100_000);
+/// A joining node receives the shard map in one peer message.
+pub const CATALOG_BYTE_COUNT: Limit = Limit::new(
+    "the size in bytes of the definitions of all collections, aliases and snapshots",
+    0,
+    64 << 20,
+);
+/// Higher, so that a backup can be restored beside a catalog that has reached its limit.
+pub const RESTORED_CATALOG_BYTE_COUNT: Limit = Limit {
+    max: 256 << 20,
+    ..CATALOG_BYTE_COUNT
+};
+/// A follower receives a log entry in one peer message.
+pub const ENTRY_BYTE_COUNT: Limit = Limit::new(
+    "the size in bytes of the ids, vector names, vectors and payloads that a request writes to one \
+     shard",
+    0,
+    256 << 20,
+);
 
 pub const BATCH_POINT_COUNT: Limit = Limit::new("the number of points in a request", 0, 1_000_000);
 pub const BATCH_QUERY_COUNT: Limit = Limit::new("the number of queries in a batch", 0, 10_000);

@@ -38,6 +38,12 @@ impl AliasOperation {
 
 impl CreateCollection {
     pub fn validate(&self) -> Result<()> {
+        limits::TUNING_BYTE_COUNT.check_value(self.tuning.as_bytes().len())?;
+        self.validate_for_restore()
+    }
+
+    /// Accepts tuning parameters of any size, because earlier releases let updates enlarge them.
+    pub fn validate_for_restore(&self) -> Result<()> {
         limits::VECTOR_NAME_COUNT.check_value(self.vectors.len())?;
         for (name, params) in &self.vectors {
             limits::VECTOR_NAME_BYTE_COUNT.check_value(name.len())?;
@@ -48,7 +54,7 @@ impl CreateCollection {
             limits::SHARD_COUNT.check_value(shard_count as usize)?;
         }
         validate_replication_factor(self.replication_factor)?;
-        validate_payload(&self.tuning, limits::TUNING_BYTE_COUNT)
+        limits::PAYLOAD_DEPTH.check_value(measure_depth(self.tuning.as_bytes()))
     }
 }
 
@@ -56,6 +62,22 @@ impl UpdateCollection {
     pub fn validate(&self) -> Result<()> {
         validate_replication_factor(self.replication_factor)?;
         validate_payload(&self.tuning_patch, limits::TUNING_BYTE_COUNT)
+    }
+}
+
+impl FieldSchema {
+    pub fn validate_for_key(&self, key: &JsonPath) -> Result<()> {
+        key.validate()?;
+        if let FieldType::Text(params) = self.field_type
+            && let Some(max_length) = params.max_token_length
+            && let min_length = params.min_token_length.unwrap_or(1)
+            && max_length < min_length
+        {
+            return Err(Error::OutOfRange(format!(
+                "max_token_length must be at least min_token_length ({min_length}), got {max_length}"
+            )));
+        }
+        validate_payload(&self.tuning, limits::TUNING_BYTE_COUNT)
     }
 }
 
@@ -79,19 +101,11 @@ impl CollectionConfig {
 
     /// Validates the creation or replacement of the payload index of `key`.
     pub fn validate_payload_index(&self, key: &JsonPath, schema: &FieldSchema) -> Result<()> {
-        key.validate()?;
-        let added_count = usize::from(!self.payload_schema.contains_key(key));
-        limits::PAYLOAD_INDEX_COUNT.check_value(self.payload_schema.len() + added_count)?;
-        if let FieldType::Text(params) = schema.field_type
-            && let Some(max_length) = params.max_token_length
-            && let min_length = params.min_token_length.unwrap_or(1)
-            && max_length < min_length
-        {
-            return Err(Error::OutOfRange(format!(
-                "max_token_length must be at least min_token_length ({min_length}), got {max_length}"
-            )));
+        schema.validate_for_key(key)?;
+        if !self.payload_schema.contains_key(key) {
+            limits::PAYLOAD_INDEX_COUNT.check_value(self.payload_schema.len() + 1)?;
         }
-        validate_payload(&schema.tuning, limits::TUNING_BYTE_COUNT)
+        Ok(())
     }
 
     pub fn prepare_write(

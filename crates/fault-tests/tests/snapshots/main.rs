@@ -13,5 +13,6 @@ mod restore_outcomes;
 mod restore_writes;
 mod restores;
 mod seeding;
+mod size_limits;
 mod snapshots;
 mod store_faults;

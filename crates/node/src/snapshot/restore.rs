@@ -166,7 +166,7 @@ async fn plan_destination(
         validate_name(name)?;
         let mut request = index.to_create_request();
         request.replication_factor = options.replication_factor.or(request.replication_factor);
-        request.validate()?;
+        request.validate_for_restore()?;
         let command = context.cluster.plan_collection(name, request).await?;
         let Command::CreateCollection { placement, .. } = &command else {
             unreachable!("the planner returned {command:?}, expected CreateCollection");

@@ -10,9 +10,8 @@ use liveshard_model::{
     ShardId, WriteRequest, limits,
 };
 use liveshard_runtime::request_scope::{get_reserved_bytes, reserve_memory};
-use liveshard_shard_map::ShardMap;
+use liveshard_shard_map::{ShardMap, count_serialized_bytes};
 use liveshard_storage::{PointWrite, ShardWrite};
-use serde::Serialize;
 
 use super::{
     filtered::{FilteredChange, FilteredWrite},
@@ -159,6 +158,11 @@ async fn plan_steps(
         planner.add_operation(operation).await?;
         tokio::task::coop::consume_budget().await;
     }
+    for step in planner.work.steps.values().flatten() {
+        if let Step::Write(write) = step {
+            limits::ENTRY_BYTE_COUNT.check_value(count_serialized_bytes(write))?;
+        }
+    }
     Ok((planner.work, required_ids))
 }
 
@@ -282,10 +286,6 @@ impl Planner<'_> {
         }
         Ok(())
     }
-}
-
-fn count_serialized_bytes(value: &impl Serialize) -> usize {
-    postcard::experimental::serialized_size(value).expect("a request is serializable")
 }
 
 fn estimate_filter_bytes(filter: &Filter) -> usize {

@@ -8,6 +8,7 @@ mod nodes;
 mod operations;
 mod recovery;
 mod replica_counts;
+mod size_limits;
 mod snapshots;
 mod transfers;
 mod upgrade;
@@ -19,6 +20,7 @@ use liveshard_model::{CollectionId, NodeId, Result, ShardKey};
 pub use fences::FenceRecord;
 pub use guards::WorkingReplicas;
 pub use recovery::{create_recovered_map, spans_recovery};
+pub use size_limits::{check_size_limits, count_serialized_bytes};
 
 pub(crate) use self::{
     collections::check_config, names::compute_aliases, transfers::check_request,
@@ -48,6 +50,7 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
         } => {
             let previous_map = map.clone();
             dispatch_command(map, command)?;
+            size_limits::check_result(command, &previous_map, map)?;
             guards::check_change(command, &previous_map, map, working_replicas)
         }
         Command::JoinNode(join) => nodes::join_node(map, join),

@@ -9,4 +9,5 @@ mod placement;
 mod priorities;
 mod random_histories;
 mod replica_health;
+mod size_limits;
 mod upgrade;
