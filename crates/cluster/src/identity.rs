@@ -112,12 +112,26 @@ impl Identity {
 
     /// Never lowers the version, because the command for a higher one may still commit.
     pub async fn raise_file_version(runtime: &Runtime, version: ClusterVersion) -> io::Result<()> {
-        let content = runtime.get_disk().read_file(Path::new(PATH)).await?;
-        let (file_version, identity) = FORMAT.decode_by_version(&content, |version, body| {
-            Ok((ClusterVersion(version), postcard::from_bytes::<Self>(body)?))
-        })?;
+        let (file_version, identity) = Self::read_with_version(runtime).await?;
         let version = version.max(file_version);
         identity.write_with_version(runtime, version).await
+    }
+
+    /// No command for a version above `version` may be able to commit.
+    pub async fn lower_file_version(runtime: &Runtime, version: ClusterVersion) -> io::Result<()> {
+        let (file_version, identity) = Self::read_with_version(runtime).await?;
+        if file_version > version {
+            identity.write_with_version(runtime, version).await?;
+            tracing::info!(%version, "the data directory has returned to the cluster version");
+        }
+        Ok(())
+    }
+
+    async fn read_with_version(runtime: &Runtime) -> io::Result<(ClusterVersion, Self)> {
+        let content = runtime.get_disk().read_file(Path::new(PATH)).await?;
+        FORMAT.decode_by_version(&content, |version, body| {
+            Ok((ClusterVersion(version), postcard::from_bytes::<Self>(body)?))
+        })
     }
 
     async fn write_with_version(

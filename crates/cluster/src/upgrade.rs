@@ -1,19 +1,24 @@
 //! Raises the cluster version once all members support a higher one. See
 //! `journal/format-versions.md`.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use liveshard_model::ClusterVersion;
 use liveshard_shard_map::{Command, ShardMap};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
-use crate::{Membership, identity::Identity, map_store::wait_for_map, metadata::Voter};
+use crate::{
+    Membership,
+    identity::Identity,
+    map_store::wait_for_map,
+    metadata::{Refusal, Voter},
+};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -32,14 +37,37 @@ impl Rpc for ProposeVersion {
     type Response = bool;
 }
 
-/// Runs on the metadata leader, and never returns.
+/// Returns the cluster version. No binding that precedes this request can still raise it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadFinalVersion;
+
+impl Rpc for ReadFinalVersion {
+    const NAME: &'static str = "cluster.read_final_version";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = Result<ClusterVersion, Refusal>;
+}
+
+impl Voter {
+    pub(crate) async fn read_final_version(&self) -> Result<ClusterVersion, Refusal> {
+        if self.is_raising_version.load(SeqCst) {
+            return Err(Refusal::new("it is raising the cluster version"));
+        }
+        // Decides the commands of earlier terms, and shows that no later term had begun.
+        self.confirm_version().await?;
+        Ok(self.membership.store.load_received_map().cluster_version)
+    }
+}
+
+/// Runs on the metadata leader for one term, and never returns.
 pub(crate) async fn drive_upgrade(voter: &Voter) {
     let store = &voter.membership.store;
     let mut maps = store.subscribe_received_map();
     loop {
+        voter.is_raising_version.store(false, SeqCst);
         sleep(CHECK_INTERVAL).await;
         let is_outdated = |map: &ShardMap| map.cluster_version < ClusterVersion::LATEST;
         let map = wait_for_map(&mut maps, is_outdated).await;
+        voter.is_raising_version.store(true, SeqCst);
         let Some(version) = voter.membership.bind_highest_version(&map).await else {
             continue;
         };
@@ -101,19 +129,48 @@ impl Membership {
                 async move { response.await.unwrap_or(false) }
             });
         tokio::pin!(exit);
+        // An earlier process may have accepted a binding.
+        let (mut may_be_bound, mut release_time) = (true, Instant::now() + CHECK_INTERVAL);
         loop {
+            may_be_bound &= self.runtime.get_cluster_version() < ClusterVersion::LATEST;
             tokio::select! {
                 biased;
                 output = &mut exit => return output,
                 Some((request, response_sender)) = requests.recv() => {
+                    may_be_bound |= request.is_binding;
                     let _ = response_sender.send(self.accept_version(request).await);
+                }
+                () = sleep_until(release_time), if may_be_bound => {
+                    may_be_bound = !self.release_binding().await;
+                    release_time = Instant::now() + CHECK_INTERVAL / 2;
                 }
             }
         }
     }
 
+    /// Returns the data directory to the cluster version after a failed attempt to raise that
+    /// version. No binding may be accepted meanwhile. Returns whether it succeeded.
+    async fn release_binding(&self) -> bool {
+        let map = self.store.load_received_map();
+        let voter_ids = map.metadata_group.voters.iter().map(|voter| voter.node_id);
+        let calls = voter_ids
+            .filter(|&id| {
+                self.transport.get_peer_status(id).protocol_version >= Some(ClusterVersion::V3)
+            })
+            .map(async |id| self.transport.call(id, &ReadFinalVersion).await.ok()?.ok());
+        let mut versions = FuturesUnordered::from_iter(calls).filter_map(std::future::ready);
+        let Ok(Some(version)) = timeout(CHECK_INTERVAL, versions.next()).await else {
+            return false;
+        };
+        let version = version.max(self.runtime.get_cluster_version());
+        (Identity::lower_file_version(&self.runtime, version).await).is_ok()
+    }
+
     async fn accept_version(&self, request: ProposeVersion) -> bool {
         let version = request.version;
+        if request.is_binding {
+            self.runtime.pass_failpoint("cluster.bind_version").await;
+        }
         version <= self.options.max_cluster_version
             && (!request.is_binding
                 || Identity::raise_file_version(&self.runtime, version)

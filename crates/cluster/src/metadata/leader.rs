@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -20,7 +20,7 @@ use super::{
     state_machine::{Checkpoint, CommandOutcome},
     to_member,
 };
-use crate::{Membership, map_store::wait_for_map};
+use crate::{Membership, map_store::wait_for_map, upgrade::ReadFinalVersion};
 
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -94,6 +94,8 @@ pub(crate) struct Voter {
     pub replication: Replication,
     pub group: Group,
     pub applied_version: Arc<AtomicU64>,
+    /// Whether `drive_upgrade` may propose a command for bindings that it has requested.
+    pub is_raising_version: AtomicBool,
 }
 
 pub(super) type VoterSlot = Arc<ArcSwapOption<Voter>>;
@@ -116,6 +118,9 @@ pub(super) fn register_handlers(transport: &Transport, slot: &VoterSlot) {
     );
     register_leader_handler(transport, slot, |voter, ReadVersion| async move {
         voter.confirm_version().await
+    });
+    register_leader_handler(transport, slot, |voter, ReadFinalVersion| async move {
+        voter.read_final_version().await
     });
     register_leader_handler(
         transport,

@@ -10,7 +10,7 @@ mod state_machine;
 mod voter_change;
 
 pub(crate) use client::{Client, METADATA_TIMEOUT};
-pub(crate) use leader::Voter;
+pub(crate) use leader::{Refusal, Voter};
 use liveshard_replication::Member;
 use liveshard_shard_map::Replica;
 pub(crate) use replica::ReplicaHost;

@@ -217,6 +217,7 @@ impl ReplicaHost {
             replication,
             group,
             applied_version,
+            is_raising_version: false.into(),
         })
     }
 

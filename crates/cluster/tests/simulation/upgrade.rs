@@ -1,6 +1,6 @@
 //! The rise of the cluster version.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use liveshard_model::ClusterVersion;
 use liveshard_simulator::{run_simulation, wait_until};
@@ -66,6 +66,36 @@ fn each_earlier_version_rises_to_the_latest() {
             harness.restart_all().await;
             let version = ClusterVersion::LATEST.0;
             assert_eq!(read_versions(&harness).await, [(version, version); 3]);
+        });
+    }
+}
+
+#[test]
+fn data_directories_return_to_the_cluster_version_after_a_failed_rise() {
+    for crashed_index in 0..3 {
+        run_simulation(1, async |simulation| {
+            let mut harness = Harness::new(&simulation, 3);
+            harness.hosts[0].options.max_cluster_version = ClusterVersion::V1;
+            harness.restart_all().await;
+            let failpoints = harness.hosts[crashed_index].node.get_failpoints();
+            let binding = failpoints.hold_failpoint("cluster.bind_version");
+            harness.hosts[0].options.max_cluster_version = ClusterVersion::V2;
+            harness.hosts[0].restart_process();
+            binding.wait_for_hits(1).await;
+            // The attempt can still succeed, so the bindings remain.
+            sleep(Duration::from_secs(3)).await;
+            harness.hosts[crashed_index].node.kill_process();
+            assert_eq!(read_versions(&harness).await, [(1, 2); 2]);
+
+            // A restarted node releases the binding of its earlier process.
+            harness.hosts[(crashed_index + 1) % 3].restart_process();
+            sleep(TIMEOUT).await;
+            assert_eq!(read_versions(&harness).await, [(1, 1); 2]);
+
+            drop(binding);
+            harness.hosts[crashed_index].restart_process();
+            sleep(TIMEOUT).await;
+            assert_eq!(read_versions(&harness).await, [(2, 2); 3]);
         });
     }
 }
