@@ -105,11 +105,12 @@ impl AdminClient {
         if let Some(key) = api_key {
             headers.insert("api-key", key.parse().context("invalid --api-key")?);
         }
+        let mut builder = reqwest::Client::builder().no_proxy();
+        if base_url.starts_with("http://") {
+            builder = builder.tls_certs_only([]);
+        }
         Ok(Self {
-            client: reqwest::Client::builder()
-                .no_proxy()
-                .default_headers(headers)
-                .build()?,
+            client: builder.default_headers(headers).build()?,
             base_url: base_url.trim_end_matches('/').into(),
             timeout: Some(REQUEST_TIMEOUT),
         })

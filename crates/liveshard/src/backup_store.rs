@@ -33,15 +33,23 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(100);
 
 /// The default connector follows redirects, to hosts that the operator did not configure (F25).
 #[derive(Debug)]
-struct NonRedirectingConnector;
+struct NonRedirectingConnector {
+    has_http_endpoint: bool,
+}
 
 impl HttpConnector for NonRedirectingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         // Each credential provider has its own value.
         let allow_http = options.get_config_value(&ClientConfigKey::AllowHttp);
-        let client = reqwest::Client::builder()
+        let is_http_allowed = allow_http.as_deref() == Some("true");
+        let mut builder = reqwest::Client::builder();
+        if self.has_http_endpoint && is_http_allowed {
+            // The system may have no certificates.
+            builder = builder.tls_certs_only([]);
+        }
+        let client = builder
             .redirect(reqwest::redirect::Policy::none())
-            .https_only(allow_http.as_deref() != Some("true"))
+            .https_only(!is_http_allowed)
             .connect_timeout(CONNECT_TIMEOUT)
             .read_timeout(READ_TIMEOUT)
             .http1_only()
@@ -100,14 +108,15 @@ fn open_bucket(bucket: &str) -> Result<AmazonS3> {
         .iter()
         .find_map(|key| builder.get_config_value(key))
         .unwrap_or_default();
+    let has_http_endpoint = endpoint.starts_with("http://");
     ensure!(
-        is_http_allowed || !endpoint.starts_with("http://"),
+        is_http_allowed || !has_http_endpoint,
         "the S3 endpoint is {endpoint}, but AWS_ALLOW_HTTP is false"
     );
     Ok(builder
         .with_bucket_name(bucket)
         .with_allow_http(is_http_allowed)
-        .with_http_connector(NonRedirectingConnector)
+        .with_http_connector(NonRedirectingConnector { has_http_endpoint })
         .with_retry(RetryConfig {
             retry_timeout: RETRY_TIMEOUT,
             ..RetryConfig::default()

@@ -76,6 +76,9 @@ impl RestClient {
                 "cannot load the CA certificate {path:?}: expected PEM format, as ASCII or UTF-8"
             );
             builder = builder.tls_certs_only(certificates);
+        } else if base_url.scheme() == "http" {
+            // The system may have no certificates.
+            builder = builder.tls_certs_only([]);
         }
         let client = builder
             .connect_timeout(CONNECT_TIMEOUT)

@@ -180,8 +180,14 @@ impl ServeOptions {
 fn parse_rack_name(text: &str) -> Result<String> {
     let name = liveshard_model::normalize_rack_name(text);
     ensure!(
-        !name.contains(char::is_control) && !name.contains(" #"),
-        "the rack name {name:?} contains a control character or a comment"
+        !name.contains(char::is_control),
+        "the rack name {name:?} contains a control character"
+    );
+    // Only an environment file passes a comment on as part of the value.
+    ensure!(
+        !name.contains(" #") || std::env::var("LIVESHARD_RACK").as_deref() != Ok(text),
+        "the rack name {name:?} in LIVESHARD_RACK contains a comment. If it is part of the name, \
+         use --rack or the configuration file instead of the variable"
     );
     Ok(name.to_owned())
 }
@@ -193,6 +199,8 @@ pub fn resolve_address(flag: &str, address: &str) -> Result<impl Iterator<Item =
 }
 
 pub fn run_server(options: ServeOptions) -> Result<()> {
+    // After the restart below, the process is named `exe`.
+    let _ = std::fs::write("/proc/self/comm", "liveshard");
     install_logger(options.log_format)?;
     let max_open_files =
         rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
@@ -213,8 +221,11 @@ pub fn run_server(options: ServeOptions) -> Result<()> {
             std::process::exit(REMOVED_EXIT_STATUS)
         }
         Some(Exit::Rejoin) => {
-            let error = std::process::Command::new(std::env::current_exe()?)
-                .args(std::env::args_os().skip(1))
+            // The path of the binary may hold another release by now, or no file.
+            let mut arguments = std::env::args_os();
+            let error = std::process::Command::new("/proc/self/exe")
+                .arg0(arguments.next().unwrap_or_default())
+                .args(arguments)
                 .exec();
             Err(error).context("cannot restart to rejoin the cluster")
         }

@@ -156,3 +156,42 @@ async fn serve_refuses_an_advertised_address_that_no_peer_can_connect_to() {
         );
     }
 }
+
+#[test]
+fn dev_and_operator_commands_need_no_system_certificates() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", store.local_addr().unwrap());
+    let variables = [
+        ("SSL_CERT_FILE", "/dev/null"),
+        ("SSL_CERT_DIR", ""),
+        ("LIVESHARD_BACKUP_STORE", "s3://bucket"),
+        ("AWS_ENDPOINT", &endpoint),
+        ("AWS_ACCESS_KEY_ID", "dummy"),
+        ("AWS_SECRET_ACCESS_KEY", "dummy"),
+    ];
+    let (_process, address) = start_dev_cluster(directory.path(), 12_500, &variables);
+    let mut command = Command::new(BINARY_PATH);
+    command.args(["nodes", &format!("--url=http://{address}")]);
+    let output = command.envs(variables).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn only_the_rack_variable_can_contain_a_comment() {
+    // The address is validated after the rack name.
+    let read_error = |command: &mut Command| {
+        let directory = tempfile::tempdir().unwrap();
+        command.arg("--data-dir").arg(directory.path());
+        let output = command.arg("--advertise-addr=:1").output().unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let message = read_error(Command::new(BINARY_PATH).args(["serve", "--rack=Rack #1"]));
+    assert!(message.contains("expected HOST:PORT"), "{message}");
+    let message = read_error(
+        Command::new(BINARY_PATH)
+            .arg("serve")
+            .env("LIVESHARD_RACK", "a # b"),
+    );
+    assert!(message.contains("contains a comment"), "{message}");
+}

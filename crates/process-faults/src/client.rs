@@ -31,7 +31,10 @@ impl NodeClient {
     pub fn new(url: String) -> reqwest::Result<Self> {
         Ok(Self {
             url,
-            http: reqwest::Client::builder().no_proxy().build()?,
+            http: reqwest::Client::builder()
+                .no_proxy()
+                .tls_certs_only([])
+                .build()?,
             timeout: Duration::from_secs(5),
             suspension_lock: Arc::default(),
         })

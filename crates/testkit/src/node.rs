@@ -181,6 +181,7 @@ impl LocalNode {
 pub(crate) async fn wait_until_nodes_ready(mut nodes: Vec<&mut LocalNode>) -> Result<()> {
     let client = reqwest::Client::builder()
         .no_proxy()
+        .tls_certs_only([])
         .timeout(Duration::from_secs(5))
         .build()?;
     for position in 0..nodes.len() {

@@ -72,7 +72,11 @@ impl ExtremeClient {
             ))
         });
         Ok(Self {
-            http_client: reqwest::Client::builder().no_proxy().no_gzip().build()?,
+            http_client: reqwest::Client::builder()
+                .no_proxy()
+                .tls_certs_only([])
+                .no_gzip()
+                .build()?,
             nodes: nodes.collect::<Result<_>>()?,
             unchanged_datasets: BTreeSet::new(),
         })

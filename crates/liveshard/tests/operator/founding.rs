@@ -1,5 +1,7 @@
 //! `liveshard init`, and founders that restart with an empty data directory.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use liveshard_testkit::{Launcher, LocalNode, NodeConfig, wait_until};
 
@@ -63,12 +65,14 @@ async fn node_with_a_network_address_founds_a_cluster_only_on_init() -> Result<(
 }
 
 /// Starts node 0 with `--bootstrap` and without `--join`.
-struct SingleSeedLauncher;
+struct SingleSeedLauncher {
+    binary_path: PathBuf,
+}
 
 impl Launcher for SingleSeedLauncher {
     fn build_command(&self, node: &NodeConfig, nodes: &[NodeConfig]) -> std::process::Command {
         let launcher = LiveshardLauncher {
-            binary_path: BINARY_PATH.into(),
+            binary_path: self.binary_path.clone(),
             extra_arguments: vec![format!("--cluster-secret={API_KEY:-<32}")],
         };
         launcher.build_command(node, &nodes[..1])
@@ -77,7 +81,22 @@ impl Launcher for SingleSeedLauncher {
 
 #[tokio::test]
 async fn founder_of_a_second_cluster_returns_to_the_first() -> Result<()> {
-    let mut harness = Harness::spawn_nodes(SingleSeedLauncher, 3).await?;
+    check_return_of_founder(false).await
+}
+
+#[tokio::test]
+async fn node_rejoins_after_its_binary_was_deleted() -> Result<()> {
+    check_return_of_founder(true).await
+}
+
+async fn check_return_of_founder(deletes_binary: bool) -> Result<()> {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let binary_path = directory.path().join("liveshard");
+    std::fs::hard_link(BINARY_PATH, &binary_path)?;
+    let launcher = SingleSeedLauncher {
+        binary_path: binary_path.clone(),
+    };
+    let mut harness = Harness::spawn_nodes(launcher, 3).await?;
     harness.cluster.wait_until_ready().await?;
     harness.wait_for_metadata_voters(3).await?;
     harness.create_products().await;
@@ -86,6 +105,9 @@ async fn founder_of_a_second_cluster_returns_to_the_first() -> Result<()> {
     peers.iter_mut().try_for_each(LocalNode::pause_process)?;
     restart_with_empty_directory(founder)?;
     founder.wait_until_ready().await?;
+    if deletes_binary {
+        std::fs::remove_file(binary_path)?;
+    }
     peers.iter_mut().try_for_each(LocalNode::resume_process)?;
     let url = format!("{}/collections/products/points/99", harness.get_url());
     wait_until(
