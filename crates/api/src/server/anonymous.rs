@@ -33,7 +33,10 @@ const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(super) struct AnonymousClients {
     connections: Mutex<Connections>,
+    /// Of the connections that have sent data.
     max_connection_count: usize,
+    /// Lets one connection at a time poll for capacity.
+    activation_permit: Semaphore,
     proxied_request_permits: Arc<Semaphore>,
     /// Limits the threads that run TLS handshakes and parse frames of anonymous connections.
     poll_permits: Arc<Semaphore>,
@@ -46,10 +49,14 @@ struct Connections {
     /// The request count and the id of each entry.
     request_counts: BTreeSet<(usize, u64)>,
     total_request_count: usize,
+    /// The activation time and the id of each entry that has one.
+    activations: BTreeSet<(Instant, u64)>,
 }
 
 struct Entry {
     accept_time: Instant,
+    /// When the connection received its buffers.
+    activation_time: Option<Instant>,
     /// Whether the connection is above `max_connections`, so that closing it would admit no other.
     is_refused: bool,
     request_count: usize,
@@ -60,6 +67,8 @@ impl Connections {
     fn insert_entry(&mut self, id: u64, entry: Entry) {
         self.total_request_count += entry.request_count;
         self.request_counts.insert((entry.request_count, id));
+        self.activations
+            .extend(entry.activation_time.map(|time| (time, id)));
         self.entries.insert(id, entry);
     }
 
@@ -67,6 +76,9 @@ impl Connections {
         let entry = self.entries.remove(&id)?;
         self.total_request_count -= entry.request_count;
         self.request_counts.remove(&(entry.request_count, id));
+        if let Some(time) = entry.activation_time {
+            self.activations.remove(&(time, id));
+        }
         Some(entry)
     }
 
@@ -91,6 +103,7 @@ impl AnonymousClients {
         Arc::new(Self {
             connections: Mutex::default(),
             max_connection_count: PROTECTED_CONNECTION_COUNT.max(connection_count as usize),
+            activation_permit: Semaphore::new(1),
             proxied_request_permits: Arc::new(Semaphore::new(MAX_ANONYMOUS_REQUEST_COUNT)),
             poll_permits: Arc::new(Semaphore::new(thread_count)),
         })
@@ -111,23 +124,23 @@ impl AnonymousClients {
         id.inspect(|&id| connections.evict_connection(id)).is_some()
     }
 
-    /// Makes room for one more anonymous connection. It closes no young one, because a client may open
-    /// all its connections before it sends a request. New ones wait in the listen backlog meanwhile.
-    pub async fn wait_for_capacity(&self) {
-        while !self.try_free_capacity() {
-            tokio::time::sleep(CAPACITY_POLL_INTERVAL).await;
-        }
-    }
-
-    fn try_free_capacity(&self) -> bool {
+    /// Closes no young connection, because a client may open all its connections before it sends a
+    /// request.
+    fn try_activate_connection(&self, id: u64) -> bool {
         let mut connections = self.connections.lock();
-        if connections.entries.len() >= self.max_connection_count
-            && let Some((&id, oldest)) = connections.entries.first_key_value()
-            && oldest.accept_time.elapsed() >= PROTECTION_DURATION
+        if connections.activations.len() >= self.max_connection_count
+            && let Some(&(time, oldest_id)) = connections.activations.first()
         {
-            connections.evict_connection(id);
+            if time.elapsed() < PROTECTION_DURATION {
+                return false;
+            }
+            connections.evict_connection(oldest_id);
         }
-        connections.entries.len() < self.max_connection_count
+        if let Some(mut entry) = connections.remove_entry(id) {
+            entry.activation_time = Some(Instant::now());
+            connections.insert_entry(id, entry);
+        }
+        true
     }
 
     /// On a server without keys, no connection `is_anonymous`.
@@ -142,6 +155,7 @@ impl AnonymousClients {
         if is_anonymous {
             let entry = Entry {
                 accept_time: Instant::now(),
+                activation_time: None,
                 is_refused,
                 request_count: 0,
                 eviction: eviction.clone(),
@@ -167,6 +181,16 @@ pub(super) struct ClientConnection {
 impl ClientConnection {
     pub fn is_anonymous(&self) -> bool {
         self.is_anonymous.load(Relaxed)
+    }
+
+    /// Precedes the allocation of the connection's buffers.
+    pub async fn wait_for_capacity(&self) {
+        if self.is_anonymous() {
+            let _permit = self.clients.activation_permit.acquire().await;
+            while !self.clients.try_activate_connection(self.id) {
+                tokio::time::sleep(CAPACITY_POLL_INTERVAL).await;
+            }
+        }
     }
 
     pub fn set_authenticated(&self) {
@@ -242,8 +266,12 @@ mod tests {
         Arc::get_mut(&mut clients).unwrap().max_connection_count = 300;
         let start_time = Instant::now();
         let connections =
-            Vec::from_iter((0..300).map(|_| clients.register_connection(true, false)));
-        clients.wait_for_capacity().await;
+            Vec::from_iter((0..301).map(|_| clients.register_connection(true, false)));
+        // These have sent nothing, and need no capacity.
+        (0..1000).for_each(|_| drop(clients.register_connection(true, false)));
+        for connection in &connections {
+            connection.wait_for_capacity().await;
+        }
         assert!(start_time.elapsed() >= PROTECTION_DURATION);
         assert!(connections[0].eviction.is_cancelled() && !connections[1].eviction.is_cancelled());
     }

@@ -68,7 +68,6 @@ pub(crate) async fn serve_connections(
         .await
     {
         let (server, close) = (server.clone(), shutdown.child_token());
-        server.anonymous_clients.wait_for_capacity().await;
         let permit = acquire_connection_permit(&server).await;
         let is_refused = permit.is_none();
         let Some(permit) = permit.or_else(|| refusal_permits.clone().try_acquire_owned().ok())
@@ -155,6 +154,13 @@ async fn serve_connection(connection: Connection, router: Router) {
         close,
     } = connection;
     let header_timeout = server.options.header_timeout;
+    if client.is_anonymous() {
+        let first_data = timeout(header_timeout, socket.readable());
+        let Some(Ok(Ok(()))) = close.run_until_cancelled(first_data).await else {
+            return;
+        };
+        client.wait_for_capacity().await;
+    }
     // This fails only for a connection that is already closed, which its first read reports.
     let _ = socket.set_nodelay(true);
     // Frees the buffered responses of a client that has stopped reading.
