@@ -31,6 +31,12 @@ impl Replication {
         let receiver = self.clone();
         context
             .transport
+            .register_message_handler(move |from, probe| {
+                receiver.handle_backlog_probe(from, probe)
+            });
+        let receiver = self.clone();
+        context
+            .transport
             .register_message_handler(move |from, verdict| {
                 receiver.0.context.stamps.handle_verdict(from, verdict);
                 receiver.handle_rejection();
@@ -224,6 +230,7 @@ impl Replication {
             (context.stamps).announce_stamp(is_audit, || has_recovering_replica(&groups));
             if is_audit {
                 self.audit_groups(&groups);
+                self.send_backlog_probes();
             }
         }
     }

@@ -6,6 +6,7 @@
 //! node-wide table, and touch neither.
 
 mod applier;
+mod backlogs;
 mod barrier;
 mod boot_record;
 mod byte_budget;

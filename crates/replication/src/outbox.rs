@@ -73,11 +73,22 @@ impl Outbox {
                 for envelope in queue.extract_if(.., is_stalled) {
                     stalled_queues.entry(node_id).or_default().push(envelope);
                 }
+                // Each receiving replica has its own stream, so a large entry delays no other group.
+                let mut backlog = transport.get_backlog(node_id, RaftBatch::CLASS);
+                let streamed_envelopes = Vec::from_iter(queue.extract_if(.., |envelope| {
+                    (backlog.as_mut()).is_some_and(|backlog| {
+                        backlog.add_message(envelope.to.0, count_entry_bytes(envelope))
+                    })
+                }));
                 let mut queue = queue.into_iter();
                 while queue.len() > 0 {
                     let envelope_count = count_batch_envelopes(queue.as_slice());
                     let envelopes = queue.by_ref().take(envelope_count).collect();
                     transport.send_message(node_id, &RaftBatch { stamp, envelopes });
+                }
+                for envelope in streamed_envelopes {
+                    let (stream_id, envelopes) = (Some(envelope.to.0), vec![envelope]);
+                    transport.send_in_stream(node_id, stream_id, &RaftBatch { stamp, envelopes });
                 }
             }
         }
@@ -87,14 +98,19 @@ impl Outbox {
 fn count_batch_envelopes(envelopes: &[Envelope]) -> usize {
     let mut byte_count = 0;
     let last_position = envelopes.iter().position(|envelope| {
-        if let Body::Append(append) = &envelope.message.body {
-            byte_count += append
-                .entries
-                .iter()
-                .map(|entry| entry.payload.0.len())
-                .sum::<usize>();
-        }
+        byte_count += count_entry_bytes(envelope);
         byte_count >= TARGET_BATCH_BYTES
     });
     last_position.map_or(envelopes.len(), |position| position + 1)
+}
+
+fn count_entry_bytes(envelope: &Envelope) -> usize {
+    match &envelope.message.body {
+        Body::Append(append) => append
+            .entries
+            .iter()
+            .map(|entry| entry.payload.0.len())
+            .sum(),
+        _ => 0,
+    }
 }

@@ -8,7 +8,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub type ReadHalf = Box<dyn AsyncRead + Send + Unpin>;
 pub type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
 
-/// TCP with `TCP_NODELAY`. Addresses have the form `HOST:PORT`.
+/// TCP with `TCP_NODELAY`, whose connections fail if they stall. Addresses have the form `HOST:PORT`.
 #[async_trait]
 pub trait Network: Send + Sync {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;

@@ -11,7 +11,11 @@ use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio_util::codec::{Decoder, FramedRead};
 
-use crate::{MAX_FRAME_BYTES, Message, RpcError, TrafficClass, protocol::compute_method_id};
+use crate::{
+    MAX_FRAME_BYTES, Message, RpcError, TrafficClass,
+    protocol::compute_method_id,
+    streams::{IncompleteFrames, StreamId},
+};
 
 /// A length prefix alone allocates at most this much; the rest follows as the frame arrives.
 const MAX_RESERVED_BYTES: usize = 16 << 20;
@@ -32,6 +36,11 @@ pub(crate) enum Header {
     /// The caller no longer waits for the response.
     Cancel {
         call_id: u64,
+    },
+    /// The body is a part of the content of another frame.
+    Fragment {
+        stream_id: StreamId,
+        is_last: bool,
     },
 }
 
@@ -120,19 +129,37 @@ impl Decoder for FrameDecoder {
     }
 }
 
-pub(crate) struct FrameReader(FramedRead<ReadHalf, FrameDecoder>);
+pub(crate) struct FrameReader(FramedRead<ReadHalf, FrameDecoder>, IncompleteFrames);
 
 impl FrameReader {
     pub(crate) fn new(read_half: ReadHalf, class: TrafficClass) -> Self {
-        Self(FramedRead::with_capacity(
-            read_half,
-            FrameDecoder,
-            class.get_buffer_bytes(),
-        ))
+        Self(
+            FramedRead::with_capacity(read_half, FrameDecoder, class.get_buffer_bytes()),
+            IncompleteFrames::default(),
+        )
     }
 
     pub(crate) async fn read_frame(&mut self) -> io::Result<(Header, Bytes)> {
-        let content = self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
-        split_frame(&content.freeze()).map_err(io::Error::other)
+        loop {
+            let content = self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
+            if let Some(frame) = self
+                .assemble_frame(content.freeze())
+                .map_err(io::Error::other)?
+            {
+                return Ok(frame);
+            }
+        }
+    }
+
+    fn assemble_frame(&mut self, content: Bytes) -> Result<Option<(Header, Bytes)>, RpcError> {
+        match split_frame(&content)? {
+            (Header::Fragment { stream_id, is_last }, body) => {
+                let content =
+                    self.1
+                        .add_fragment(stream_id, postcard::from_bytes(&body)?, is_last)?;
+                content.as_ref().map(split_frame).transpose()
+            }
+            frame => Ok(Some(frame)),
+        }
     }
 }

@@ -14,6 +14,9 @@ use tokio::{
 use crate::{TrafficClass, frame::encode_frame, process_token::ProcessToken, transport::Shared};
 
 const MAX_HANDSHAKE_BYTES: u32 = 4096;
+/// Follows a probe and its reply, so that they fail on a link that drops large packets. Every
+/// release ignores it.
+pub(crate) const PROBE_PADDING: &[u8] = &[0; 4000];
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The limit on the age of a cached lookup result, for a hello that does not name its receiver.
 const MAX_UNVERIFIED_LOOKUP_AGE: Duration = Duration::from_secs(30);
@@ -75,7 +78,12 @@ pub(crate) async fn open_connection(
             Hello::Member { from, .. } if from != shared.get_identity().node_id => None,
             _ => Some(shared.process_token),
         };
-        write_handshake(shared, &mut connection, &(&hello, token)).await?;
+        match hello {
+            Hello::Probe(_) => {
+                write_handshake(shared, &mut connection, &(&hello, token, PROBE_PADDING)).await?
+            }
+            _ => write_handshake(shared, &mut connection, &(&hello, token)).await?,
+        }
         let (reply, version, _) = read_handshake::<HelloReply>(shared, &mut connection).await?;
         reply.map_err(|reason| io::Error::new(io::ErrorKind::PermissionDenied, reason))?;
         Ok((connection, version))

@@ -165,8 +165,10 @@ pub(crate) async fn send_heartbeat(
 ) -> Result<Gauges, RpcError> {
     let gauges = *shared.gauges.lock();
     if shared.runtime.get_cluster_version() < ClusterVersion::V2 {
-        return connection.call(&Heartbeat(gauges)).await;
+        return connection.call(&Heartbeat(gauges), false).await;
     }
-    let response = connection.call(&HeartbeatV2::from_gauges(gauges)).await;
+    let response = connection
+        .call(&HeartbeatV2::from_gauges(gauges), false)
+        .await;
     response.map(HeartbeatV2::into_gauges)
 }

@@ -18,9 +18,10 @@ use crate::{
     RpcError, TrafficClass,
     frame::{FrameReader, Header, encode_error_response},
     handshake::{
-        HANDSHAKE_TIMEOUT, Hello, HelloReply, read_handshake, report_mismatch, write_handshake,
+        HANDSHAKE_TIMEOUT, Hello, HelloReply, PROBE_PADDING, read_handshake, report_mismatch,
+        write_handshake,
     },
-    process_token::admit_process,
+    process_token::{ProcessToken, admit_process},
     relay::start_forwarding,
     send_queue::{FrameSender, create_send_queue},
     transport::Shared,
@@ -142,6 +143,10 @@ async fn admit_connection(
     if let (Hello::Relay { from, to, class }, Ok(())) = (&hello, &reply) {
         return start_forwarding(&shared, connection, *from, *to, *class).await;
     }
+    if let (Hello::Probe(_), Ok(())) = (&hello, &reply) {
+        let content = (reply, None::<ProcessToken>, PROBE_PADDING);
+        return write_handshake(&shared, &mut connection, &content).await;
+    }
     write_handshake(&shared, &mut connection, &reply).await?;
     reply.map_err(io::Error::other)?;
     let (from, to, class) = match hello {
@@ -243,10 +248,10 @@ async fn dispatch_frames(
                 tasks.insert(call_id, task);
             }
             Header::Cancel { call_id } => drop(running.lock().remove(&call_id)),
-            Header::Response { .. } => {
-                return Err(io::Error::other(
-                    "received a response on an inbound connection",
-                ));
+            Header::Response { .. } | Header::Fragment { .. } => {
+                return Err(io::Error::other(format!(
+                    "received {header:?} on an inbound connection"
+                )));
             }
         }
     }

@@ -20,10 +20,12 @@ mod relay;
 mod resolver;
 mod route;
 mod send_queue;
+mod streams;
 mod transport;
 
 pub use handshake::parse_traffic_class;
 pub use heartbeat::{DiskStall, Gauges, HEARTBEAT_INTERVAL};
 pub use peer::PeerStatus;
 pub use protocol::{MAX_FRAME_BYTES, Message, Rpc, RpcError, TrafficClass};
+pub use streams::Backlog;
 pub use transport::Transport;

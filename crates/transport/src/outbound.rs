@@ -15,6 +15,7 @@ use crate::{
     handlers::Handlers,
     protocol::compute_method_id,
     send_queue::{FrameSender, FrameWriter, create_send_queue},
+    streams::{Backlog, StreamId, is_large_frame},
 };
 
 /// Accepts frames from its creation on; they are sent once the socket is connected.
@@ -49,18 +50,37 @@ impl OutboundConnection {
         (Arc::new(connection), writer)
     }
 
-    pub(crate) fn send_message<M: Message>(&self, message: &M) -> Result<(), RpcError> {
+    pub(crate) fn get_backlog(&self) -> Backlog {
+        self.sender.get_backlog()
+    }
+
+    fn send_frame(&self, stream_id: Option<StreamId>, frame: Vec<u8>) {
+        match stream_id {
+            Some(_) => self.sender.queue_in_stream(stream_id, frame),
+            None => self.sender.send_frame(frame),
+        }
+    }
+
+    pub(crate) fn send_message<M: Message>(
+        &self,
+        stream_id: Option<u64>,
+        message: &M,
+    ) -> Result<(), RpcError> {
         if self.sender.is_full() {
             return Err(RpcError::Overloaded);
         }
         if M::CLASS != TrafficClass::Control {
             self.calls.lock().has_unconfirmed_traffic = true;
         }
-        self.sender.send_frame(encode_message(message)?);
+        self.send_frame(stream_id.map(StreamId::Messages), encode_message(message)?);
         Ok(())
     }
 
-    pub(crate) async fn call<R: Rpc>(&self, request: &R) -> Result<R::Response, RpcError> {
+    pub(crate) async fn call<R: Rpc>(
+        &self,
+        request: &R,
+        uses_streams: bool,
+    ) -> Result<R::Response, RpcError> {
         if self.sender.is_full() {
             return Err(RpcError::Overloaded);
         }
@@ -80,10 +100,14 @@ impl OutboundConnection {
             call_id,
         };
         let method_id = compute_method_id(R::NAME);
-        self.sender.send_frame(encode_frame(&(
-            Header::Request { method_id, call_id },
-            request,
-        ))?);
+        let frame = encode_frame(&(Header::Request { method_id, call_id }, request))?;
+        let is_streamed =
+            uses_streams && is_large_frame(frame.len(), self.sender.get_queued_bytes());
+        let size_class = frame.len().ilog2();
+        self.send_frame(
+            is_streamed.then_some(StreamId::Requests { size_class }),
+            frame,
+        );
         decode_body(&response.await.map_err(|_| RpcError::Disconnected)??)
     }
 

@@ -1,6 +1,14 @@
 //! The connections to one peer, and what the heartbeats have shown of it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io::{
+        self,
+        ErrorKind::{BrokenPipe, ConnectionReset, TimedOut},
+    },
+    sync::Arc,
+    time::Duration,
+};
 
 use liveshard_model::{ClusterVersion, NodeId};
 use parking_lot::Mutex;
@@ -126,6 +134,14 @@ impl Peer {
         }
     }
 
+    /// The link may drop only large packets. A socket times out if those are its own, and is reset
+    /// if they are the peer's.
+    pub(crate) fn report_socket_error(&self, relay_id: Option<NodeId>, error: &io::Error) {
+        if matches!(error.kind(), TimedOut | ConnectionReset | BrokenPipe) {
+            self.report_connection_failure(relay_id);
+        }
+    }
+
     fn suspect_route(&self) {
         self.state.lock().is_route_suspect = true;
         self.route_suspected.notify_one();
@@ -162,6 +178,10 @@ impl Peer {
             return Err(RpcError::Unreachable);
         }
         Ok(self.get_or_open_connection(&mut state, shared, class))
+    }
+
+    pub(crate) fn find_connection(&self, class: TrafficClass) -> Option<Arc<OutboundConnection>> {
+        self.state.lock().connections.get(&class).cloned()
     }
 
     /// Returns the control connection even if the peer is down.
@@ -212,9 +232,10 @@ impl Peer {
                     let (socket, version) =
                         result.inspect_err(|_| peer.report_connection_failure(relay_id))?;
                     peer.state.lock().status.protocol_version = Some(version);
-                    connection
+                    let result = connection
                         .drive_socket(socket, writer, &shared.handlers)
-                        .await
+                        .await;
+                    result.inspect_err(|error| peer.report_socket_error(relay_id, error))
                 };
                 let result = connection.closed.run_until_cancelled(drive).await;
                 tracing::debug!(peer = %peer.node_id, ?class, ?result, "outbound peer connection closed");

@@ -49,6 +49,7 @@ pub(crate) async fn start_forwarding(
     write_handshake(shared, &mut caller, &HelloReply::Ok(())).await?;
     let forward = async move {
         let result = copy_streams(caller, callee, class).await;
+        let result = result.inspect_err(|error| peer.report_socket_error(None, error));
         tracing::debug!(%from, to = %to.node_id, ?class, ?result, "relayed connection closed");
     };
     let task = shared.runtime.spawn_task_on(class.get_executor(), forward);

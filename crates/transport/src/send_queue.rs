@@ -4,6 +4,7 @@
 //! itself. Only the other frames pass through the connection's task. See `journal/wakeups.md`.
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{
         Arc, OnceLock, Weak,
@@ -18,19 +19,37 @@ use tokio::{
     sync::{Mutex, mpsc},
 };
 
-use crate::TrafficClass;
+use crate::{
+    TrafficClass,
+    streams::{Backlog, FRAGMENT_BYTES, StreamId, StreamQueues},
+};
 
 /// A send queue that holds this much refuses further frames.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 
-/// A frame, or the error of a direct write. An empty frame requests only a flush.
-type QueueItem = io::Result<Vec<u8>>;
+/// A frame with its stream, or the error of a direct write. An empty frame requests only a flush.
+type QueueItem = io::Result<(Option<StreamId>, Vec<u8>)>;
 
 struct Shared {
     class: TrafficClass,
     queued_byte_count: AtomicUsize,
+    /// The number of unsent frames of each stream of messages that has any.
+    message_counts: parking_lot::Mutex<BTreeMap<u64, usize>>,
     /// Owned by [`FrameWriter::write_frames`], so it closes when the connection's task ends.
     socket: OnceLock<Weak<Mutex<BufWriter<WriteHalf>>>>,
+}
+
+impl Shared {
+    fn add_to_message_count(&self, stream_id: Option<StreamId>, difference: isize) {
+        if let Some(StreamId::Messages(id)) = stream_id {
+            let mut counts = self.message_counts.lock();
+            let count = counts
+                .remove(&id)
+                .unwrap_or(0)
+                .strict_add_signed(difference);
+            counts.extend((count > 0).then_some((id, count)));
+        }
+    }
 }
 
 pub(crate) fn create_send_queue(class: TrafficClass) -> (FrameSender, FrameWriter) {
@@ -38,6 +57,7 @@ pub(crate) fn create_send_queue(class: TrafficClass) -> (FrameSender, FrameWrite
     let shared = Arc::new(Shared {
         class,
         queued_byte_count: AtomicUsize::new(0),
+        message_counts: Default::default(),
         socket: OnceLock::new(),
     });
     let writer = FrameWriter {
@@ -55,7 +75,18 @@ pub(crate) struct FrameSender {
 
 impl FrameSender {
     pub(crate) fn is_full(&self) -> bool {
-        self.shared.queued_byte_count.load(Relaxed) >= MAX_QUEUED_BYTES
+        self.get_queued_bytes() >= MAX_QUEUED_BYTES
+    }
+
+    pub(crate) fn get_queued_bytes(&self) -> usize {
+        self.shared.queued_byte_count.load(Relaxed)
+    }
+
+    pub(crate) fn get_backlog(&self) -> Backlog {
+        Backlog {
+            stream_ids: self.shared.message_counts.lock().keys().copied().collect(),
+            byte_count: self.get_queued_bytes(),
+        }
     }
 
     /// Accepts `frame` even if the queue is full: callers check `is_full` before they admit work.
@@ -67,9 +98,14 @@ impl FrameSender {
 
     /// Like `send_frame`, but leaves the system call to the connection's task.
     pub(crate) fn queue_frame(&self, frame: Vec<u8>) {
+        self.queue_in_stream(None, frame);
+    }
+
+    pub(crate) fn queue_in_stream(&self, stream_id: Option<StreamId>, frame: Vec<u8>) {
+        self.shared.add_to_message_count(stream_id, 1);
         (self.shared.queued_byte_count).fetch_add(frame.len(), Relaxed);
         // The receiver is gone only if the connection has closed, which its owner handles.
-        let _ = self.sender.send(Ok(frame));
+        let _ = self.sender.send(Ok((stream_id, frame)));
     }
 
     /// Returns whether the socket or its buffer has taken `frame`. Never blocks.
@@ -116,8 +152,31 @@ impl FrameWriter {
         let socket = BufWriter::with_capacity(shared.class.get_buffer_bytes(), write_half);
         let socket = Arc::new(Mutex::new(socket));
         shared.socket.get_or_init(|| Arc::downgrade(&socket));
-        while let Some(frame) = self.receiver.recv().await {
-            let (frame, mut socket) = (frame?, socket.lock().await);
+        // Fragments and other frames share a saturated link equally.
+        let (mut streams, mut bytes_since_fragment) = (StreamQueues::default(), 0);
+        loop {
+            let (frame, queued_bytes) = if (self.receiver.is_empty()
+                || bytes_since_fragment >= FRAGMENT_BYTES)
+                && let Some(fragment) = streams.pop_fragment()
+            {
+                bytes_since_fragment = 0;
+                shared.add_to_message_count(fragment.completed_stream_id, -1);
+                (fragment.frame, fragment.queued_bytes)
+            } else {
+                match self.receiver.recv().await.transpose()? {
+                    Some((None, frame)) => {
+                        let byte_count = frame.len();
+                        bytes_since_fragment += byte_count;
+                        (frame, byte_count)
+                    }
+                    Some((Some(stream_id), frame)) => {
+                        streams.push_frame(stream_id, frame);
+                        continue;
+                    }
+                    None => return Ok(()),
+                }
+            };
+            let mut socket = socket.lock().await;
             if let Some(pacer) = pacer {
                 for piece in frame.chunks(shared.class.get_buffer_bytes()) {
                     pacer.pace_socket_write(piece.len()).await;
@@ -126,11 +185,10 @@ impl FrameWriter {
             } else {
                 socket.write_all(&frame).await?;
             }
-            shared.queued_byte_count.fetch_sub(frame.len(), Relaxed);
-            if self.receiver.is_empty() {
+            shared.queued_byte_count.fetch_sub(queued_bytes, Relaxed);
+            if self.receiver.is_empty() && streams.is_empty() {
                 socket.flush().await?;
             }
         }
-        Ok(())
     }
 }

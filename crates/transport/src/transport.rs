@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::{io::AsyncWriteExt, sync::watch, time::Instant};
 
 use crate::{
-    DiskStall, Gauges, Message, PeerStatus, Rpc, RpcError, TrafficClass,
+    Backlog, DiskStall, Gauges, Message, PeerStatus, Rpc, RpcError, TrafficClass,
     frame::{
         FrameReader, Header, decode_body, decode_response, encode_frame, encode_message,
         split_frame,
@@ -283,7 +283,10 @@ impl Transport {
         request: &R,
     ) -> Result<R::Response, RpcError> {
         if node_id != self.get_node_id() {
-            return self.get_connection(node_id, R::CLASS)?.call(request).await;
+            return self
+                .get_connection(node_id, R::CLASS)?
+                .call(request, self.uses_streams(R::CLASS))
+                .await;
         }
         let handler = self
             .0
@@ -329,8 +332,30 @@ impl Transport {
     /// Queues `message` for another node. If it is lost, the peer's `connection_generation`
     /// increases afterwards, once the peer is reachable.
     pub fn send_message<M: Message>(&self, node_id: NodeId, message: &M) {
+        self.send_in_stream(node_id, None, message);
+    }
+
+    /// Returns `None` if the peer is unknown, or if the connection of `class` has no streams.
+    pub fn get_backlog(&self, node_id: NodeId, class: TrafficClass) -> Option<Backlog> {
+        let peer = self
+            .0
+            .get_peer(node_id)
+            .filter(|_| self.uses_streams(class))?;
+        Some(
+            peer.find_connection(class)
+                .map_or_else(Backlog::default, |connection| connection.get_backlog()),
+        )
+    }
+
+    fn uses_streams(&self, class: TrafficClass) -> bool {
+        class == TrafficClass::Replication
+            && self.0.runtime.get_cluster_version() >= ClusterVersion::V3
+    }
+
+    /// Like `send_message`. `Backlog::add_message` decides whether there is a `stream_id`.
+    pub fn send_in_stream<M: Message>(&self, node_id: NodeId, stream_id: Option<u64>, message: &M) {
         if let Ok(connection) = self.get_connection(node_id, M::CLASS)
-            && let Err(error) = connection.send_message(message)
+            && let Err(error) = connection.send_message(stream_id, message)
         {
             tracing::warn!(peer = %node_id, name = M::NAME, %error, "cannot queue a message");
             connection.close_connection();

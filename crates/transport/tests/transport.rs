@@ -246,3 +246,32 @@ fn new_incarnation_at_the_same_address_is_not_the_old_peer() {
         );
     });
 }
+
+#[test]
+fn stream_keeps_its_order_and_follows_earlier_messages() {
+    run_with_endpoints(async |_, caller, callee| {
+        let received = Arc::new(Mutex::new(Vec::new()));
+        let sink = received.clone();
+        (callee.transport).register_message_handler(move |_, Block(number, content)| {
+            assert!(content.iter().all(|&byte| u32::from(byte) == number));
+            sink.lock().push((number, content.len()));
+        });
+        let blocks = [
+            (None, 100_000),
+            (None, 100_000),
+            (Some(1), 10),
+            (Some(1), 900_000),
+            (Some(1), 10),
+            (Some(2), 70_000),
+        ];
+        for (number, (stream_id, byte_count)) in (0..).zip(blocks) {
+            let block = Block(number, vec![number as u8; byte_count]);
+            caller
+                .transport
+                .send_in_stream(CALLEE_ID, stream_id, &block);
+        }
+        sleep(ONE_SECOND).await;
+        let expected = [0, 1, 2, 5, 3, 4].map(|number| (number, blocks[number as usize].1));
+        assert_eq!(*received.lock(), expected);
+    });
+}

@@ -12,4 +12,5 @@ mod rebuilds;
 mod resources;
 mod routing;
 mod scenario;
+mod stalls;
 mod writes;

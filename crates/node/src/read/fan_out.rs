@@ -9,6 +9,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use futures::{
@@ -34,6 +35,8 @@ use crate::{
 
 /// Multiplies the stall delay of an expensive read, whose low-priority threads may wait for a CPU.
 const EXPENSIVE_STALL_FACTOR: u32 = 3;
+/// Ends a read without progress that no other replica can serve. Exceeds the wait for memory.
+const STALLED_READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) async fn read_all_shards<O: ReadOperation>(
     context: &Context,
@@ -95,6 +98,19 @@ enum StepError {
         shard_id: ShardId,
         cause: ReplicaFailure,
     },
+}
+
+impl StepError {
+    /// Whether another attempt at the same step may succeed.
+    fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::NoReplica { .. }
+                | Self::Target(TargetError::Failed(
+                    Error::Overloaded(_) | Error::Unavailable(_)
+                ))
+        )
+    }
 }
 
 type StepResult<T> = Result<Vec<T>, StepError>;
@@ -221,13 +237,18 @@ impl<O: ReadOperation> FanOut<'_, O> {
                 };
                 tokio::select! {
                     biased;
-                    result = self.race_hedge(&mut primary, assignment, exclusions) => return result,
+                    result = self.race_hedge(&mut primary, assignment, exclusions) => {
+                        if let Some(result) = result {
+                            return result;
+                        }
+                    }
                     () = wait_for_progress => {}
                 }
             }
         }
         // A node with a stalled disk still sends heartbeats, so nothing else ends the attempt.
-        loop {
+        let mut progress_time = Instant::now();
+        while progress_time.elapsed() < STALLED_READ_TIMEOUT {
             let slow_nodes = exclusions.iter().filter(|node| node.cause.is_none());
             let factor = if is_request_expensive() {
                 EXPENSIVE_STALL_FACTOR
@@ -241,22 +262,33 @@ impl<O: ReadOperation> FanOut<'_, O> {
             .await
             {
                 Ok(result) => return result,
-                Err(_) if attempt.take_progress() => {}
-                Err(_) => return self.race_hedge(primary, assignment, exclusions).await,
+                Err(_) if attempt.take_progress() => progress_time = Instant::now(),
+                Err(_) => match self.race_hedge(&mut primary, assignment, exclusions).await {
+                    Some(result) => return result,
+                    None if attempt.take_progress() => progress_time = Instant::now(),
+                    None => {}
+                },
             }
         }
+        let message = format!(
+            "Peer {} has made no progress on a read of collection `{}` for {STALLED_READ_TIMEOUT:?}, \
+             and no other replica can serve it",
+            assignment.node_id, self.target.collection.name
+        );
+        Err(StepError::Target(Error::Unavailable(message).into()))
     }
 
     fn is_hedged(&self) -> bool {
         self.operation.is_hedged() && !is_request_expensive()
     }
 
+    /// Returns `None` if the hedge has failed, and `primary` or another hedge may still succeed.
     async fn race_hedge(
         &self,
         primary: impl Future<Output = StepResult<O::Output>> + Unpin,
         assignment: &Assignment,
         exclusions: &[Exclusion],
-    ) -> StepResult<O::Output> {
+    ) -> Option<StepResult<O::Output>> {
         let exclusions = [
             exclusions,
             &[Exclusion {
@@ -272,11 +304,11 @@ impl<O: ReadOperation> FanOut<'_, O> {
         )
         .await
         {
-            Either::Left((result, _)) => result,
-            Either::Right((Err(_), primary)) => primary.await,
+            Either::Right((Err(error), _)) if error.is_transient() => None,
+            Either::Left((result, _)) | Either::Right((result @ Err(_), _)) => Some(result),
             Either::Right((Ok(outputs), _)) => {
                 self.context.read_router.penalize_node(assignment.node_id);
-                Ok(outputs)
+                Some(Ok(outputs))
             }
         }
     }

@@ -12,7 +12,7 @@ pub(super) struct Following {
     received_index: u64,
     acknowledged_index: u64,
     needs_response: bool,
-    silent_audit_count: u32,
+    pub silent_audit_count: u32,
     required_checkpoint_index: Option<u64>,
 }
 

@@ -365,6 +365,19 @@ impl Raft {
         self.audit_leader();
     }
 
+    /// Resets the audits of `node_id`, which responds although the group's messages are delayed.
+    /// Returns the leader, if it is on that node.
+    pub fn record_contact(&mut self, node_id: NodeId) -> Option<Member> {
+        for progress in self.list_progress_mut() {
+            if progress.member.node_id == node_id {
+                progress.silent_audit_count = 0;
+            }
+        }
+        let leader = (self.following.leader).filter(|leader| leader.node_id == node_id)?;
+        self.following.silent_audit_count = 0;
+        Some(leader)
+    }
+
     pub fn set_applied_index(&mut self, index: u64) {
         assert!((self.log.applied_index..=self.log.get_commit_index()).contains(&index));
         self.log.applied_index = index;

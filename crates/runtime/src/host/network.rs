@@ -1,12 +1,23 @@
 //! TCP sockets.
 
-use std::{io, net::SocketAddr};
+use std::{io, net::SocketAddr, time::Duration};
 
 use async_trait::async_trait;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::short_queue_writer::ShortQueueWriter;
 use crate::{Connection, Listener, Network, ReadHalf, WriteHalf};
+
+/// A connection fails if its data or its keepalive probes stay unacknowledged for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A receiver that reads nothing also counts as stalled, and that of bulk data has a low priority.
+const BULK_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(3))
+    .with_interval(Duration::from_secs(1));
+/// An urgent frame cannot overtake the data that the kernel has accepted.
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
 
 /// Listens with the largest backlog that the kernel allows. Tokio's 128 would reset connections
 /// that arrive in a burst.
@@ -56,6 +67,10 @@ impl Listener for HostListener {
 
 fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Connection>> {
     stream.set_nodelay(true)?;
+    let socket = SockRef::from(&stream);
+    socket.set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
+    socket.set_tcp_keepalive(&KEEPALIVE)?;
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     Ok(Box::new(stream))
 }
 
@@ -66,6 +81,7 @@ impl Connection for TcpStream {
     }
 
     fn into_bulk_halves(self: Box<Self>) -> io::Result<(ReadHalf, WriteHalf)> {
+        SockRef::from(&*self).set_tcp_user_timeout(Some(BULK_STALL_TIMEOUT))?;
         let (reader, writer) = TcpStream::from_std(self.into_std()?)?.into_split();
         Ok((Box::new(reader), Box::new(ShortQueueWriter::new(writer)?)))
     }
@@ -73,9 +89,28 @@ impl Connection for TcpStream {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use socket2::SockFilter;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+
+    #[tokio::test]
+    async fn connection_fails_if_its_packets_are_dropped() {
+        let check_connection = async |request: &[u8]| {
+            let listener = bind_listener("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            let mut connection = HostNetwork.connect(&address).await.unwrap();
+            let (peer_socket, _) = listener.accept().await.unwrap();
+            let drop_packets = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+            SockRef::from(&peer_socket)
+                .attach_filter(&[drop_packets])
+                .unwrap();
+            connection.write_all(request).await.unwrap();
+            let result = tokio::time::timeout(Duration::from_secs(60), connection.read_u8()).await;
+            assert_eq!(result.unwrap().unwrap_err().kind(), io::ErrorKind::TimedOut);
+        };
+        tokio::join!(check_connection(b"request"), check_connection(b""));
+    }
 
     #[tokio::test]
     async fn connections_beyond_the_default_backlog_wait_for_acceptance() {

@@ -1,0 +1,120 @@
+//! Slow links and hung disks of nodes whose heartbeats continue.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use liveshard_fault_tests::{Host, TestCluster, Workload, create_point};
+use liveshard_model::*;
+use liveshard_simulator::{DiskOperation, Simulation, run_simulation};
+use tokio::time::{Instant, sleep, timeout};
+
+const NAME: &str = "products";
+
+async fn upsert_points(
+    host: &Host,
+    name: &'static str,
+    point_count: u64,
+    payload_bytes: usize,
+) -> Result<u64> {
+    let payload = JsonObject::from_iter([("text".into(), "x".repeat(payload_bytes).into())]);
+    let points = (0..point_count).map(|key| Point {
+        payload: Payload::from_object(&payload),
+        ..create_point(key, 1)
+    });
+    let request = WriteRequest::Upsert(points.collect());
+    host.run_request(async move |node| node.write_points(name, request).await)
+        .await
+}
+
+#[test]
+fn large_entry_on_a_slow_link_commits_and_delays_no_other_group() {
+    for coordinator_index in 0..3 {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation, 3).await;
+            Workload::create_collection(&cluster, NAME, 1, 3).await;
+            Workload::create_collection(&cluster, "other", 3, 3).await;
+            cluster.wait_for_convergence().await;
+            // A connection delivers one window of 256 KiB per latency.
+            simulation.get_network().set_latency_ms(60..=60);
+            let (hosts, start_time) = (cluster.list_hosts(), Instant::now());
+            let other_writes = join_all(hosts.iter().map(async |host| {
+                loop {
+                    let write = upsert_points(host, "other", 6, 50_000);
+                    timeout(Duration::from_secs(2), write)
+                        .await
+                        .unwrap()
+                        .unwrap();
+                }
+            }));
+            tokio::select! {
+                biased;
+                result = upsert_points(&hosts[coordinator_index], NAME, 30, 1 << 20) => drop(result.unwrap()),
+                _ = other_writes => {}
+            }
+            assert!(start_time.elapsed() > Duration::from_secs(5));
+        });
+    }
+}
+
+/// Returns the hosts, whose payloads are only on their disks.
+async fn start_loaded_cluster(simulation: &Simulation, replication_factor: u32) -> Vec<Host> {
+    let cluster = TestCluster::start(simulation, 3).await;
+    Workload::create_collection(&cluster, NAME, 1, replication_factor).await;
+    upsert_points(&cluster.get_host(0), NAME, 10, 10_000)
+        .await
+        .unwrap();
+    sleep(Duration::from_secs(600)).await;
+    cluster.list_hosts()
+}
+
+async fn read_payloads(host: &Host) -> Result<usize> {
+    let request = ScrollRequest {
+        filter: Filter::default(),
+        start_id: None,
+        limit: 10,
+        projection: Projection {
+            payload: PayloadSelector::All,
+            ..Projection::default()
+        },
+    };
+    let page = host.run_request(async |node| node.scroll_points(NAME, request).await);
+    let page = timeout(Duration::from_secs(100), page).await.unwrap();
+    Ok(page?.records.len())
+}
+
+fn hold_disk_reads(hosts: &[Host]) {
+    for host in hosts {
+        host.machine.get_disk().hold_operation(DiskOperation::Read);
+    }
+}
+
+#[test]
+fn read_on_a_hung_disk_restarts_if_its_hedge_needs_a_newer_map() {
+    run_simulation(1, async |simulation| {
+        let hosts = start_loaded_cluster(&simulation, 3).await;
+        hold_disk_reads(&hosts[..1]);
+        let create_index = async {
+            sleep(Duration::from_millis(100)).await;
+            let (field_type, tuning) = (FieldType::Bool, Payload::default());
+            let (key, schema) = ("flag".parse().unwrap(), FieldSchema { field_type, tuning });
+            hosts[1]
+                .run_request(async |node| node.set_payload_index(NAME, key, Some(schema)).await)
+                .await
+        };
+        // So many reads exhaust the tokens of the early hedges.
+        let reads = join_all((0..200).map(|_| read_payloads(&hosts[0])));
+        let (results, index_result) = tokio::join!(reads, create_index);
+        assert_eq!((results, index_result), (vec![Ok(10); 200], Ok(())));
+    });
+}
+
+#[test]
+fn read_of_an_only_replica_on_a_hung_disk_fails() {
+    run_simulation(1, async |simulation| {
+        let hosts = start_loaded_cluster(&simulation, 1).await;
+        hold_disk_reads(&hosts);
+        for result in join_all(hosts.iter().map(read_payloads)).await {
+            assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        }
+    });
+}
