@@ -155,8 +155,8 @@ async fn serve_connection(connection: Connection, router: Router) {
     } = connection;
     let header_timeout = server.options.header_timeout;
     if client.is_anonymous() {
-        let first_data = timeout(header_timeout, socket.readable());
-        let Some(Ok(Ok(()))) = close.run_until_cancelled(first_data).await else {
+        let first_data = timeout(header_timeout, async { socket.peek(&mut [0]).await });
+        let Some(Ok(Ok(_))) = close.run_until_cancelled(first_data).await else {
             return;
         };
         client.wait_for_capacity().await;

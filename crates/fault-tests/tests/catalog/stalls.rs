@@ -35,7 +35,7 @@ fn large_entry_on_a_slow_link_commits_and_delays_no_other_group() {
             Workload::create_collection(&cluster, "other", 3, 3).await;
             cluster.wait_for_convergence().await;
             // A connection delivers one window of 256 KiB per latency.
-            simulation.get_network().set_latency_ms(60..=60);
+            simulation.get_network().set_latency_ms(20..=20);
             let (hosts, start_time) = (cluster.list_hosts(), Instant::now());
             let other_writes = join_all(hosts.iter().map(async |host| {
                 loop {
@@ -48,10 +48,10 @@ fn large_entry_on_a_slow_link_commits_and_delays_no_other_group() {
             }));
             tokio::select! {
                 biased;
-                result = upsert_points(&hosts[coordinator_index], NAME, 30, 1 << 20) => drop(result.unwrap()),
+                result = upsert_points(&hosts[coordinator_index], NAME, 60, 1 << 20) => drop(result.unwrap()),
                 _ = other_writes => {}
             }
-            assert!(start_time.elapsed() > Duration::from_secs(5));
+            assert!(start_time.elapsed() > Duration::from_secs(4));
         });
     }
 }
