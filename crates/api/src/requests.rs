@@ -12,6 +12,12 @@ use crate::errors::reject_feature;
 pub const DEFAULT_LIMIT: usize = 10;
 pub const DEFAULT_GROUP_SIZE: usize = 3;
 
+/// Returns the memory of the steps after the first, if `text` is parsed as a JSON path.
+pub fn estimate_path_bytes(text: &[u8]) -> usize {
+    const STEP_BYTES: usize = 40;
+    STEP_BYTES * memchr::memchr2_iter(b'.', b'[', text).count()
+}
+
 fn reject_reserved_key(text: &str) -> Result<()> {
     if text.contains(RESERVED_KEY) {
         return Err(Error::InvalidInput(format!(

@@ -19,8 +19,11 @@ fn create_payload(key: u64) -> Payload {
 
 /// Each of the three hosts has two of the three shards, so a read has a local and a remote part.
 async fn start_loaded_cluster(simulation: &Simulation) -> (Workload, Vec<Host>) {
-    let cluster = TestCluster::start(simulation, 3).await;
-    let workload = Workload::create_collection(&cluster, NAME, 3, 2).await;
+    load_cluster(TestCluster::start(simulation, 3).await, 3).await
+}
+
+async fn load_cluster(cluster: TestCluster, shard_count: u32) -> (Workload, Vec<Host>) {
+    let workload = Workload::create_collection(&cluster, NAME, shard_count, 2).await;
     for key in 0..POINT_COUNT as u64 {
         let point = Point {
             payload: create_payload(key),
@@ -237,5 +240,20 @@ fn exact_searches_that_wait_for_a_write_block_none_of_another_collection() {
             _ = blocked_searches => panic!("the searches did not wait for the write"),
             result = idle_search => assert!(matches!(result, Ok(Ok(_)))),
         }
+    });
+}
+
+#[test]
+fn large_reads_that_wait_for_each_other_across_nodes_are_restarted() {
+    run_simulation(1, async |simulation| {
+        let (_, hosts) = load_cluster(TestCluster::start(&simulation, 12).await, 4).await;
+        set_disk_latency(&hosts, 1);
+        for host in &hosts {
+            host.machine.set_available_memory_bytes(192 << 20);
+        }
+        let scrolls = (hosts.iter().cycle().take(36)).map(|host| scroll_points(host, POINT_COUNT));
+        let result = timeout(Duration::from_secs(25), try_join_all(scrolls)).await;
+        result.unwrap().unwrap();
+        assert_eq!(hosts.iter().map(get_reserved_bytes).max(), Some(0));
     });
 }

@@ -1,6 +1,6 @@
 //! Translation of a predicate into tests on the keys of one field index.
 
-use std::{cell::OnceCell, collections::BTreeSet, convert::identity};
+use std::{borrow::Cow, cell::OnceCell, collections::BTreeSet, convert::identity, sync::OnceLock};
 
 use liveshard_model::{
     ExactNumber, FieldType, MAX_EXACT_FLOAT_INTEGER, MatchValue, Predicate, Range, TextMode,
@@ -20,13 +20,47 @@ use crate::{
 /// Terms and ranges are sorted.
 #[derive(Debug)]
 pub(crate) enum FieldTest {
-    AnyTerm(Vec<Term>),
-    OtherTerm(Vec<Term>),
+    AnyTerm(TermSet),
+    OtherTerm(TermSet),
     Ranges(Vec<KeyRange>),
     IsPopulated,
     IsNull,
     /// The terms of the row may differ from those that these rules give.
     IsIncompatible(ValueRules),
+}
+
+#[derive(Debug)]
+pub(crate) struct TermSet {
+    terms: Vec<Term>,
+    /// For all shards in which no term has a hash collision.
+    shared_ranges: OnceLock<Vec<KeyRange>>,
+}
+
+impl TermSet {
+    fn new(terms: Vec<Term>) -> Self {
+        Self {
+            terms,
+            shared_ranges: OnceLock::new(),
+        }
+    }
+
+    fn get_ranges(
+        &self,
+        index: &FieldIndex,
+        build_ranges: fn(&mut dyn Iterator<Item = Key>) -> Vec<KeyRange>,
+    ) -> Cow<'_, [KeyRange]> {
+        if self.terms.iter().any(|&term| index.has_collision(term)) {
+            let terms = self
+                .terms
+                .iter()
+                .filter(|&&term| !index.has_collision(term));
+            return build_ranges(&mut terms.map(|term| term.key)).into();
+        }
+        let mut keys = self.terms.iter().map(|term| term.key);
+        self.shared_ranges
+            .get_or_init(|| build_ranges(&mut keys))
+            .into()
+    }
 }
 
 pub(crate) fn compile_predicate(
@@ -38,9 +72,12 @@ pub(crate) fn compile_predicate(
         field_type,
         FieldType::Text(_) | FieldType::Datetime | FieldType::Geo
     );
-    let has_term = |terms| Expression::Leaf(FieldTest::AnyTerm(terms));
-    let has_other_value =
-        |operands| Expression::Leaf(FieldTest::OtherTerm(encode_operands(operands, field_type)));
+    let has_term = |terms| Expression::Leaf(FieldTest::AnyTerm(TermSet::new(terms)));
+    let has_other_value = |operands| {
+        Expression::Leaf(FieldTest::OtherTerm(TermSet::new(encode_operands(
+            operands, field_type,
+        ))))
+    };
     let has_v2_terms = || Expression::Leaf(FieldTest::IsIncompatible(ValueRules::V1));
     let is_outdated = || Expression::Leaf(FieldTest::IsIncompatible(ValueRules::V2));
     let test = match (predicate, field_type) {
@@ -67,7 +104,7 @@ pub(crate) fn compile_predicate(
             return has_other_value(operands).mask_as_unknown(is_outdated);
         }
         (Predicate::MatchAny(operands), _) if is_lossless => {
-            FieldTest::AnyTerm(encode_operands(operands, field_type))
+            return has_term(encode_operands(operands, field_type));
         }
         (Predicate::MatchExcept(operands), _) if is_lossless => return has_other_value(operands),
         (Predicate::Range(range), FieldType::Integer) => {
@@ -109,7 +146,7 @@ pub(crate) fn compile_predicate(
             let tokens = params.tokenize_query(text);
             let operands = tokens
                 .iter()
-                .map(|token| Expression::Leaf(FieldTest::AnyTerm(vec![Term::from_string(token)])));
+                .map(|token| has_term(vec![Term::from_string(token)]));
             let min_count = mode.count_required_tokens(tokens.len());
             let has_tokens = Expression::require_count(min_count, operands.collect());
             return match mode {
@@ -212,8 +249,7 @@ fn encode_range<T: Copy + PartialOrd>(
 }
 
 impl FieldTest {
-    pub fn bind_to_index<'a>(&self, index: &'a FieldIndex) -> Expression<RowTest<'a>> {
-        let get_key = |term: &Term| (!index.has_collision(*term)).then_some(term.key);
+    pub fn bind_to_index<'a>(&'a self, index: &'a FieldIndex) -> Expression<RowTest<'a>> {
         let ranges = match self {
             Self::IsPopulated => return bind_rows(&index.populated_rows),
             Self::IsNull => return bind_rows(&index.null_rows),
@@ -225,13 +261,11 @@ impl FieldTest {
                     bind_rows(rows)
                 };
             }
-            Self::AnyTerm(terms) => terms
-                .iter()
-                .filter_map(get_key)
-                .map(|key| key..=key)
-                .collect(),
-            Self::OtherTerm(terms) => complement_keys(terms.iter().filter_map(get_key)),
-            Self::Ranges(ranges) => ranges.clone(),
+            Self::AnyTerm(terms) => {
+                terms.get_ranges(index, |keys| keys.map(|key| key..=key).collect())
+            }
+            Self::OtherTerm(terms) => terms.get_ranges(index, |keys| complement_keys(keys)),
+            Self::Ranges(ranges) => ranges.into(),
         };
         let test = Expression::Leaf(RowTest::Keys {
             index,

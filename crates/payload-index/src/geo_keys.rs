@@ -26,6 +26,15 @@ pub(crate) fn encode_geo_point(point: GeoPoint) -> Key {
     build_key(find_band(point.latitude), point.longitude)
 }
 
+/// Returns an upper bound of the length of [`cover_geo_area`].
+pub(crate) fn count_geo_ranges(area: &GeoArea) -> usize {
+    let bounds = area.compute_bounds();
+    match find_band(*bounds.latitudes.end()).abs_diff(find_band(*bounds.latitudes.start())) {
+        MAX_BAND_COUNT.. => 1,
+        difference => (difference as usize + 1) * bounds.longitudes.len(),
+    }
+}
+
 /// Returns sorted, disjoint ranges that contain the key of every point in `area`.
 pub(crate) fn cover_geo_area(area: &GeoArea) -> Vec<KeyRange> {
     let bounds = area.compute_bounds();

@@ -1,6 +1,6 @@
 //! The leaves of a bound filter: exact tests that need no payload.
 
-use std::{cell::OnceCell, collections::BTreeSet};
+use std::{borrow::Cow, cell::OnceCell, collections::BTreeSet};
 
 use liveshard_model::{JsonPath, PointId};
 use liveshard_rows::{Bitset, Row, RowSet, prefetch_address, retain_branchless};
@@ -30,7 +30,7 @@ pub(crate) enum RowTest<'a> {
     /// The row has a key in one of `ranges`, which are sorted, disjoint and not empty.
     Keys {
         index: &'a FieldIndex,
-        ranges: Vec<KeyRange>,
+        ranges: Cow<'a, [KeyRange]>,
         posting_count: OnceCell<usize>,
     },
     Rows(&'a RowSet),

@@ -68,7 +68,7 @@ pub async fn search_by_examples(
     filter
         .must
         .push(Condition::HasVector(request.vector_name.clone()));
-    let selection = Selection::new(runtime, views, filter).await;
+    let selection = Selection::new(runtime, views, filter).await?;
     let match_count = selection.estimate.possible_count;
     if request.effort != SearchEffort::Exact && match_count > MAX_SCANNED_POINT_COUNT {
         let max_count = MAX_CANDIDATE_COUNT.min((MAX_CANDIDATE_FRACTION * match_count) as usize);
@@ -140,7 +140,7 @@ async fn score_ids(
     ids: BTreeSet<PointId>,
     request: &ExampleRequest,
 ) -> Result<Vec<ScoredRecord>> {
-    let selection = Selection::new(runtime, views, Condition::HasId(ids).into()).await;
+    let selection = Selection::new(runtime, views, Condition::HasId(ids).into()).await?;
     score_matches(&selection, request).await
 }
 

@@ -39,7 +39,7 @@ pub async fn count_facet_values(
     field_type: FieldType,
     rules: ValueRules,
 ) -> Result<FacetCounts> {
-    let selection = Selection::new(runtime, views, filter.clone()).await;
+    let selection = Selection::new(runtime, views, filter.clone()).await?;
     let mut rows = selection.find_matching_rows().await?;
     let cost_ns = rows.iter().map(RowSet::len).sum::<usize>() as f64 * COUNTING_COST_NS;
     let job_key = key.clone();

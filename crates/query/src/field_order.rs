@@ -57,7 +57,7 @@ pub async fn order_points(
     else {
         return Ok(Vec::new());
     };
-    let selection = Selection::new(runtime, views, request.filter.clone()).await;
+    let selection = Selection::new(runtime, views, request.filter.clone()).await?;
     let indexes: Option<Arc<[_]>> = (views.iter())
         .map(|view| {
             let index = view.get_field_index(&order_by.key);

@@ -18,6 +18,7 @@ mod manhattan;
 mod merge;
 mod mmr;
 mod paging;
+mod request_size;
 mod rescoring;
 mod retrieve;
 mod sampling;
@@ -40,7 +41,8 @@ pub use field_order::{OrderRequest, compare_ordered_records, merge_ordered_recor
 pub use fusion::{fuse_rankings, rank_by_formula};
 pub use merge::{merge_retrieved_records, merge_scroll_pages, merge_search_results};
 pub use mmr::select_diverse_hits;
-pub use paging::{PagePlan, PageSearch};
+pub use paging::{Page, PagePlan, PageSearch};
+pub use request_size::estimate_copy_bytes;
 pub use rescoring::{compare_ranks, compare_scored_records};
 pub use retrieve::retrieve_points;
 pub use sampling::{PartialSample, SampleRequest, merge_samples, sample_points};
@@ -55,7 +57,7 @@ pub type Views = Arc<[Arc<View>]>;
 
 /// Returns the exact number of points that match `filter`.
 pub async fn count_points(runtime: &Runtime, views: &Views, filter: &Filter) -> Result<u64> {
-    let selection = selection::Selection::new(runtime, views, filter.clone()).await;
+    let selection = selection::Selection::new(runtime, views, filter.clone()).await?;
     let rows = selection.find_matching_rows().await?;
     Ok(rows.iter().map(|rows| rows.len() as u64).sum())
 }

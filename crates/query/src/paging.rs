@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use liveshard_model::{Distance, Projection, ScoredRecord, SearchEffort, limits};
+use liveshard_model::{Distance, PointId, Projection, ScoredRecord, SearchEffort, limits};
 
 use crate::compare_scored_records;
 
@@ -27,6 +27,9 @@ const SEARCH_DEPTHS: [usize; 12] = [
     limits::RESULT_OFFSET.max + limits::RESULT_COUNT.max,
 ];
 
+/// A request with more hits reads each record once, at the cost of a possible second round trip.
+const MAX_REREAD_HIT_COUNT: usize = 100;
+
 /// One of the searches of a page.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct PageSearch {
@@ -40,6 +43,33 @@ pub struct PagePlan {
     offset: usize,
     /// By ascending depth. Only the last has a limit below its depth.
     searches: Vec<PageSearch>,
+    /// Whether only the last search reads vectors and payloads.
+    reads_records_once: bool,
+}
+
+/// A page that may lack the records of some hits.
+#[derive(Default)]
+pub struct Page {
+    /// The hits that only a search without the projection has returned.
+    pub missing_ids: BTreeSet<PointId>,
+    hits: Vec<ScoredRecord>,
+    /// The next hits of the last search.
+    spare_hits: Vec<ScoredRecord>,
+}
+
+impl Page {
+    /// Returns the page, best first. `missing_hits` are those of `missing_ids` that still match.
+    pub fn into_hits(
+        mut self,
+        missing_hits: Vec<ScoredRecord>,
+        distance: Distance,
+    ) -> Vec<ScoredRecord> {
+        let added_hits = missing_hits.into_iter().chain(self.spare_hits);
+        self.hits.extend(added_hits.take(self.missing_ids.len()));
+        self.hits
+            .sort_by(|left, right| compare_scored_records(distance, left, right));
+        self.hits
+    }
 }
 
 impl PagePlan {
@@ -61,7 +91,15 @@ impl PagePlan {
         Self {
             offset,
             searches: searches.collect(),
+            reads_records_once: false,
         }
+    }
+
+    /// `hit_count` is the sum of the limits of all queries of the request.
+    pub fn with_result_size(mut self, hit_count: usize, projection: &Projection) -> Self {
+        self.reads_records_once =
+            hit_count > MAX_REREAD_HIT_COUNT && *projection != Projection::default();
+        self
     }
 
     pub fn count_searches(&self) -> usize {
@@ -73,30 +111,38 @@ impl PagePlan {
         &self,
         projection: &Projection,
     ) -> impl Iterator<Item = (PageSearch, Projection)> {
-        (self.searches.iter()).map(move |&search| match search.limit > self.offset {
+        let min_limit = match self.searches.last() {
+            Some(search) if self.reads_records_once => search.limit,
+            _ => self.offset + 1,
+        };
+        (self.searches.iter()).map(move |&search| match search.limit >= min_limit {
             true => (search, projection.clone()),
             false => (search, Projection::default()),
         })
     }
 
-    /// Takes one result per search from `results`, and returns the page, best first.
-    pub fn select_hits(
-        &self,
-        results: &mut impl Iterator<Item = Vec<ScoredRecord>>,
-        distance: Distance,
-    ) -> Vec<ScoredRecord> {
-        let (mut page, mut ranked_ids, mut start) = (Vec::new(), BTreeSet::new(), 0);
+    /// Takes one result per search from `results`.
+    pub fn select_hits(&self, results: &mut impl Iterator<Item = Vec<ScoredRecord>>) -> Page {
+        let (mut page, mut ranked_ids, mut start) = (Page::default(), BTreeSet::new(), 0);
         for (index, search) in self.searches.iter().enumerate() {
+            let is_last = index + 1 == self.searches.len();
             let mut hits = results.next().expect("each planned search has a result");
-            hits.retain(|hit| !ranked_ids.contains(&hit.record.id));
-            hits.truncate(search.limit - start);
-            if index + 1 < self.searches.len() {
+            for hit in hits.extract_if(.., |hit| ranked_ids.contains(&hit.record.id)) {
+                if is_last && page.missing_ids.remove(&hit.record.id) {
+                    page.hits.push(hit);
+                }
+            }
+            page.spare_hits = hits.split_off(hits.len().min(search.limit - start));
+            if !is_last {
                 ranked_ids.extend(hits.iter().map(|hit| hit.record.id));
             }
-            page.extend(hits.into_iter().skip(self.offset.saturating_sub(start)));
+            let hits = hits.into_iter().skip(self.offset.saturating_sub(start));
+            match self.reads_records_once && !is_last {
+                true => page.missing_ids.extend(hits.map(|hit| hit.record.id)),
+                false => page.hits.extend(hits),
+            }
             start = search.limit;
         }
-        page.sort_by(|left, right| compare_scored_records(distance, left, right));
         page
     }
 }
@@ -104,7 +150,7 @@ impl PagePlan {
 #[cfg(test)]
 mod tests {
     use itertools::Itertools;
-    use liveshard_model::{PointId, Record};
+    use liveshard_model::Record;
 
     use super::*;
 
@@ -130,8 +176,36 @@ mod tests {
         let projection = Projection::default();
         let searches = plan.iterate_searches(&projection);
         let mut results = searches.map(|(search, _)| search_approximately(&search));
-        let hits = plan.select_hits(&mut results, Distance::Dot);
+        let hits = plan
+            .select_hits(&mut results)
+            .into_hits(Vec::new(), Distance::Dot);
         hits.iter().map(|hit| hit.record.id).collect()
+    }
+
+    #[test]
+    fn large_page_reads_each_record_once() {
+        let projection = Projection::from_vector_name("");
+        let plan =
+            PagePlan::new(0, 101, SearchEffort::Default, true).with_result_size(101, &projection);
+        let searches = plan.iterate_searches(&projection);
+        let projected_searches = searches.filter(|search| search.1 == projection);
+        assert!(projected_searches.map(|(search, _)| search.limit).eq([101]));
+
+        // The last search misses the best hit, which may then be deleted.
+        for is_deleted in [false, true] {
+            let mut results = Vec::from_iter(plan.searches.iter().map(search_approximately));
+            results[3] = search_approximately(&PageSearch {
+                depth: 100,
+                limit: 102,
+            });
+            let best_hit = results[3].remove(0);
+            let page = plan.select_hits(&mut results.into_iter());
+            assert_eq!(page.missing_ids, [best_hit.record.id].into());
+            let missing_hits = Vec::from_iter((!is_deleted).then(|| best_hit.clone()));
+            let hits = page.into_hits(missing_hits, Distance::Dot);
+            assert_eq!(hits.iter().map(|hit| hit.record.id).unique().count(), 101);
+            assert_eq!((hits.len(), hits[0] != best_hit), (101, is_deleted));
+        }
     }
 
     #[test]

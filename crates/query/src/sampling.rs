@@ -38,7 +38,7 @@ pub async fn sample_points(
     views: &Views,
     request: &SampleRequest,
 ) -> Result<PartialSample> {
-    let selection = Selection::new(runtime, views, request.filter.clone()).await;
+    let selection = Selection::new(runtime, views, request.filter.clone()).await?;
     let rows = selection.find_matching_rows().await?;
     let match_count = rows.iter().map(|rows| rows.len()).sum();
     let sample_size = request.limit.min(match_count);

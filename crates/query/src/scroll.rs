@@ -40,7 +40,7 @@ pub async fn scroll_points(
     views: &Views,
     request: &ScrollRequest,
 ) -> Result<PartialPage> {
-    let selection = Selection::new(runtime, views, request.filter.clone()).await;
+    let selection = Selection::new(runtime, views, request.filter.clone()).await?;
     let start = request.start_id.map_or(Bound::Unbounded, Bound::Included);
     let points = find_matching_points(&selection, start, request.limit + 1).await?;
     let candidates: Vec<_> = points
@@ -63,7 +63,7 @@ pub async fn find_matching_ids(
     start: Bound<PointId>,
     limit: usize,
 ) -> Result<Vec<PointId>> {
-    let selection = Selection::new(runtime, views, filter.clone()).await;
+    let selection = Selection::new(runtime, views, filter.clone()).await?;
     let points = find_matching_points(&selection, start, limit).await?;
     Ok(points.into_iter().map(|(id, _)| id).collect())
 }

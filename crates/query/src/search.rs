@@ -86,7 +86,7 @@ pub(crate) async fn rank_points(
         request.filter = Condition::HasId(ids.await?).into();
         request.effort = SearchEffort::Exact;
     }
-    let selection = Selection::new(runtime, views, std::mem::take(&mut request.filter)).await;
+    let selection = Selection::new(runtime, views, std::mem::take(&mut request.filter)).await?;
     let _ranking =
         reserve_temporary_memory(request.limit.min(selection.row_count) * RANK_BYTES).await?;
     let request = Arc::new(request);

@@ -1,16 +1,23 @@
 //! A filter applied to the local shards of one request.
 
-use std::{cell::OnceCell, collections::BTreeSet, sync::Arc};
+use std::{
+    cell::OnceCell,
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use liveshard_index::Candidate;
-use liveshard_model::{ClusterVersion, Filter, Result};
+use liveshard_model::{ClusterVersion, Error, Filter, Result};
 use liveshard_payload_index::{
-    BoundFilter, CompiledFilter, Estimate, FieldIndex, Matches, RowSource,
+    BoundFilter, CompiledFilter, Estimate, FieldIndex, FilterSize, Matches, RowSource,
 };
 use liveshard_rows::{Bitset, RowSet};
 use liveshard_runtime::{
     Pool, Runtime,
-    request_scope::{announce_cost, reserve_temporary_memory},
+    request_scope::{TemporaryMemory, announce_cost, is_scope_shared, reserve_temporary_memory},
 };
 
 use crate::{
@@ -35,6 +42,9 @@ const TERM_COST_NS: f64 = 100.0;
 /// Bounds the rows that `take_matches` tests without yielding.
 const MAX_CHUNK_LEN: usize = 4_096;
 
+/// A search that reads more payloads for its filter must not delay those of other clients.
+const MAX_SHARED_VERIFICATION_COUNT: usize = 1_024;
+
 pub(crate) struct Selection {
     pub views: Views,
     /// Totals over all shards. Only plans depend on it, never results.
@@ -47,18 +57,23 @@ pub(crate) struct Selection {
     pub cluster_version: ClusterVersion,
     compiled_filter: CompiledFilter,
     runtime: Runtime,
+    verified_row_count: AtomicUsize,
+    _memory: TemporaryMemory,
 }
 
 impl Selection {
-    pub async fn new(runtime: &Runtime, views: &Views, filter: Filter) -> Arc<Self> {
+    pub async fn new(runtime: &Runtime, views: &Views, filter: Filter) -> Result<Arc<Self>> {
+        let size = FilterSize::from_filter(&filter);
+        let byte_count = size.decoded_bytes + size.compiled_bytes + views.len() * size.bound_bytes;
+        let memory = reserve_temporary_memory(byte_count).await?;
         let binding_cost_ns = (filter.count_terms() * views.len()) as f64 * TERM_COST_NS;
+        let (job_runtime, views) = (runtime.clone(), views.clone());
+        let job = move || Self::compile_filter(job_runtime, views, filter, binding_cost_ns, memory);
         if binding_cost_ns <= MAX_INLINE_COST_NS {
-            return Self::compile_filter(runtime.clone(), views.clone(), filter, binding_cost_ns);
+            return Ok(job());
         }
         announce_cost(binding_cost_ns).await;
-        let (job_runtime, views) = (runtime.clone(), views.clone());
-        let job = move || Self::compile_filter(job_runtime, views, filter, binding_cost_ns);
-        runtime.run_blocking(Pool::Query, job).await
+        Ok(runtime.run_blocking(Pool::Query, job).await)
     }
 
     fn compile_filter(
@@ -66,6 +81,7 @@ impl Selection {
         views: Views,
         filter: Filter,
         binding_cost_ns: f64,
+        memory: TemporaryMemory,
     ) -> Arc<Self> {
         let mut compiled_filter = CompiledFilter::new(&filter, &|path| {
             views
@@ -88,6 +104,8 @@ impl Selection {
             cluster_version: runtime.get_cluster_version(),
             compiled_filter,
             runtime,
+            verified_row_count: AtomicUsize::new(0),
+            _memory: memory,
         })
     }
 
@@ -231,6 +249,12 @@ impl Selection {
         let Some(batch) = batches.read_next_payloads(&self.views).await? else {
             return Ok(None);
         };
+        let row_count = self.verified_row_count.fetch_add(batch.len(), Relaxed) + batch.len();
+        if row_count > MAX_SHARED_VERIFICATION_COUNT && is_scope_shared() {
+            return Err(Error::OutOfRange(format!(
+                "a search in a batch tests over {MAX_SHARED_VERIFICATION_COUNT} payloads"
+            )));
+        }
         announce_cost(self.binding_cost_ns / self.views.len() as f64 * batch.len() as f64).await;
         let mismatches = batch.into_iter().filter_map(|(candidate, payload)| {
             let view = &self.views[candidate.shard_index];

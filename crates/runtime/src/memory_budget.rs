@@ -209,10 +209,16 @@ impl MemoryBudget {
         let pool = &mut *self.large_pool.lock();
         let pool_size = self.get_large_pool_size();
         let first_bytes = pool.queue.values().next().unwrap_or(&0);
-        if !is_admitted && pool.growing_byte_count - first_bytes + added_bytes > pool_size / 4 {
+        // A restarted read grows again from `Phase::Draining`.
+        let growing_bytes = match reservation.phase {
+            Phase::Growing => reservation.byte_count,
+            _ => 0,
+        };
+        let shared_bytes = pool.growing_byte_count - first_bytes + total_bytes - growing_bytes;
+        if !is_admitted && shared_bytes > pool_size / 4 {
             let sequence_number = reservation.sequence_number.get_or_insert_with(|| {
                 pool.last_sequence_number += 1;
-                (pool.queue).insert(pool.last_sequence_number, total_bytes - added_bytes);
+                (pool.queue).insert(pool.last_sequence_number, growing_bytes);
                 pool.last_sequence_number
             });
             if pool.queue.keys().next() != Some(sequence_number) {

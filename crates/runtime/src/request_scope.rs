@@ -44,6 +44,7 @@ pub struct RequestScope {
     /// The running steps, unfinished jobs and waits for memory.
     activity_count: AtomicUsize,
     finished_activity_count: AtomicUsize,
+    memory_wait_count: AtomicUsize,
     is_expensive: AtomicBool,
     is_cancelled: AtomicBool,
 }
@@ -75,6 +76,7 @@ impl RequestScope {
             run_time_ns: AtomicU64::default(),
             activity_count: AtomicUsize::default(),
             finished_activity_count: AtomicUsize::default(),
+            memory_wait_count: AtomicUsize::default(),
             is_expensive: AtomicBool::default(),
             is_cancelled: AtomicBool::default(),
         })
@@ -200,6 +202,10 @@ impl RequestScope {
         self.reservation.lock().is_large()
     }
 
+    pub fn is_waiting_for_memory(&self) -> bool {
+        self.memory_wait_count.load(Relaxed) > 0
+    }
+
     fn is_ordinary_size(&self, byte_count: usize) -> bool {
         byte_count <= MAX_ORDINARY_BYTES * self.client_count
     }
@@ -231,6 +237,8 @@ impl RequestScope {
             self.set_expensive();
             tokio::task::yield_now().await;
         }
+        self.memory_wait_count.fetch_add(1, Relaxed);
+        scopeguard::defer! { self.memory_wait_count.fetch_sub(1, Relaxed); }
         if let Some(admit_memory) = &self.admit_memory {
             admit_memory(self.get_reserved_bytes() + byte_count).await?;
         }
@@ -327,6 +335,11 @@ pub async fn announce_cost(cost_ns: f64) {
 
 pub fn is_request_expensive() -> bool {
     CURRENT_SCOPE.try_with(|scope| scope.is_expensive()) == Ok(true)
+}
+
+/// Whether the scope serves the requests of several clients.
+pub fn is_scope_shared() -> bool {
+    CURRENT_SCOPE.try_with(|scope| scope.client_count > 1) == Ok(true)
 }
 
 /// Fails once nothing waits for the request. A long job calls it between its steps.

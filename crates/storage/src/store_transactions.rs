@@ -237,7 +237,7 @@ impl ReplicaStore {
                 vector: column.read_vectors(&[row]).await?[0][..].into(),
                 encoding: None,
             };
-            point.vectors.insert(column.get_name().into(), write);
+            point.vectors.push((column.get_name().into(), write));
         }
         Ok(())
     }

@@ -29,8 +29,8 @@ impl Mutation {
         match self {
             Self::Delete(_) => 0,
             Self::Upsert(point) => {
-                let vectors = point.vectors.values();
-                let vector_sizes = vectors.map(|write| size_of_val(&write.vector[..]));
+                let vectors = point.vectors.iter();
+                let vector_sizes = vectors.map(|(_, write)| size_of_val(&write.vector[..]));
                 point.payload.as_bytes().len() + vector_sizes.sum::<usize>()
             }
             Self::ReplacePayload {

@@ -1,7 +1,5 @@
 //! The writes that a shard's log carries.
 
-use std::collections::BTreeMap;
-
 use liveshard_index::EncodedVector;
 use liveshard_model::{
     ContentHash, Error, Filter, Payload, Point, PointChange, PointId, UpsertCondition, Vector,
@@ -76,7 +74,8 @@ impl ShardWrite {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PointWrite {
     pub id: PointId,
-    pub vectors: BTreeMap<VectorName, VectorWrite>,
+    /// The names are distinct. A map has the same encoding, but needs over 1 kB per point.
+    pub vectors: Vec<(VectorName, VectorWrite)>,
     pub payload: Payload,
 }
 
@@ -91,7 +90,8 @@ pub struct VectorWrite {
 /// Leaves every `encoding` empty.
 impl From<Point> for PointWrite {
     fn from(point: Point) -> Self {
-        let vectors = point.vectors.into_iter().map(|(name, vector)| {
+        let mut vectors = Vec::with_capacity(point.vectors.len());
+        vectors.extend(point.vectors.into_iter().map(|(name, vector)| {
             (
                 name,
                 VectorWrite {
@@ -99,10 +99,10 @@ impl From<Point> for PointWrite {
                     encoding: None,
                 },
             )
-        });
+        }));
         Self {
             id: point.id,
-            vectors: vectors.collect(),
+            vectors,
             payload: point.payload,
         }
     }

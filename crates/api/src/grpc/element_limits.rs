@@ -10,6 +10,8 @@ use liveshard_model::{
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use prost_reflect::{Kind, MessageDescriptor};
 
+use crate::requests::estimate_path_bytes;
+
 /// The recursion limit of `prost`.
 pub const MAX_MESSAGE_DEPTH: usize = 100;
 
@@ -88,6 +90,9 @@ fn count_elements(
                     + count_elements(&element, content, depth + 1, totals)?
             }
             Kind::Int64 => SCALAR_BYTES * content.iter().filter(|&&byte| byte < 0x80).count(),
+            Kind::String if descriptor.name() != "Value" => {
+                SCALAR_BYTES + estimate_path_bytes(content)
+            }
             _ => SCALAR_BYTES,
         };
     }

@@ -23,6 +23,7 @@ mod records;
 mod responses;
 mod routes;
 mod snapshots;
+mod upload;
 mod values;
 mod vectors;
 

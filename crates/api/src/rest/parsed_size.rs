@@ -2,22 +2,29 @@
 
 use liveshard_model::estimate_json_tree_bytes;
 
+use crate::requests::estimate_path_bytes;
+
 /// For an object, such as a point, a condition or a query, with its copies.
 const OBJECT_BYTES: usize = 1024;
 /// For an array, such as a vector with the map that names it.
 const ARRAY_BYTES: usize = 512;
+/// For an array in an array, such as the vector of a point in the `batch` form.
+const NESTED_ARRAY_BYTES: usize = OBJECT_BYTES + ARRAY_BYTES;
 /// For an id, a match value or a string, without its text.
 const ELEMENT_BYTES: usize = 48;
 
-/// Only the objects of a smaller body can add up to a size that matters.
+/// Only the objects and arrays of a smaller body can add up to a size that matters.
 const MIN_SCANNED_BODY_BYTES: usize = 128 << 10;
 
 pub fn estimate_parsed_bytes(body: &[u8]) -> usize {
     if body.len() < MIN_SCANNED_BODY_BYTES {
-        return body.len() + OBJECT_BYTES * memchr::memchr_iter(b'{', body).count();
+        return body.len()
+            + OBJECT_BYTES * memchr::memchr_iter(b'{', body).count()
+            + ARRAY_BYTES * memchr::memchr_iter(b'[', body).count();
     }
     let (mut byte_count, mut max_payload_bytes) = (2 * body.len(), 0);
     let (mut depth, mut is_float, mut index) = (0_isize, false, 0);
+    let mut is_object_value = false;
     // The offset and the depth of the key of the payload that is being scanned.
     let mut payload_key: Option<(usize, isize)> = None;
     while let Some(&byte) = body.get(index) {
@@ -33,18 +40,23 @@ pub fn estimate_parsed_bytes(body: &[u8]) -> usize {
         is_float |= byte == b'.';
         let token_bytes = match byte {
             b'{' => OBJECT_BYTES,
-            b'[' => ARRAY_BYTES,
+            b'[' if is_object_value => ARRAY_BYTES,
+            b'[' => NESTED_ARRAY_BYTES,
             b',' if !std::mem::take(&mut is_float) => ELEMENT_BYTES,
             b'"' => {
                 if body[index..].starts_with(b"\"payload") {
                     payload_key.get_or_insert((index, depth));
                 }
-                index = find_closing_quote(body, index + 1);
-                ELEMENT_BYTES
+                let start = index;
+                index = find_closing_quote(body, index + 1).min(body.len());
+                ELEMENT_BYTES + estimate_path_bytes(&body[start..index])
             }
             _ => 0,
         };
         byte_count += payload_key.map_or(token_bytes, |_| 0);
+        if !byte.is_ascii_whitespace() {
+            is_object_value = byte == b':';
+        }
         index += 1;
     }
     let truncated_payload = payload_key.map_or(&[][..], |(offset, _)| &body[offset..]);
@@ -63,6 +75,22 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::*;
+
+    #[test]
+    fn batch_form_counts_like_a_list_of_points() {
+        const POINT_COUNT: usize = 20_000;
+        let list = json!({"points": vec![json!({"id": 1, "vector": [0.5]}); POINT_COUNT]});
+        let batch = json!({"ids": vec![1; POINT_COUNT], "vectors": vec![[0.5]; POINT_COUNT]});
+        let [list_bytes, batch_bytes] =
+            [list, batch].map(|body| estimate_parsed_bytes(body.to_string().as_bytes()));
+        assert!(batch_bytes > list_bytes * 3 / 4, "{batch_bytes}");
+    }
+
+    #[test]
+    fn each_step_of_a_path_counts() {
+        let body = json!({"keys": vec![["a"; 32].join("."); 10_000]}).to_string();
+        assert!(estimate_parsed_bytes(body.as_bytes()) > 32 * 10_000 * size_of::<String>());
+    }
 
     #[test]
     fn only_the_largest_payload_counts_as_a_tree() {

@@ -13,7 +13,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{MethodFilter as Method, MethodRouter, on},
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use liveshard_model::*;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -22,10 +22,10 @@ use tokio::sync::Mutex;
 use super::{
     call::{Call, MAX_DISCARDED_BODY_BYTES},
     responses::{bind_handler, encode_error, encode_result},
+    upload::open_upload_field,
 };
 
 pub const ARCHIVE_CONTENT_TYPE: &str = "application/octet-stream";
-const UPLOAD_FIELD_NAME: &str = "snapshot";
 
 enum Reply {
     Result(Value),
@@ -220,20 +220,6 @@ async fn upload_snapshot(service: Arc<dyn Service>, request: Request) -> Result<
         discarded_bytes += chunk.len();
     }
     result
-}
-
-async fn open_upload_field(content_type: &str, body: Body) -> Result<ByteStream> {
-    let convert_error = |error| Error::InvalidInput(format!("invalid multipart body: {error}"));
-    let boundary = multer::parse_boundary(content_type).map_err(convert_error)?;
-    let mut multipart = multer::Multipart::new(body.into_data_stream(), boundary);
-    while let Some(field) = multipart.next_field().await.map_err(convert_error)? {
-        if field.name() == Some(UPLOAD_FIELD_NAME) {
-            return Ok(field.map_err(convert_error).fuse().boxed());
-        }
-    }
-    Err(Error::InvalidInput(format!(
-        "missing multipart field `{UPLOAD_FIELD_NAME}`"
-    )))
 }
 
 async fn restore_snapshot(

@@ -36,6 +36,7 @@ use tokio_util::{either::Either, sync::CancellationToken, task::TaskTracker};
 use super::{
     LIVENESS_TEXT, Protocol, Server, anonymous::ClientConnection, corking::CorkedStream,
     guard::Refusal, metered_reader::MeteredReader, response_body::attach_reservation,
+    unsent_responses::UnsentResponses,
 };
 
 const REFUSED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -199,6 +200,7 @@ async fn serve_connection(connection: Connection, router: Router) {
         // This would count the late frames of expired calls over the connection's lifetime.
         .max_local_error_reset_streams(None);
     let (router, has_request) = (TowerToHyperService::new(router), AtomicBool::new(false));
+    let unsent_responses = UnsentResponses::default();
     let service = service_fn(|request: Request<_>| {
         has_request.store(true, Relaxed);
         let (server, is_http1) = (server.clone(), request.version() < Version::HTTP_2);
@@ -213,8 +215,11 @@ async fn serve_connection(connection: Connection, router: Router) {
                 return refusal.map(Ok).boxed().left_future();
             }
         }
+        let unsent_responses = unsent_responses.clone();
         let response = router.call(request).map_ok(move |mut response| {
-            if is_http1 && !server.is_keep_alive_enabled.load(Relaxed) {
+            if !is_http1 {
+                response = unsent_responses.track_response(response);
+            } else if !server.is_keep_alive_enabled.load(Relaxed) {
                 (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
             }
             match anonymous_request {
@@ -242,11 +247,16 @@ async fn serve_connection(connection: Connection, router: Router) {
         connection.as_mut().graceful_shutdown();
         let _ = connection.await;
     });
-    poll_fn(
-        |context| match (serve.as_mut().poll(context), stream.poll_uncork(context)) {
-            (_, Poll::Ready(Err(_))) => Poll::Ready(()),
-            (status, _) => status,
-        },
-    )
-    .await
+    let serve =
+        poll_fn(
+            |context| match (serve.as_mut().poll(context), stream.poll_uncork(context)) {
+                (_, Poll::Ready(Err(_))) => Poll::Ready(()),
+                (status, _) => status,
+            },
+        );
+    tokio::select! {
+        biased;
+        () = serve => {}
+        () = unsent_responses.wait_for_timeout(server.options.body_timeout, &close) => {}
+    }
 }

@@ -14,7 +14,7 @@ use axum::{
     response::Response,
 };
 use futures::StreamExt;
-use liveshard_runtime::RequestScope;
+use liveshard_runtime::{RequestScope, request_scope::reserve_memory};
 use tonic::Code;
 
 use super::{
@@ -31,6 +31,8 @@ use crate::{grpc, monitoring::RequestTimer, rest};
 /// How long the body of a refused HTTP/1 request is read and discarded. A client that sends its
 /// whole request before it reads would otherwise see a closed connection instead of the refusal.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+/// The buffers of a streamed body. Its handler accounts for the validation of the content.
+const UPLOAD_BUFFER_BYTES: usize = 3 << 20;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub(super) enum Refusal {
@@ -108,7 +110,8 @@ impl Protocol {
                 let meter = BodyMeter::attach_meter(server.clone(), body_kind, &mut request);
                 let result = match body_kind {
                     BodyKind::Buffered => self.run_in_scope(&server, access, request, next).await,
-                    _ => Ok(next.run(request).await),
+                    BodyKind::Streamed => run_upload(&server, request, next).await,
+                    BodyKind::Public => Ok(next.run(request).await),
                 };
                 match (meter.take_refusal(), result) {
                     (Some(refusal), _) => refusal,
@@ -222,4 +225,13 @@ impl Protocol {
             }
         }
     }
+}
+
+async fn run_upload(server: &Server, request: Request, next: Next) -> Result<Response, Refusal> {
+    let scope = RequestScope::new(&server.runtime);
+    scope
+        .run_inline(reserve_memory(UPLOAD_BUFFER_BYTES))
+        .await?;
+    scope.finish_reservation(UPLOAD_BUFFER_BYTES);
+    Ok(next.run(request).await)
 }

@@ -12,6 +12,7 @@ mod metered_reader;
 mod raw_body;
 mod response_body;
 mod tls;
+mod unsent_responses;
 
 use std::{
     num::NonZeroUsize,

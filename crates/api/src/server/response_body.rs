@@ -31,7 +31,7 @@ const MAX_INLINE_COMPRESSED_BYTES: usize = 256 << 10;
 /// Replaces `body_timeout` for a chunk while other requests wait for memory.
 const CONTENDED_CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
 
-type FramePoll = Poll<Option<Result<Frame<Bytes>, axum::Error>>>;
+pub(super) type FramePoll = Poll<Option<Result<Frame<Bytes>, axum::Error>>>;
 
 pub(super) fn attach_scope(
     response: Response,
@@ -67,6 +67,10 @@ pub(super) fn attach_reservation(
     response.map(|body| Body::new(Scoped(body, reservation)))
 }
 
+pub(super) fn attach_to_chunk(chunk: Bytes, reservation: Arc<dyn Send + Sync>) -> Bytes {
+    Bytes::from_owner(Scoped(chunk, reservation))
+}
+
 /// A body or a chunk that keeps its request's reservation.
 struct Scoped<T>(T, Arc<dyn Send + Sync>);
 
@@ -82,7 +86,7 @@ impl HttpBody for Scoped<Body> {
 
     fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> FramePoll {
         let frame = Pin::new(&mut self.0).poll_frame(context);
-        frame.map_ok(|frame| frame.map_data(|data| Bytes::from_owner(Scoped(data, self.1.clone()))))
+        frame.map_ok(|frame| frame.map_data(|data| attach_to_chunk(data, self.1.clone())))
     }
 
     fn is_end_stream(&self) -> bool {

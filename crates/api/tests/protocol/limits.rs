@@ -112,3 +112,23 @@ async fn body_counts_as_in_flight_until_its_response() {
     assert_eq!(held_request.await.unwrap().unwrap().status(), 200);
     harness.fetch_result(route, &body).await;
 }
+
+#[tokio::test]
+async fn response_without_a_flow_control_window_times_out() {
+    let harness = Harness::from_options(ServerOptions {
+        body_timeout: Duration::from_millis(50),
+        ..ServerOptions::default()
+    })
+    .await;
+    let request: [&[u8]; 3] = [
+        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n",
+        // SETTINGS with an initial window size of 0.
+        b"\0\0\x06\x04\0\0\0\0\0\0\x04\0\0\0\0",
+        // HEADERS of `GET http://localhost/` on stream 1.
+        b"\0\0\x0e\x01\x05\0\0\0\x01\x82\x86\x84\x01\x09localhost",
+    ];
+    let (mut socket, mut frames) = (open_socket(&harness).await, Vec::new());
+    socket.write_all(&request.concat()).await.unwrap();
+    let read = tokio::time::timeout(Duration::from_secs(30), socket.read_to_end(&mut frames));
+    read.await.unwrap().unwrap();
+}

@@ -12,11 +12,14 @@ use std::{
 
 use futures::future::try_join_all;
 use liveshard_model::{
-    CollectionId, Condition, Error, Filter, MapVersion, PayloadSchema, Predicate, ScoredRecord,
-    SearchEffort,
+    CollectionId, Condition, Error, FieldType, Filter, MapVersion, PayloadSchema, Predicate,
+    ScoredRecord, SearchEffort,
 };
 use liveshard_query::SearchRequest;
-use liveshard_runtime::{RequestScope, request_scope::is_request_expensive};
+use liveshard_runtime::{
+    RequestScope,
+    request_scope::{get_reserved_bytes, is_request_expensive},
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, mpsc, oneshot},
@@ -25,6 +28,7 @@ use tokio::{
 
 use super::{
     delegation::delegate_search,
+    release_memory_above,
     router::WIDE_READ_NODE_COUNT,
     search::{is_one_page, search_all_shards},
 };
@@ -89,28 +93,28 @@ pub(super) async fn run_searches(
         && (requests.iter()).all(|request| is_coalescible(context, target, request))
     {
         let searches = requests.iter();
-        return try_join_all(searches.map(|request| delegate_search(context, target, request)))
-            .await;
+        let searches = searches.map(|request| delegate_search(context, target, request));
+        let initial_bytes = get_reserved_bytes();
+        match try_join_all(searches).await {
+            // Another client's search may have exceeded a limit of the batch.
+            Err(TargetError::Failed(Error::OutOfRange(_))) => release_memory_above(initial_bytes),
+            outcome => return outcome,
+        }
     }
     search_all_shards(context, target, requests.into(), false).await
 }
 
-/// Runs `request` in a batch that this node coordinates.
+/// Runs `request` in a batch that this node coordinates. After `Error::OutOfRange`, it must run alone.
 pub(super) async fn coalesce_search(
     context: &Context,
     target: &Target,
     request: &SearchRequest,
 ) -> Outcome {
     loop {
-        match run_in_batch(context, target, request.clone()).await {
-            None => {}
-            // The size limit may have been exceeded by another client's result.
-            Some(Err(TargetError::Failed(Error::OutOfRange(_)))) => break,
-            Some(outcome) => return outcome,
+        if let Some(outcome) = run_in_batch(context, target, request.clone()).await {
+            return outcome;
         }
     }
-    let results = search_all_shards(context, target, [request.clone()].into(), false).await?;
-    Ok(results.into_iter().flatten().collect())
 }
 
 /// The first search of a batch executes it. Returns `None` if that search was cancelled.
@@ -192,18 +196,39 @@ fn is_indexed(filter: &Filter, schema: &PayloadSchema) -> bool {
             .into_iter()
             .flatten()
             .all(|condition| match condition {
-                Condition::Field {
-                    key,
-                    predicate:
-                        Predicate::MatchAny(_)
-                        | Predicate::MatchAnyUuid(_)
-                        | Predicate::Range(_)
-                        | Predicate::ExactRange(_)
-                        | Predicate::DatetimeRange(_)
-                        | Predicate::DatetimeRangeV1(_),
-                } => schema.contains_key(key),
+                Condition::Field { key, predicate } => (schema.get(key))
+                    .is_some_and(|field| is_decided_by_index(predicate, field.field_type)),
                 Condition::HasId(_) => true,
                 Condition::Filter(filter) => is_indexed(filter, schema),
                 _ => false,
             })
+}
+
+fn is_decided_by_index(predicate: &Predicate, field_type: FieldType) -> bool {
+    use {FieldType::*, Predicate::*};
+    matches!(
+        (predicate, field_type),
+        (MatchAny(_), Keyword | Integer | Float | Bool | Uuid)
+            | (MatchAnyUuid(_), Uuid)
+            | (Range(_) | ExactRange(_), Integer | Float)
+            | (DatetimeRange(_) | DatetimeRangeV1(_), Datetime)
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn filter_is_indexed_only_if_the_index_type_decides_it() {
+        let key: liveshard_model::JsonPath = "field".parse().unwrap();
+        let filter = Filter::from(Condition::Field {
+            key: key.clone(),
+            predicate: Predicate::MatchAny([].into()),
+        });
+        for (field_type, expected) in [(FieldType::Keyword, true), (FieldType::Datetime, false)] {
+            let schema = PayloadSchema::from([(key.clone(), field_type.into())]);
+            assert_eq!(is_indexed(&filter, &schema), expected);
+        }
+    }
 }

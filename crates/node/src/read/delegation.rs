@@ -8,8 +8,11 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use liveshard_model::{CollectionId, MapVersion, NodeId, ScoredRecord};
+use liveshard_model::{
+    CollectionId, Error, MapVersion, NodeId, Result, ScoredRecord, limits::ResultSize,
+};
 use liveshard_query::SearchRequest;
+use liveshard_runtime::request_scope::charge_memory;
 use liveshard_transport::{Rpc, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -44,6 +47,8 @@ const TIMEOUT_FACTOR: u32 = 4;
 const MIN_TIMEOUT: Duration = Duration::from_millis(50);
 /// Bounds how long a delegate continues a search that its caller may have abandoned.
 const MAX_SEARCH_DURATION: Duration = Duration::from_secs(5);
+/// A larger result is not returned, because no reservation covers it on the way to the caller.
+const MAX_RESULT_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct DelegatedSearch {
@@ -125,7 +130,16 @@ pub(super) async fn delegate_search(
         }
     };
     load.record_latency(start_time.elapsed());
+    // Alone, the search can wait for its memory.
+    (charge_memory(measure_hits(&hits)?).await)
+        .map_err(|error| Error::OutOfRange(error.to_string()))?;
     Ok(hits)
+}
+
+fn measure_hits(hits: &[ScoredRecord]) -> Result<usize> {
+    let size = ResultSize::default();
+    size.add_scored_records(hits)?;
+    Ok(size.get_memory_bytes())
 }
 
 async fn call_delegate(
@@ -176,7 +190,8 @@ pub(super) async fn serve_delegated_search(
     runtime
         .spawn_task(timeout(MAX_SEARCH_DURATION, run_search))
         .detach();
-    outcome.await.ok()?.ok()
+    let hits = outcome.await.ok()?.ok()?;
+    (measure_hits(&hits).ok()? <= MAX_RESULT_BYTES).then_some(hits)
 }
 
 /// Returns `None` if this node should coordinate its searches itself.

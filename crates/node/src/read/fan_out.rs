@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     ReadOperation,
+    memory_retry::MemoryRetry,
     remote_part::{PROGRESS_INTERVAL, RemotePart},
     router::Assignment,
     serving::{ReadRefusal, ReadShards, ReplicaFailure, read_local_shards},
@@ -61,11 +62,15 @@ pub(crate) async fn read_shards<O: ReadOperation>(
         target,
         operation: Arc::new(operation),
     };
-    let mut backoff = ShardBackoff::default();
+    let (mut backoff, memory_retry) = (ShardBackoff::default(), MemoryRetry::new());
     loop {
         let (shard_id, cause) = match fan_out.cover_shards(shard_ids, &[]).await {
             Ok(outputs) => return Ok(outputs),
             Err(StepError::Target(error)) => return Err(error),
+            Err(StepError::MemoryTimeout(node_id)) => {
+                memory_retry.prepare_retry(node_id).await?;
+                continue;
+            }
             Err(StepError::NoReplica { shard_id, cause }) => (shard_id, cause),
         };
         let shard = context.get_placement(target)?.shards[shard_id.0 as usize].clone();
@@ -93,6 +98,7 @@ pub(crate) async fn read_shards<O: ReadOperation>(
 
 enum StepError {
     Target(TargetError),
+    MemoryTimeout(NodeId),
     /// Every replica of the shard is down or has failed.
     NoReplica {
         shard_id: ShardId,
@@ -340,6 +346,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
             ))) => {
                 return Err(StepError::Target(error.into()));
             }
+            Err(ReadRefusal::MemoryTimeout) => return Err(StepError::MemoryTimeout(node_id)),
             Err(ReadRefusal::Node(cause)) => vec![exclude(None, cause)],
             Err(ReadRefusal::Shards(failures)) => failures
                 .into_iter()

@@ -6,7 +6,9 @@ use liveshard_model::{
     Condition, Filter, PayloadSelector, Projection, QueryRequest, QueryTarget, ScoredRecord,
     SearchEffort, VectorSelector,
 };
-use liveshard_query::{fuse_rankings, rank_by_formula, reserve_parsing_memory};
+use liveshard_query::{
+    estimate_copy_bytes, fuse_rankings, rank_by_formula, reserve_parsing_memory,
+};
 use liveshard_runtime::{
     Pool,
     request_scope::{announce_cost, reserve_temporary_memory},
@@ -29,6 +31,10 @@ pub(super) fn execute_prefetches<'a>(
     request: &'a mut QueryRequest,
 ) -> BoxFuture<'a, TargetResult<Option<Vec<ScoredRecord>>>> {
     Box::pin(async move {
+        let inherited_bytes = estimate_copy_bytes(&request.filter, &request.projection);
+        let byte_count =
+            request.prefetches.len() * inherited_bytes + estimate_prefetch_bytes(request);
+        let _copies = reserve_temporary_memory(byte_count).await?;
         let filters = Vec::from_iter(request.prefetches.iter().map(build_stage_filter));
         let rankings = execute_queries(context, target, take_prefetches(request), false).await?;
         let hit_count: usize = rankings.iter().map(Vec::len).sum();
@@ -71,6 +77,14 @@ pub(super) fn execute_prefetches<'a>(
         }
         Ok(Some(hits))
     })
+}
+
+/// Returns the memory of one copy of all stages before `request`.
+fn estimate_prefetch_bytes(request: &QueryRequest) -> usize {
+    let stage_sizes = request.prefetches.iter().map(|stage| {
+        estimate_copy_bytes(&stage.filter, &stage.projection) + estimate_prefetch_bytes(stage)
+    });
+    stage_sizes.sum()
 }
 
 /// Returns the filter that each hit of `stage` matches: its own, and that of one of its prefetches.

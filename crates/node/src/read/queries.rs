@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use liveshard_index::SearchScope;
 use liveshard_model::{
-    Distance, Examples, Projection, QueryRequest, QueryTarget, Result, ScoredRecord, ScrollRequest,
-    SearchEffort, Vector, VectorInput, limits::ResultSize,
+    Condition, Distance, Examples, Projection, QueryRequest, QueryTarget, Result, ScoredRecord,
+    ScrollRequest, SearchEffort, Vector, VectorInput, limits::ResultSize,
 };
 use liveshard_query::{
     ExampleRequest, OrderRequest, PagePlan, PageSearch, SampleRequest, SearchRequest,
-    merge_ordered_records, merge_samples, merge_search_results, sum_weighted_vectors,
+    estimate_copy_bytes, merge_ordered_records, merge_samples, merge_search_results,
+    sum_weighted_vectors,
 };
 use liveshard_runtime::request_scope::{get_reserved_bytes, release_memory, reserve_memory};
 
@@ -97,6 +98,7 @@ pub(super) async fn execute_queries(
 ) -> TargetResult<Vec<Vec<ScoredRecord>>> {
     let mut results = vec![Vec::new(); requests.len()];
     let result_size = ResultSize::default();
+    let hit_count = requests.iter().map(|request| request.limit).sum();
     let (mut searches, mut merges) = (Vec::new(), Vec::new());
     for (index, mut request) in requests.into_iter().enumerate() {
         let other_bytes = get_reserved_bytes().saturating_sub(result_size.get_memory_bytes());
@@ -146,10 +148,12 @@ pub(super) async fn execute_queries(
         };
         let reranking = MmrReranking::plan_candidates(&mut request);
         let is_paged = is_paged && reranking.is_none();
-        let page = PagePlan::new(request.offset, request.limit, request.effort, is_paged);
+        let page = PagePlan::new(request.offset, request.limit, request.effort, is_paged)
+            .with_result_size(hit_count, &request.projection);
         release_memory_above(other_bytes + result_size.get_memory_bytes());
-        let search_count = page.count_searches();
-        reserve_memory(search_count * request.filter.count_terms() * TERM_BYTES).await?;
+        // A node copies the searches of a batch into its tasks.
+        let search_bytes = 2 * estimate_copy_bytes(&request.filter, &request.projection);
+        reserve_memory(page.count_searches() * (search_bytes + size_of_val(&*vector))).await?;
         let search = plan_search(context, target, vector, request)?;
         let shard_count = target.collection.shards.len();
         for (PageSearch { depth, limit }, projection) in page.iterate_searches(&search.projection) {
@@ -163,15 +167,27 @@ pub(super) async fn execute_queries(
                 ..search.clone()
             });
         }
-        merges.push((index, search.distance, page, reranking));
+        merges.push((index, search, page, reranking));
         tokio::task::coop::consume_budget().await;
     }
     if searches.is_empty() {
         return Ok(results);
     }
     let mut outputs = run_searches(context, target, searches).await?.into_iter();
-    for (index, distance, page, reranking) in merges {
-        let hits = page.select_hits(&mut outputs, distance);
+    let (mut lookups, mut incomplete_pages) = (Vec::new(), Vec::new());
+    for (index, mut search, plan, reranking) in merges {
+        let (page, distance) = (plan.select_hits(&mut outputs), search.distance);
+        if !page.missing_ids.is_empty() {
+            search
+                .filter
+                .must
+                .push(Condition::HasId(page.missing_ids.clone()));
+            (search.limit, search.effort) = (page.missing_ids.len(), SearchEffort::Exact);
+            lookups.push(search);
+            incomplete_pages.push((index, page, distance));
+            continue;
+        }
+        let hits = page.into_hits(Vec::new(), distance);
         results[index] = match reranking {
             None => hits,
             Some(reranking) => {
@@ -180,6 +196,12 @@ pub(super) async fn execute_queries(
                     .await?
             }
         };
+    }
+    if !lookups.is_empty() {
+        let outputs = Box::pin(run_searches(context, target, lookups)).await?;
+        for ((index, page, distance), hits) in incomplete_pages.into_iter().zip(outputs) {
+            results[index] = page.into_hits(hits, distance);
+        }
     }
     Ok(results)
 }
@@ -261,7 +283,11 @@ async fn query_by_examples(
         effort: request.effort,
         projection,
     };
-    let page = PagePlan::new(request.offset, request.limit, request.effort, is_paged);
+    let page = PagePlan::new(request.offset, request.limit, request.effort, is_paged)
+        .with_result_size(request.limit, &request.projection);
+    // Equal inputs share their vector until they are encoded.
+    let input_count = examples.positive.len() + examples.negative.len();
+    reserve_memory(input_count * params.dimension * size_of::<f32>()).await?;
     let mut results = Vec::new();
     for (search, projection) in page.iterate_searches(&request.projection) {
         let operation = SearchByExamples(create_request(search.depth, projection));
@@ -273,7 +299,19 @@ async fn query_by_examples(
             search.limit,
         ));
     }
-    Ok(page.select_hits(&mut results.into_iter(), Distance::Dot))
+    let (page, mut outputs) = (page.select_hits(&mut results.into_iter()), Vec::new());
+    let missing_count = page.missing_ids.len();
+    if missing_count > 0 {
+        let mut lookup = create_request(missing_count, request.projection.clone());
+        lookup
+            .filter
+            .must
+            .push(Condition::HasId(page.missing_ids.clone()));
+        lookup.effort = SearchEffort::Exact;
+        outputs = read_all_shards(context, target, SearchByExamples(lookup)).await?;
+    }
+    let missing_hits = merge_search_results(outputs, Distance::Dot, 0, missing_count);
+    Ok(page.into_hits(missing_hits, Distance::Dot))
 }
 
 async fn query_without_vector(

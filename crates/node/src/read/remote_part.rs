@@ -7,6 +7,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -34,7 +35,12 @@ use crate::context::Context;
 pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// A larger output per client would delay the responses behind it.
 const CHUNK_BYTES: usize = 1 << 20;
-/// The memory of a decoded filter, with its copies and its compiled form: per encoded byte, and at
+/// Bounds the output of a batch that arrives before its coordinator has reserved memory for it.
+const MAX_RESPONSE_BYTES: usize = 4 << 20;
+/// After a random count in this range, a part gives up its wait for memory. The unit is
+/// `PROGRESS_INTERVAL`.
+const MEMORY_WAIT_INTERVAL_COUNTS: Range<u64> = 10..30;
+/// The memory of a decoded filter: per encoded byte, and at
 /// `limits::FILTER_TERM_COUNT`.
 const DECODED_FILTER_FACTOR: usize = 16;
 const MAX_DECODED_FILTER_BYTES: usize = 128 << 20;
@@ -190,6 +196,8 @@ impl RemotePart {
         self.has_progress.store(true, Relaxed);
         match (update, &self.scope) {
             (PartUpdate::Chunk(chunk), _) => {
+                let byte_count = self.encoded_output.lock().len() + chunk.len();
+                self.charge_output(byte_count).await?;
                 let mut output = self.encoded_output.lock();
                 // Growing a large buffer would copy it.
                 if output.is_empty() {
@@ -204,6 +212,18 @@ impl RemotePart {
             }
             (PartUpdate::Progress, Some(scope)) => scope.set_expensive(),
             (_, None) => {}
+        }
+        Ok(())
+    }
+
+    /// A part of ordinary size sends its chunks without a reservation.
+    async fn charge_output(&self, byte_count: usize) -> Result<()> {
+        let added_bytes = byte_count.saturating_sub(self.reserved_bytes.load(Relaxed));
+        if let Some(scope) = self.scope.as_ref().filter(|_| added_bytes > 0) {
+            if scope.is_large() || scope.charge_memory(added_bytes).is_err() {
+                scope.reserve_large_memory(added_bytes).await?;
+            }
+            self.reserved_bytes.fetch_add(added_bytes, Relaxed);
         }
         Ok(())
     }
@@ -264,6 +284,7 @@ impl Coordinator {
             biased;
             result = scope.run_request(self.clone().execute_part(part, scope.clone())) => result,
             error = self.report_progress(&scope) => Err(error.into()),
+            () = self.detect_memory_wait(&scope) => Err(ReadRefusal::MemoryTimeout),
         }
     }
 
@@ -278,7 +299,8 @@ impl Coordinator {
             reserve_memory(2 * byte_count + filter_bytes).await?;
         }
         let output = read_local_shards(&self.context, &part.request).await?;
-        if scope.get_reserved_bytes() <= CHUNK_BYTES * part.request.operation.count_clients() {
+        let client_count = part.request.operation.count_clients();
+        if scope.get_reserved_bytes() <= MAX_RESPONSE_BYTES.min(CHUNK_BYTES * client_count) {
             return Ok(Some(output));
         }
         let byte_count = measure_encoding(&output)?;
@@ -304,6 +326,30 @@ impl Coordinator {
             self.reserved_bytes.fetch_max(byte_count, Relaxed);
         }
         Ok(())
+    }
+
+    /// Returns if the part may be in a circular wait: it waits for memory, on either node, while
+    /// requests wait for the memory of this node. See `journal/circular-memory-waits.md`.
+    async fn detect_memory_wait(&self, scope: &RequestScope) {
+        let (runtime, Range { start, end }) = (&self.context.runtime, MEMORY_WAIT_INTERVAL_COUNTS);
+        let mut interval_count = 0;
+        while interval_count < start
+            || !runtime
+                .generate_random_u64()
+                .is_multiple_of(end - interval_count)
+        {
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+            let is_blocked = scope.is_waiting_for_memory()
+                && runtime.has_memory_waiters()
+                && runtime.get_cluster_version() >= ClusterVersion::V3;
+            // Before its first admission, a part only waits in its coordinator's queue.
+            let is_admitted = self.reserved_bytes.load(Relaxed) > 0;
+            interval_count = if is_blocked && is_admitted {
+                interval_count + 1
+            } else {
+                0
+            };
+        }
     }
 
     /// Returns once the coordinator is lost, since it can then cancel nothing.

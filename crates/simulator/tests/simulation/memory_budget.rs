@@ -65,3 +65,21 @@ fn full_budget_refuses_the_larger_requests_and_names_its_limit() {
         run_request(&runtime, &[1152]).await.unwrap();
     });
 }
+
+#[test]
+fn finished_reservation_can_queue_again() {
+    run_simulation(0, async |simulation| {
+        let runtime = simulation.add_node("a").get_runtime();
+        let [restarted, other] = [(); 2].map(|()| RequestScope::new(&runtime));
+        for (scope, size_mib) in [(&restarted, 10), (&other, 1000)] {
+            scope.reserve_large_memory(size_mib << 20).await.unwrap();
+            scope.finish_reservation(size_mib << 20);
+        }
+        let (result, ()) = futures::join!(restarted.reserve_large_memory(1000 << 20), async {
+            sleep(Duration::from_secs(2)).await;
+            drop(other);
+        });
+        result.unwrap();
+        assert_eq!(runtime.get_reserved_memory_bytes(), 1010 << 20);
+    });
+}
