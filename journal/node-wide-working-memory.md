@@ -40,5 +40,5 @@ and `repeated_tokens_of_a_long_text_are_not_all_held` fail without the fix. `con
   the whole share, and an upsert of 300 bytes to another collection waited for it. Steps of up to 4 MiB now have their own queue
   (`ordinary_write_does_not_wait_for_a_large_step_of_another_replica`). With an index, a payload above about 60 kB still waits.
 - The same factor serializes large indexed payloads. On a node of 2 GiB, setting 3 MB of text on 128 points took 59 s instead of 14 to 21, and
-  searches of that collection failed meanwhile. This is open.
-- A node that catches up on large entries of many shards is still killed. This is open.
+  searches of that collection failed meanwhile. See `measured-parsing-memory.md`.
+- A node that catches up on large entries of many shards was still killed. See `catch-up-memory.md`.

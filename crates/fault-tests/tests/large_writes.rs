@@ -127,3 +127,41 @@ fn leader_that_makes_progress_on_a_long_write_acknowledges_it() {
         assert!(start_time.elapsed() > Duration::from_secs(20));
     });
 }
+
+async fn count_points(host: &Host, filter: Filter) -> Result<u64> {
+    host.run_request(async |node| node.count_points(NAME, filter).await)
+        .await
+}
+
+fn create_text_point(key: u64, text: String) -> Point {
+    Point {
+        payload: Payload::from_object(&JsonObject::from_iter([("text".into(), text.into())])),
+        ..create_point(key, key)
+    }
+}
+
+#[test]
+fn lagging_flush_refuses_writes_and_blocks_no_read() {
+    run_simulation(1, async |simulation| {
+        let host = start_cluster(&simulation, 1).await.get_host(0);
+        let write_point = |key| {
+            let point = create_text_point(key, "x".repeat(10_000));
+            write_points(&host, WriteRequest::Upsert(vec![point]))
+        };
+        let failpoint = host
+            .machine
+            .get_failpoints()
+            .hold_failpoint("storage.flush");
+        let mut key = POINT_COUNT;
+        let error = loop {
+            match write_point(key).await {
+                Ok(_) => key += 1,
+                Err(error) => break error,
+            }
+        };
+        assert!(matches!(error, Error::Overloaded(_)), "{error:?}");
+        assert_eq!(count_points(&host, Filter::default()).await, Ok(key));
+        drop(failpoint);
+        write_point(key).await.unwrap();
+    });
+}

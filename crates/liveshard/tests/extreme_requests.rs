@@ -12,11 +12,13 @@ use itertools::Itertools;
 use liveshard_bench::extreme::{ExtremeClient, Outcome, RequestKind};
 use liveshard_testkit::{ClusterOptions, LiveshardLauncher, LocalCluster, wait_until};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use reqwest::Method;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 const MEMORY_LIMIT_BYTES: u64 = 2 << 30;
 
-async fn start_cluster(has_memory_cgroups: bool) -> (TempDir, LocalCluster) {
+async fn start_cluster(node_count: usize, has_memory_cgroups: bool) -> (TempDir, LocalCluster) {
     let directory = TempDir::new().unwrap();
     let launcher = LiveshardLauncher {
         binary_path: std::env::var("LIVESHARD_BINARY")
@@ -26,7 +28,7 @@ async fn start_cluster(has_memory_cgroups: bool) -> (TempDir, LocalCluster) {
     };
     let options = ClusterOptions {
         has_memory_cgroups,
-        ..ClusterOptions::new(directory.path(), 3)
+        ..ClusterOptions::new(directory.path(), node_count)
     };
     (
         directory,
@@ -34,6 +36,29 @@ async fn start_cluster(has_memory_cgroups: bool) -> (TempDir, LocalCluster) {
             .await
             .unwrap(),
     )
+}
+
+fn limit_memory(cluster: &LocalCluster, limit_bytes: u64) {
+    for node in cluster.get_nodes() {
+        node.get_memory_cgroup()
+            .unwrap()
+            .limit_memory(limit_bytes)
+            .unwrap();
+    }
+}
+
+/// Returns the status. `path` is relative to the collection `c`.
+async fn send_request(
+    client: &reqwest::Client,
+    node_url: &str,
+    method: Method,
+    path: &str,
+    body: &Value,
+) -> u16 {
+    let request = client.request(method, format!("{node_url}/collections/c{path}"));
+    let mut response = request.json(body).send().await.unwrap();
+    while let Ok(Some(_)) = response.chunk().await {}
+    response.status().as_u16()
 }
 
 /// Each task and job of a request keeps its reservation, so this also shows that all have ended.
@@ -70,13 +95,8 @@ async fn under_a_memory_limit_each_request_succeeds_or_is_refused_with_its_limit
         Err(_) => RequestKind::value_variants().to_vec(),
     };
     let (mut rng, (_directory, mut cluster)) =
-        (SmallRng::seed_from_u64(seed), start_cluster(true).await);
-    for node in cluster.get_nodes() {
-        node.get_memory_cgroup()
-            .unwrap()
-            .limit_memory(MEMORY_LIMIT_BYTES)
-            .unwrap();
-    }
+        (SmallRng::seed_from_u64(seed), start_cluster(3, true).await);
+    limit_memory(&cluster, MEMORY_LIMIT_BYTES);
     let mut client = ExtremeClient::new(&cluster).unwrap();
     for is_full_size in [true, false] {
         kinds.shuffle(&mut rng);
@@ -122,7 +142,7 @@ async fn under_a_memory_limit_each_request_succeeds_or_is_refused_with_its_limit
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn expired_and_oversized_reads_end_on_every_node() {
-    let (_directory, cluster) = start_cluster(false).await;
+    let (_directory, cluster) = start_cluster(3, false).await;
     let mut client = ExtremeClient::new(&cluster).unwrap();
     for (kind, expected_text) in [
         (RequestKind::ExpiringBatch, "timeout of 1s"),
@@ -140,4 +160,101 @@ async fn expired_and_oversized_reads_end_on_every_node() {
         }
         wait_until_memory_is_released(&cluster).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "requires root and the memory cgroup controller"]
+async fn filters_on_many_shards_stay_within_the_memory_limit() {
+    let (_directory, mut cluster) = start_cluster(1, true).await;
+    limit_memory(&cluster, MEMORY_LIMIT_BYTES);
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let url = cluster.get_nodes()[0].get_http_url();
+    let points = (0..5_000)
+        .map(|id| json!({"id": id, "vector": [id, 1], "payload": {"number": id, "text": "a"}}));
+    for (path, body) in [
+        (
+            "",
+            json!({"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 128}),
+        ),
+        (
+            "/index",
+            json!({"field_name": "number", "field_schema": "integer"}),
+        ),
+        (
+            "/index",
+            json!({"field_name": "text", "field_schema": "text"}),
+        ),
+        ("/points", json!({"points": Vec::from_iter(points)})),
+    ] {
+        assert_eq!(
+            send_request(&client, &url, Method::PUT, path, &body).await,
+            200
+        );
+    }
+    let numbers = json!({"key": "number", "match": {"any": Vec::from_iter(0..1_000_000)}});
+    let words = json!({"key": "text", "match": {"text_any": (0..12_000).join(",")}});
+    let keyword = json!({"key": "name", "match": {"value": "x".repeat(30 << 20)}});
+    let prefetches = vec![json!({"query": [1, 2]}); 64];
+    for (query, expected_status) in [
+        (
+            json!({"query": [1, 2], "limit": 1_000, "params": {"exact": true}, "filter": {"must": numbers}}),
+            200,
+        ),
+        (
+            json!({"limit": 100, "filter": {"should": vec![words; 200]}}),
+            422,
+        ),
+        (
+            json!({"prefetch": prefetches, "query": {"fusion": "rrf"}, "filter": {"must": keyword}}),
+            422,
+        ),
+    ] {
+        let status = send_request(&client, &url, Method::POST, "/points/query", &query).await;
+        assert_eq!(status, expected_status);
+    }
+    wait_until_memory_is_released(&cluster).await;
+    cluster.check_processes().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "requires root and the memory cgroup controller"]
+async fn large_searches_on_a_wide_cluster_stay_within_the_memory_limit() {
+    let (_directory, mut cluster) = start_cluster(24, true).await;
+    limit_memory(&cluster, 512 << 20);
+    let client = reqwest::Client::builder()
+        .no_proxy()
+        .no_gzip()
+        .build()
+        .unwrap();
+    let urls = Vec::from_iter(
+        cluster.get_nodes()[..12]
+            .iter()
+            .map(|node| node.get_http_url()),
+    );
+    let config = json!({"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 8, "replication_factor": 3});
+    assert_eq!(
+        send_request(&client, &urls[0], Method::PUT, "", &config).await,
+        200
+    );
+    for id in 0..400 {
+        let body = json!({"points": [{"id": id, "vector": [id, 1], "payload": {"text": "x".repeat(150_000)}}]});
+        assert_eq!(
+            send_request(&client, &urls[0], Method::PUT, "/points", &body).await,
+            200
+        );
+    }
+    // The small searches make the nodes delegate.
+    for (limit, round_count, client_count) in [(10, 200, 12), (100, 1, 48)].repeat(3) {
+        let query = json!({"query": [1, 2], "limit": limit, "with_payload": limit == 100});
+        let clients = urls.iter().cycle().take(client_count).map(async |url| {
+            for _ in 0..round_count {
+                let status =
+                    send_request(&client, url, Method::POST, "/points/query", &query).await;
+                assert!(matches!(status, 200 | 429), "{status}");
+            }
+        });
+        futures::future::join_all(clients).await;
+    }
+    wait_until_memory_is_released(&cluster).await;
+    cluster.check_processes().unwrap();
 }

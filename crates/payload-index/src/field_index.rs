@@ -37,6 +37,9 @@ pub struct FieldIndex {
     v2_rows: RowSet,
     /// The `FieldValues::v1_keys` that are not empty.
     v1_key_lists: SharedArray<Option<Arc<[Key]>>, 64>,
+    /// The rows that have postings of former keys, and those keys, sorted.
+    pub(crate) stale_rows: RowSet,
+    stale_key_lists: SharedArray<Option<Arc<[Key]>>, 64>,
 }
 
 impl FieldIndex {
@@ -53,6 +56,8 @@ impl FieldIndex {
             v1_rows: RowSet::default(),
             v2_rows: RowSet::default(),
             v1_key_lists: SharedArray::default(),
+            stale_rows: RowSet::default(),
+            stale_key_lists: SharedArray::default(),
         }
     }
 
@@ -102,7 +107,56 @@ impl FieldIndex {
     /// Replaces the values of `row`. `FieldValues::default()` removes the row. Setting the
     /// current values copies no shared memory.
     pub fn set_row_values(&mut self, row: Row, values: &FieldValues) {
-        let old_keys = self.get_keys(row).to_vec();
+        let stale_keys = self.replace_values(row, values);
+        self.remove_postings(row, &stale_keys);
+    }
+
+    /// Like `set_row_values`, but a text index keeps the former postings until `purge_postings`.
+    /// Filters ignore them, and nothing else reads the postings of a text index.
+    pub fn set_row_values_lazily(&mut self, row: Row, values: &FieldValues) {
+        let stale_keys = self.replace_values(row, values);
+        if matches!(self.field_type, FieldType::Text(_)) && !stale_keys.is_empty() {
+            self.stale_rows.insert(row);
+            *self.stale_key_lists.get_mut(row) = Some(stale_keys.into());
+        } else {
+            self.remove_postings(row, &stale_keys);
+        }
+    }
+
+    pub fn has_stale_postings(&self) -> bool {
+        !self.stale_rows.is_empty()
+    }
+
+    /// Removes the stale postings of whole rows, until `posting_count` is reached.
+    pub fn purge_postings(&mut self, posting_count: usize) {
+        let mut purged_count = 0;
+        for row in self.stale_rows.clone().iter() {
+            purged_count += self.purge_row(row);
+            if purged_count >= posting_count {
+                break;
+            }
+        }
+    }
+
+    /// Returns the number of removed postings.
+    fn purge_row(&mut self, row: Row) -> usize {
+        if !self.stale_rows.contains(row) {
+            return 0;
+        }
+        self.stale_rows.remove(row);
+        let keys = self
+            .stale_key_lists
+            .get_mut(row)
+            .take()
+            .expect("a stale row has stale keys");
+        self.remove_postings(row, &keys);
+        keys.len()
+    }
+
+    /// Returns the former keys of `row`, whose postings remain.
+    fn replace_values(&mut self, row: Row, values: &FieldValues) -> Vec<Key> {
+        self.purge_row(row);
+        let mut old_keys = self.get_keys(row).to_vec();
         let keys = self.store_values(row, values);
         for &key in keys
             .iter()
@@ -110,10 +164,12 @@ impl FieldIndex {
         {
             self.postings.insert_pair(key, row);
         }
-        for &key in old_keys
-            .iter()
-            .filter(|key| keys.binary_search(key).is_err())
-        {
+        old_keys.retain(|key| keys.binary_search(key).is_err());
+        old_keys
+    }
+
+    fn remove_postings(&mut self, row: Row, keys: &[Key]) {
+        for &key in keys {
             self.postings.remove_pair(key, row);
             if let Some(fingerprint) = self.fingerprints.find_value(key)
                 && self.postings.find_value(key).is_none()

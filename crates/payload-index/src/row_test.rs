@@ -79,6 +79,18 @@ impl RowTest<'_> {
     /// Passes every matching row at least once, in any order.
     pub fn visit_rows(&self, visit_slice: &mut impl FnMut(&[Row])) {
         match self {
+            Self::Keys { index, ranges, .. } if index.has_stale_postings() => {
+                let is_stale = |&row: &Row| {
+                    index.stale_rows.contains(row)
+                        && !has_key_in_ranges(index.get_keys(row), ranges)
+                };
+                for range in ranges.iter() {
+                    index.postings.visit_values(range, &mut |rows| {
+                        let slices = rows.split(is_stale).filter(|slice| !slice.is_empty());
+                        slices.for_each(&mut *visit_slice);
+                    });
+                }
+            }
             Self::Keys { index, ranges, .. } => {
                 ranges
                     .iter()

@@ -55,6 +55,8 @@ pub(crate) struct Driver {
     pub is_growth: fn(&[u8]) -> bool,
     pub refused_append: Option<RefusedAppend>,
     full_log_tick_count: u32,
+    /// The remaining ticks of the last `Group::report_stall`.
+    reported_stall_tick_count: u32,
     effects: Vec<Effect>,
     cache_reservation: Option<Reservation>,
 }
@@ -117,6 +119,7 @@ impl Driver {
             is_growth: |_| false,
             refused_append: None,
             full_log_tick_count: 0,
+            reported_stall_tick_count: 0,
             effects: Vec::new(),
             cache_reservation: None,
         }
@@ -162,6 +165,7 @@ impl Driver {
     fn is_stalled(&self) -> bool {
         self.sync_timer.tick_count.max(self.apply_timer.tick_count) >= STALL_TICKS
             || self.has_full_disk()
+            || self.reported_stall_tick_count > 0
             || self.is_commit_blocked()
     }
 
@@ -233,6 +237,7 @@ impl Group {
     pub(crate) fn handle_tick(&self, tick: Tick) {
         let mut guard = self.0.driver.lock();
         let driver = &mut *guard;
+        driver.reported_stall_tick_count = driver.reported_stall_tick_count.saturating_sub(1);
         let log = driver.raft.get_log();
         let progress = driver.apply_progress.load(Relaxed);
         driver.apply_timer.count_tick(
@@ -283,6 +288,11 @@ impl Group {
                 }
             }
         });
+    }
+
+    /// Makes the replica avoid the leadership for a second, because its owner delays proposals.
+    pub fn report_stall(&self) {
+        self.0.driver.lock().reported_stall_tick_count = STALL_TICKS;
     }
 
     pub(crate) fn stop_driver(&self) {

@@ -18,6 +18,8 @@ pub struct StorageContext {
     pub(crate) memtable_budget: Arc<MemtableBudget>,
     /// For the running steps of ordinary writes, which must not wait for a large one.
     pub(crate) small_write_memory: WorkingMemory,
+    /// For steps of that size that take long.
+    pub(crate) slow_write_memory: WorkingMemory,
     /// For the other running steps.
     pub(crate) write_memory: WorkingMemory,
     /// For evaluated steps that await their transaction's outcome. Nothing waits for it.
@@ -47,6 +49,7 @@ impl StorageContext {
                 (options.memtable_budget_bytes).min(share_bytes),
             )),
             small_write_memory: WorkingMemory::new(share_bytes / 4),
+            slow_write_memory: WorkingMemory::new(share_bytes / 8),
             write_memory: WorkingMemory::new(share_bytes / 2),
             retained_step_memory: WorkingMemory::new(share_bytes / 4),
             file_memory: WorkingMemory::new(share_bytes),

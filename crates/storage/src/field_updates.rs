@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use liveshard_model::{FieldType, JsonPath, PathStep, Payload};
-use liveshard_payload_index::{FieldIndex, encode_values};
+use liveshard_payload_index::{FieldIndex, FieldValues, encode_values};
 use liveshard_rows::Row;
 
 use crate::view::FieldIndexes;
@@ -37,6 +37,14 @@ pub(crate) fn apply_field_updates(
     field_indexes: &mut FieldIndexes,
     updates: impl IntoIterator<Item = FieldUpdate>,
 ) {
+    apply_field_updates_with(field_indexes, updates, FieldIndex::set_row_values);
+}
+
+pub(crate) fn apply_field_updates_with(
+    field_indexes: &mut FieldIndexes,
+    updates: impl IntoIterator<Item = FieldUpdate>,
+    set_row_values: fn(&mut FieldIndex, Row, &FieldValues),
+) {
     if field_indexes.is_empty() {
         return;
     }
@@ -60,7 +68,7 @@ pub(crate) fn apply_field_updates(
             for (path, index) in indexes {
                 let values = text.map(|text| path.parse_values(text)).unwrap_or_default();
                 let values = encode_values(index.get_field_type(), &Vec::from_iter(&values));
-                index.set_row_values(update.row, &values);
+                set_row_values(index, update.row, &values);
             }
         }
     }

@@ -41,9 +41,9 @@ impl ReplicaStore {
         if !plan.writes_vectors {
             return Ok(());
         }
-        let (job_view, job_plan) = (view.clone(), plan.clone());
-        let job = move || job_plan.stage_points(&job_view, payloads);
-        let step = self.get_runtime().run_apply_job(plan.cost_ns, job).await;
+        let Ok(step) = self.stage_points(plan, view.clone(), payloads).await else {
+            return Ok(());
+        };
         let mut reads = Vec::new();
         for (column_index, row) in step
             .mutations

@@ -44,6 +44,7 @@ pub use codebook_store::{CodebookStore, StoredCodebook};
 pub use context::{SpaceClaim, StorageContext};
 pub use files::{FileDescriptor, StoredFile};
 pub use limit_check::check_write_limits;
+pub use memtable_budget::WriteAdmission;
 pub use options::StorageOptions;
 pub use posting_group::PostingGroup;
 pub use record_repair::RecordDescriptor;

@@ -10,6 +10,8 @@ use tokio::sync::Notify;
 pub(crate) struct MemtableBudget {
     limit_bytes: u64,
     used_bytes: AtomicU64,
+    /// The size of the admitted writes that have not been applied.
+    admitted_bytes: AtomicU64,
     replica_count: AtomicU64,
     capacity_signal: Notify,
 }
@@ -19,6 +21,7 @@ impl MemtableBudget {
         Self {
             limit_bytes,
             used_bytes: AtomicU64::new(0),
+            admitted_bytes: AtomicU64::new(0),
             replica_count: AtomicU64::new(0),
             capacity_signal: Notify::new(),
         }
@@ -59,6 +62,23 @@ pub(crate) enum MemoryPressure {
 pub(crate) struct MemtableUsage {
     budget: Arc<MemtableBudget>,
     used_bytes: u64,
+    admitted_bytes: Arc<AtomicU64>,
+}
+
+/// Counts a proposed write against the memtable budget until it is dropped.
+pub struct WriteAdmission {
+    budget: Arc<MemtableBudget>,
+    replica_bytes: Arc<AtomicU64>,
+    byte_count: u64,
+}
+
+impl Drop for WriteAdmission {
+    fn drop(&mut self) {
+        self.budget
+            .admitted_bytes
+            .fetch_sub(self.byte_count, Relaxed);
+        self.replica_bytes.fetch_sub(self.byte_count, Relaxed);
+    }
 }
 
 impl MemtableUsage {
@@ -67,6 +87,7 @@ impl MemtableUsage {
         Self {
             budget,
             used_bytes: 0,
+            admitted_bytes: Arc::default(),
         }
     }
 
@@ -78,6 +99,29 @@ impl MemtableUsage {
         if freed_range.contains(&self.budget.get_hard_limit_bytes()) {
             self.budget.capacity_signal.notify_waiters();
         }
+    }
+
+    /// Returns `None` if a write of `byte_count` bytes would meet `MemoryPressure::Stall`, and a flush
+    /// or another write of this replica will lower its usage.
+    pub fn try_admit_write(&self, byte_count: u64) -> Option<WriteAdmission> {
+        let (budget, admitted_bytes) = (&self.budget, self.admitted_bytes.load(Relaxed));
+        let total_bytes = budget.get_used_bytes() + budget.admitted_bytes.load(Relaxed);
+        if total_bytes + byte_count > budget.limit_bytes
+            && self.used_bytes + admitted_bytes > self.get_share_bytes()
+        {
+            return None;
+        }
+        budget.admitted_bytes.fetch_add(byte_count, Relaxed);
+        self.admitted_bytes.fetch_add(byte_count, Relaxed);
+        Some(WriteAdmission {
+            budget: budget.clone(),
+            replica_bytes: self.admitted_bytes.clone(),
+            byte_count,
+        })
+    }
+
+    pub fn is_above_share(&self) -> bool {
+        self.used_bytes > self.get_share_bytes()
     }
 
     /// If not, the replica must call `MemtableBudget::wait_for_capacity`.

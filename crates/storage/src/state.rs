@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::{
     PointWrite, StorageContext, View, checkpoint::CheckpointQueue, field_updates::FieldUpdate,
     memtable_budget::MemtableUsage, records::Layout, row_allocator::RowAllocator,
-    transaction::Mutation,
+    transaction::Mutation, view::FieldIndexes,
 };
 
 pub(crate) const PAYLOAD_LOG_NUMBER: usize = 0;
@@ -25,6 +25,8 @@ pub(crate) struct State {
     pub view: Arc<View>,
     /// Whether `view` has only a part of a write, and so must not be published or checkpointed.
     pub has_partial_write: bool,
+    /// The estimated cost of that write's index updates so far.
+    pub entry_indexing_cost_ns: usize,
     /// The changes that the field indexes of `view` lack. Empty outside `apply_mutations`.
     field_updates: Vec<FieldUpdate>,
     /// Indexed by log number.
@@ -51,6 +53,7 @@ impl State {
             checkpoints: CheckpointQueue::new(&context),
             memtable_usage: MemtableUsage::new(context.memtable_budget.clone()),
             has_partial_write: false,
+            entry_indexing_cost_ns: 0,
             field_updates: Vec::new(),
             payload_changes: None,
             is_compaction_due: true,
@@ -175,6 +178,16 @@ impl State {
         for index in obsolete_indexes {
             self.context.runtime.get_reclaimer().enqueue_drop(index);
         }
+    }
+
+    /// Installs `indexes`, which were cloned and updated under `Replica::field_index_permit`.
+    /// Meanwhile, indexes can have been dropped. The permit excludes all other changes.
+    pub fn replace_field_indexes(&mut self, mut indexes: FieldIndexes) {
+        for (path, index) in &mut self.get_view_mut().field_indexes {
+            let updated = indexes.iter_mut().find(|(other, _)| other == path);
+            std::mem::swap(index, &mut updated.expect("no index has been added").1);
+        }
+        self.context.runtime.get_reclaimer().enqueue_drop(indexes);
     }
 
     pub fn update_memtable_usage(&mut self) {

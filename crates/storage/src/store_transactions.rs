@@ -1,6 +1,7 @@
 //! Evaluates a write that depends on stored points, in steps whose memory is reserved beforehand.
 
 use std::{
+    collections::VecDeque,
     ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -12,8 +13,9 @@ use liveshard_runtime::Backoff;
 
 use crate::{
     ReplicaStore, ShardWrite, VectorWrite, View, WriteOutcome,
-    store_writes::StepSize,
-    transaction::{Failure, Mutation, StagedMutation, Transaction},
+    field_updates::PARSED_SIZE_FACTOR,
+    store_writes::{JOB_COST_NS, MIN_MEASURED_PAYLOAD_BYTES, StepSize, estimate_parsing_bytes},
+    transaction::{Failure, Mutation, PointProgress, StagedMutation, Transaction},
     working_memory::Reservation,
 };
 
@@ -21,6 +23,8 @@ use crate::{
 /// only to find a failure, and then to apply it.
 const MAX_RETAINED_STEP_COUNT: usize = 8;
 const SORT_COST_NS_PER_POINT: usize = 200;
+/// A step is first planned with this instead of `PARSED_SIZE_FACTOR`. It suffices for text.
+const ASSUMED_PARSED_SIZE_FACTOR: usize = 4;
 
 /// The points of one step.
 pub(crate) struct StepPlan {
@@ -28,9 +32,8 @@ pub(crate) struct StepPlan {
     pub item_indexes: Range<usize>,
     /// The stored row on which each point depends.
     pub rows: Vec<Option<Row>>,
-    /// An upper bound.
+    /// An upper bound, except for `parsing_bytes`.
     pub size: StepSize,
-    pub cost_ns: usize,
     pub writes_vectors: bool,
 }
 
@@ -41,24 +44,69 @@ pub(crate) struct Step {
     failures: Vec<Failure>,
 }
 
-impl StepPlan {
-    /// `payloads` are those of the stored `rows`.
-    pub fn stage_points(&self, view: &View, payloads: Vec<Payload>) -> Step {
-        let (mut step, mut payloads) = (Step::default(), payloads.into_iter());
-        let points = self.transaction.iterate_points(self.item_indexes.start);
-        for (row, items) in self.rows.iter().zip(points) {
+/// The evaluation of a step, which can be divided into jobs between any two operations.
+struct Staging {
+    transaction: Arc<Transaction>,
+    view: Arc<View>,
+    /// The item indexes and the state of each unfinished point.
+    points: VecDeque<(Range<usize>, PointProgress)>,
+    step: Step,
+}
+
+impl Staging {
+    /// `payloads` are those of the stored rows of `plan`.
+    fn new(plan: &StepPlan, view: Arc<View>, payloads: Vec<Payload>) -> Self {
+        let (mut payloads, mut end_index) = (payloads.into_iter(), plan.item_indexes.start);
+        let points = plan
+            .rows
+            .iter()
+            .zip(plan.transaction.iterate_points(end_index));
+        let points = points.map(|(row, items)| {
             let stored = row.and_then(|row| Some((row, payloads.next()?)));
-            match self.transaction.stage_point(view, items, stored) {
-                Ok(None) => {}
-                Ok(Some(staged)) => {
-                    step.size.add_mutation(&staged.mutation);
-                    step.size.record_bytes += staged.missing_bytes;
-                    step.mutations.push(staged);
-                }
-                Err(failure) => step.failures.push(failure),
+            end_index += items.len();
+            (
+                end_index - items.len()..end_index,
+                PointProgress::new(stored),
+            )
+        });
+        Self {
+            transaction: plan.transaction.clone(),
+            view,
+            points: points.collect(),
+            step: Step::default(),
+        }
+    }
+
+    fn estimate_next_cost_ns(&self) -> Option<usize> {
+        let (indexes, progress) = self.points.front()?;
+        let items = self.transaction.get_items(indexes.clone());
+        Some(self.transaction.plan_operation(items, progress).1)
+    }
+
+    /// Evaluates the next operations whose costs sum to at most `budget_ns`.
+    fn stage_operations(mut self, mut budget_ns: usize) -> Self {
+        while let Some((indexes, mut progress)) = self.points.pop_front() {
+            let all_items = self.transaction.get_items(indexes.clone());
+            let (items, cost_ns) = self.transaction.plan_operation(all_items, &progress);
+            if cost_ns > budget_ns {
+                self.points.push_front((indexes, progress));
+                break;
+            }
+            budget_ns -= cost_ns;
+            if let Err(failure) = self
+                .transaction
+                .advance_point(&self.view, items, &mut progress)
+            {
+                self.step.failures.push(failure);
+            } else if progress.item_count < indexes.len() {
+                self.points.push_front((indexes, progress));
+            } else if let Some(staged) = progress.into_mutation(&self.view, items[0].id) {
+                self.step.size.add_mutation(&staged.mutation);
+                self.step.size.record_bytes += staged.missing_bytes;
+                self.step.mutations.push(staged);
             }
         }
-        step
+        self
     }
 }
 
@@ -148,7 +196,6 @@ impl ReplicaStore {
                 has_filter: transaction.has_filter,
                 ..StepSize::default()
             },
-            cost_ns: 0,
             writes_vectors: false,
         };
         for items in transaction.iterate_points(item_index) {
@@ -166,9 +213,15 @@ impl ReplicaStore {
                     .map(|column| column.get_params().dimension);
                 plan.size.record_bytes += dimensions.sum::<usize>() * size_of::<f32>();
             }
-            plan.size.max_payload_bytes =
-                plan.size.max_payload_bytes.max(estimate.max_payload_bytes);
-            plan.cost_ns = plan.cost_ns.saturating_add(estimate.cost_ns);
+            // The payload between two operations is not measured before a filter parses it.
+            let unmeasured_bytes = match transaction.has_filter && items.len() > 1 {
+                true => estimate.max_payload_bytes,
+                false => estimate.max_payload_bytes.min(MIN_MEASURED_PAYLOAD_BYTES),
+            };
+            plan.size.parsing_bytes = (plan.size.parsing_bytes)
+                .max(PARSED_SIZE_FACTOR * unmeasured_bytes)
+                .max(ASSUMED_PARSED_SIZE_FACTOR * estimate.max_payload_bytes);
+            plan.size.cost_ns = plan.size.cost_ns.saturating_add(estimate.cost_ns);
             plan.item_indexes.end += items.len();
             plan.rows.push(row);
         }
@@ -184,18 +237,53 @@ impl ReplicaStore {
         let stored_rows: Vec<_> = plan.rows.iter().flatten().copied().collect();
         let mut backoff = Backoff::for_background();
         self.write_progress.fetch_add(1, Relaxed);
+        let mut size = plan.size;
         loop {
-            let reservation = self.reserve_step(plan.size, adds_records).await?;
+            let reservation = self.reserve_step(size, adds_records).await?;
             let view = self.get_applied_view();
-            if let Ok(payloads) = view.read_payloads(&stored_rows).await {
-                let (cost_ns, plan) = (plan.cost_ns, plan.clone());
-                let job = move || plan.stage_points(&view, payloads);
-                let step = self.replica.get_runtime().run_apply_job(cost_ns, job).await;
-                return Ok((step, reservation));
+            let Ok(payloads) = view.read_payloads(&stored_rows).await else {
+                drop((reservation, view));
+                self.wait_for_repair(&mut backoff).await?;
+                continue;
+            };
+            let filtered_payloads = payloads.iter().filter(|_| size.has_filter);
+            let mut parsing_bytes = filtered_payloads
+                .map(estimate_parsing_bytes)
+                .max()
+                .unwrap_or(0);
+            if parsing_bytes <= size.parsing_bytes {
+                let step = self.stage_points(plan, view, payloads).await?;
+                parsing_bytes = step.size.parsing_bytes;
+                if parsing_bytes <= size.parsing_bytes
+                    || !adds_records
+                    || !self.is_step_parsed(size)
+                {
+                    return Ok((step, reservation));
+                }
             }
-            drop((reservation, view));
-            self.wait_for_repair(&mut backoff).await?;
+            // A holder must not wait for more memory, so the step starts again.
+            size.parsing_bytes = parsing_bytes;
         }
+    }
+
+    /// Fails only if the store is closed.
+    pub(crate) async fn stage_points(
+        &self,
+        plan: &StepPlan,
+        view: Arc<View>,
+        payloads: Vec<Payload>,
+    ) -> Result<Step> {
+        let mut staging = Staging::new(plan, view, payloads);
+        while let Some(first_cost_ns) = staging.estimate_next_cost_ns() {
+            let cost_ns = plan.size.cost_ns.min(JOB_COST_NS).max(first_cost_ns);
+            let job = move || staging.stage_operations(cost_ns);
+            staging = self.get_runtime().run_apply_job(cost_ns, job).await;
+            self.write_progress.fetch_add(1, Relaxed);
+            if self.cancellation.is_cancelled() && !staging.points.is_empty() {
+                return Err(self.create_closed_error());
+            }
+        }
+        Ok(staging.step)
     }
 
     async fn apply_staged_step<'a>(

@@ -3,27 +3,50 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use liveshard_model::{PointChange, Result};
+use liveshard_model::{Payload, PointChange, Result, estimate_json_tree_bytes};
+use liveshard_payload_index::FieldIndex;
 use liveshard_runtime::MAX_INLINE_COST_NS;
 
 use crate::{
     ReplicaStore, ShardWrite, View, WriteOutcome,
-    field_updates::{PARSED_SIZE_FACTOR, apply_field_updates, estimate_indexing_cost_ns},
-    memtable_budget::MemoryPressure,
+    field_updates::{
+        PARSED_SIZE_FACTOR, apply_field_updates, apply_field_updates_with,
+        estimate_indexing_cost_ns,
+    },
+    memtable_budget::{MemoryPressure, WriteAdmission},
+    state::State,
     transaction::Mutation,
     working_memory::Reservation,
 };
 
 /// The working memory of a full step of ordinary points.
 const MAX_SMALL_STEP_BYTES: usize = 4 << 20;
+/// A step with a higher estimated cost holds no memory that ordinary steps wait for.
+const MAX_SMALL_STEP_COST_NS: usize = 1_000_000_000;
+/// After this much estimated work, a step queues behind the jobs of other replicas.
+pub(crate) const JOB_COST_NS: usize = 10_000_000;
+/// An entry whose index updates cost more leaves the removal of postings to a background job.
+const MAX_EAGER_INDEXING_COST_NS: usize = 100_000_000;
+/// A smaller payload counts with `PARSED_SIZE_FACTOR`.
+pub(crate) const MIN_MEASURED_PAYLOAD_BYTES: usize = 16 << 10;
+
+pub(crate) fn estimate_parsing_bytes(payload: &Payload) -> usize {
+    let text = payload.as_bytes();
+    match text.len() < MIN_MEASURED_PAYLOAD_BYTES {
+        true => PARSED_SIZE_FACTOR * text.len(),
+        false => (text.len() + estimate_json_tree_bytes(text)).min(PARSED_SIZE_FACTOR * text.len()),
+    }
+}
 
 /// What determines the memory of one step.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct StepSize {
     pub record_bytes: usize,
-    /// A filter or an index parses one payload at a time.
-    pub max_payload_bytes: usize,
+    /// The maximum of `estimate_parsing_bytes`. A filter or an index parses one payload at a time.
+    pub parsing_bytes: usize,
     pub has_filter: bool,
+    /// The estimated duration of staging.
+    pub cost_ns: usize,
 }
 
 impl StepSize {
@@ -34,7 +57,7 @@ impl StepSize {
             Mutation::ReplacePayload { payload, .. } => payload,
         };
         self.record_bytes += mutation.count_bytes();
-        self.max_payload_bytes = self.max_payload_bytes.max(payload.as_bytes().len());
+        self.parsing_bytes = self.parsing_bytes.max(estimate_parsing_bytes(payload));
     }
 }
 
@@ -61,7 +84,8 @@ impl ReplicaStore {
             }
             write => outcome = self.apply_transaction(log_index, write).await?,
         }
-        self.replica.state.lock().has_partial_write = false;
+        let mut state = self.replica.state.lock();
+        (state.has_partial_write, state.entry_indexing_cost_ns) = (false, 0);
         Ok(outcome)
     }
 
@@ -91,6 +115,10 @@ impl ReplicaStore {
         point_count >= options.batch_rows || size.record_bytes >= options.write_step_bytes
     }
 
+    pub(crate) fn is_step_parsed(&self, size: StepSize) -> bool {
+        size.has_filter || !self.replica.state.lock().view.field_indexes.is_empty()
+    }
+
     /// Waits for the working memory of a step, and for the memtable budget if it `adds_records`.
     /// A deletion adds none, and must proceed on a full disk.
     pub(crate) async fn reserve_step(
@@ -98,11 +126,13 @@ impl ReplicaStore {
         size: StepSize,
         adds_records: bool,
     ) -> Result<Reservation<'_>> {
-        let is_parsed = size.has_filter || !self.replica.state.lock().view.field_indexes.is_empty();
         // The memtable copies each record.
-        let byte_count = 2 * size.record_bytes
-            + usize::from(is_parsed) * PARSED_SIZE_FACTOR * size.max_payload_bytes;
+        let byte_count =
+            2 * size.record_bytes + usize::from(self.is_step_parsed(size)) * size.parsing_bytes;
         let memory = match byte_count <= MAX_SMALL_STEP_BYTES {
+            true if size.cost_ns > MAX_SMALL_STEP_COST_NS => {
+                &self.replica.context.slow_write_memory
+            }
             true => &self.replica.context.small_write_memory,
             false => &self.replica.context.write_memory,
         };
@@ -141,7 +171,7 @@ impl ReplicaStore {
         runtime.pass_failpoint("storage.apply_step").await;
         let _permit = self.replica.field_index_permit.acquire().await;
         self.write_progress.fetch_add(1, Relaxed);
-        let (updates, cost_ns) = {
+        let (mut updates, entry_cost_ns) = {
             let mut state = self.replica.state.lock();
             state.has_partial_write = true;
             let updates = state.apply_mutations(mutations, log_index);
@@ -154,28 +184,57 @@ impl ReplicaStore {
                 apply_field_updates(&mut state.get_view_mut().field_indexes, updates);
                 return;
             }
-            (updates, cost_ns)
+            state.entry_indexing_cost_ns += cost_ns;
+            (updates.into_iter(), state.entry_indexing_cost_ns)
         };
         let mut indexes = self.get_applied_view().field_indexes.clone();
-        let progress = self.get_write_progress_counter();
-        let job = move || {
-            let updates = updates
-                .into_iter()
-                .inspect(|_| _ = progress.fetch_add(1, Relaxed));
-            apply_field_updates(&mut indexes, updates);
-            indexes
+        let set_row_values = match entry_cost_ns <= MAX_EAGER_INDEXING_COST_NS {
+            true => FieldIndex::set_row_values,
+            false => FieldIndex::set_row_values_lazily,
         };
-        let mut indexes = runtime.run_apply_job(cost_ns, job).await;
-        // Meanwhile, indexes can have been dropped. The permit excludes all other changes.
-        for (path, index) in &mut self.replica.state.lock().get_view_mut().field_indexes {
-            let updated = indexes.iter_mut().find(|(other, _)| other == path);
-            std::mem::swap(index, &mut updated.expect("no index has been added").1);
+        while updates.len() > 0 {
+            let (mut job_updates, mut cost_ns) = (Vec::new(), 0);
+            while cost_ns < JOB_COST_NS
+                && let Some(update) = updates.next()
+            {
+                cost_ns += estimate_indexing_cost_ns(&indexes, std::slice::from_ref(&update));
+                job_updates.push(update);
+            }
+            let job = move || {
+                apply_field_updates_with(&mut indexes, job_updates, set_row_values);
+                indexes
+            };
+            indexes = runtime.run_apply_job(cost_ns, job).await;
+            self.write_progress.fetch_add(1, Relaxed);
         }
-        runtime.get_reclaimer().enqueue_drop(indexes);
+        self.replica.state.lock().replace_field_indexes(indexes);
     }
 
     pub(crate) fn get_applied_view(&self) -> Arc<View> {
         self.replica.state.lock().view.clone()
+    }
+
+    /// Returns `None` while a write of `byte_count` bytes would wait for a flush after its commit,
+    /// which would block the shard's reads.
+    pub fn try_admit_write(&self, byte_count: u64) -> Option<WriteAdmission> {
+        let mut state = self.replica.state.lock();
+        let admission = state.memtable_usage.try_admit_write(byte_count);
+        if admission.is_none() && state.memtable_usage.is_above_share() {
+            self.start_flush(&mut state);
+        }
+        admission
+    }
+
+    /// Does nothing while a flush is pending.
+    fn start_flush(&self, state: &mut State) {
+        if state
+            .view
+            .iterate_logs()
+            .all(|log| log.sealed_buffers.is_empty())
+        {
+            state.seal_buffers();
+            self.replica.urgent_work_signal.notify_one();
+        }
     }
 
     async fn wait_for_memory(&self) -> Result<()> {
@@ -183,14 +242,8 @@ impl ReplicaStore {
             let mut flush_events = {
                 let mut state = self.replica.state.lock();
                 let pressure = state.memtable_usage.get_pressure();
-                if pressure != MemoryPressure::None
-                    && state
-                        .view
-                        .iterate_logs()
-                        .all(|log| log.sealed_buffers.is_empty())
-                {
-                    state.seal_buffers();
-                    self.replica.urgent_work_signal.notify_one();
+                if pressure != MemoryPressure::None {
+                    self.start_flush(&mut state);
                 }
                 if pressure != MemoryPressure::Stall {
                     return Ok(());

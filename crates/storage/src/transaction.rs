@@ -1,7 +1,7 @@
 //! Evaluates a write for one point at a time. The effect on a point depends on no other point, so
 //! a write of any size needs the memory of only a few.
 
-use std::{collections::BTreeMap, mem};
+use std::{collections::BTreeMap, mem, ops::Range};
 
 use liveshard_model::{Filter, Payload, PayloadUpdate, PointChange, PointId, VectorName, limits};
 use liveshard_rows::Row;
@@ -94,6 +94,30 @@ struct StagedPoint {
     payload: Payload,
 }
 
+/// A point after the first `item_count` of its mentions.
+pub(crate) struct PointProgress {
+    stored: Option<(Row, Payload)>,
+    point: Option<StagedPoint>,
+    is_changed: bool,
+    pub item_count: usize,
+}
+
+impl PointProgress {
+    pub fn new(stored: Option<(Row, Payload)>) -> Self {
+        Self {
+            point: (stored.clone()).map(|(row, payload)| StagedPoint::new(Some(row), payload)),
+            stored,
+            is_changed: false,
+            item_count: 0,
+        }
+    }
+
+    pub fn into_mutation(self, view: &View, id: PointId) -> Option<StagedMutation> {
+        self.is_changed
+            .then(|| create_mutation(view, id, self.stored, self.point))
+    }
+}
+
 impl Transaction {
     pub fn new(view: &View, log_index: u64, write: ShardWrite) -> Self {
         let mut transaction = Self {
@@ -169,6 +193,10 @@ impl Transaction {
         self.items.len()
     }
 
+    pub fn get_items(&self, indexes: Range<usize>) -> &[Item] {
+        &self.items[indexes]
+    }
+
     /// Returns the items of each point, from `start_index` on.
     pub fn iterate_points(&self, start_index: usize) -> impl Iterator<Item = &[Item]> {
         self.items[start_index..].chunk_by(|left, right| left.id == right.id)
@@ -230,6 +258,36 @@ impl Transaction {
         }
     }
 
+    /// Returns the mentions of the point in its next operation, and that operation's estimated cost.
+    pub fn plan_operation<'a>(
+        &self,
+        items: &'a [Item],
+        progress: &PointProgress,
+    ) -> (&'a [Item], usize) {
+        let items = &items[progress.item_count..];
+        let operation_index = items[0].position.0;
+        let items = &items[..items.partition_point(|item| item.position.0 == operation_index)];
+        let payload_bytes =
+            (progress.point.as_ref()).map_or(0, |point| point.payload.as_bytes().len());
+        (
+            items,
+            self.estimate_point(&items[..1], payload_bytes).cost_ns,
+        )
+    }
+
+    /// Evaluates `items` from `plan_operation`.
+    pub fn advance_point(
+        &self,
+        view: &View,
+        items: &[Item],
+        progress: &mut PointProgress,
+    ) -> Result<(), Failure> {
+        progress.item_count += items.len();
+        progress.is_changed |= (self.stage_operation(view, items, &mut progress.point))
+            .map_err(|outcome| (items[0], outcome))?;
+        Ok(())
+    }
+
     /// Returns the effect of one point's `items`, if they have any. `stored` is the row from
     /// `find_input_row`, with its payload.
     pub fn stage_point(
@@ -238,13 +296,11 @@ impl Transaction {
         items: &[Item],
         stored: Option<(Row, Payload)>,
     ) -> Result<Option<StagedMutation>, Failure> {
-        let mut point = (stored.clone()).map(|(row, payload)| StagedPoint::new(Some(row), payload));
-        let mut is_changed = false;
+        let mut progress = PointProgress::new(stored);
         for items in items.chunk_by(|left, right| left.position.0 == right.position.0) {
-            is_changed |= (self.stage_operation(view, items, &mut point))
-                .map_err(|outcome| (items[0], outcome))?;
+            self.advance_point(view, items, &mut progress)?;
         }
-        Ok(is_changed.then(|| create_mutation(view, items[0].id, stored, point)))
+        Ok(progress.into_mutation(view, items[0].id))
     }
 
     /// `items` are the mentions of `point` in one operation. Returns whether it applies to the point.

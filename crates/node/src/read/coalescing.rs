@@ -227,7 +227,11 @@ mod tests {
             predicate: Predicate::MatchAny([].into()),
         });
         for (field_type, expected) in [(FieldType::Keyword, true), (FieldType::Datetime, false)] {
-            let schema = PayloadSchema::from([(key.clone(), field_type.into())]);
+            let field = liveshard_model::FieldSchema {
+                field_type,
+                tuning: Default::default(),
+            };
+            let schema = PayloadSchema::from([(key.clone(), field)]);
             assert_eq!(is_indexed(&filter, &schema), expected);
         }
     }

@@ -1,6 +1,7 @@
 //! Writes that take effect exactly once, across retries and failovers (G1).
 
 mod filtered;
+mod flush_pressure;
 mod limit_check;
 mod planning;
 mod proposal;

@@ -9,6 +9,7 @@ use liveshard_replication::{ProposeError, RequestId};
 use liveshard_transport::{Rpc, RpcError, TrafficClass};
 use serde::{Deserialize, Serialize};
 
+use super::flush_pressure::wait_for_admission;
 use crate::{context::Context, space_admission::reserve_write_space};
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +82,10 @@ pub(super) async fn propose_locally(context: &Context, proposal: &Proposal) -> P
     {
         limits.delay_write(shard_key, proposal.command.len()).await;
     }
+    let _admission = match proposal.is_growth {
+        true => wait_for_admission(context, &replica, proposal.command.len()).await?,
+        false => None,
+    };
     // Two replicas of a shard can both be on the minority side of a split (G7).
     if !context.cluster.has_node_majority() {
         return Err(ProposalFailure::NoNodeMajority);

@@ -129,7 +129,13 @@ impl Collection {
 
     pub async fn upsert_point(&mut self, point: Point) {
         let mut write = PointWrite::from(point.clone());
-        if let (Some(codebook), Some(vector)) = (&self.codebook, write.vectors.get_mut("")) {
+        if let (Some(codebook), Some(vector)) = (
+            &self.codebook,
+            write
+                .vectors
+                .iter_mut()
+                .find_map(|(name, write)| name.is_empty().then_some(write)),
+        ) {
             vector.encoding = Some((
                 codebook.get_hash(),
                 codebook.get_codebook().encode_vector(&vector.vector),

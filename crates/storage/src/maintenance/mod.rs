@@ -5,6 +5,7 @@ mod compaction_plan;
 mod field_conversion;
 mod field_indexing;
 mod posting_merge;
+mod posting_purge;
 mod record_files;
 mod vector_indexing;
 
@@ -26,10 +27,11 @@ enum Job {
     VectorIndexing,
     FieldIndexing,
     FieldConversion,
+    PostingPurge,
 }
 
 impl Job {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Flush,
         Self::Checkpoint,
         Self::Compaction,
@@ -37,6 +39,7 @@ impl Job {
         Self::VectorIndexing,
         Self::FieldIndexing,
         Self::FieldConversion,
+        Self::PostingPurge,
     ];
 
     /// `idle_time` is the time since the last write.
@@ -56,6 +59,7 @@ impl Job {
             Self::VectorIndexing => vector_indexing::is_due(state),
             Self::FieldIndexing => state.view.iterate_missing_fields().next().is_some(),
             Self::FieldConversion => state.view.iterate_outdated_fields().next().is_some(),
+            Self::PostingPurge => posting_purge::is_due(state),
         }
     }
 
@@ -68,6 +72,7 @@ impl Job {
             Self::VectorIndexing => vector_indexing::index_vectors(replica).await?,
             Self::FieldIndexing => field_indexing::index_fields(replica).await?,
             Self::FieldConversion => field_conversion::convert_fields(replica).await?,
+            Self::PostingPurge => posting_purge::purge_postings(replica).await,
         }
         Ok(())
     }

@@ -1,14 +1,17 @@
 //! The memory of a node does not grow with the number of its replicas or the terms of their rows.
 
-use std::{path::Path, time::Duration};
+use std::{path::Path, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use liveshard_model::{FieldType, PayloadUpdate, PointChange};
+use liveshard_model::{
+    Condition, FieldType, PayloadUpdate, PointChange, Predicate, TextMode, TextParams, Tokenizer,
+};
+use liveshard_payload_index::CompiledFilter;
 use liveshard_simulator::{SimulatedNode, run_simulation};
 use liveshard_storage::{ReplicaStore, ShardWrite, StorageContext, StorageOptions, WriteOutcome};
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{harness::*, workload::*};
 
@@ -168,5 +171,115 @@ fn ordinary_write_does_not_wait_for_a_large_step_of_another_replica() {
             _ = stores[0].apply_write(3, write) => panic!("the small write waited for the large one"),
             result = stores[1].apply_write(2, small_write) => assert!(result.is_ok()),
         }
+    });
+}
+
+#[test]
+fn steps_with_long_texts_run_concurrently_unlike_those_with_many_values() {
+    for (value, is_concurrent) in [
+        (json!("x".repeat(100_000)), true),
+        (json!(vec![0; 50_000]), false),
+    ] {
+        run_simulation(1, async |simulation| {
+            let node = simulation.add_node("a");
+            let stores = create_stores(&node, 4, 1).await;
+            for store in &stores {
+                store.set_index_targets(create_targets(None, &[("price", FieldType::Integer)]));
+            }
+            sleep(Duration::from_secs(5)).await;
+            let ShardWrite::Upsert(mut points) = Workload::new(1).generate_upsert(0..1, None)
+            else {
+                unreachable!("the write is an upsert");
+            };
+            points[0].payload = create_payload(json!({"price": value}));
+            let write = ShardWrite::Upsert(points);
+            let failpoint = node.get_failpoints().hold_failpoint("storage.apply_step");
+            let writes = join_all(
+                stores
+                    .iter()
+                    .map(|store| store.apply_write(2, write.clone())),
+            );
+            assert!(timeout(Duration::from_secs(1), writes).await.is_err());
+            assert_eq!(failpoint.get_hit_count() > 1, is_concurrent);
+        });
+    }
+}
+
+#[test]
+fn operations_on_one_point_are_divided_into_jobs() {
+    run_simulation(1, async |simulation| {
+        let store = create_stores(&simulation.add_node("a"), 1, 1)
+            .await
+            .remove(0);
+        let merges =
+            (0..1_000).map(|index| create_merge(1, json!({index.to_string(): "x".repeat(100)})));
+        let progress = store.get_write_progress_counter();
+        let initial_count = progress.load(Relaxed);
+        store
+            .apply_write(2, ShardWrite::Batch(merges.collect()))
+            .await
+            .unwrap();
+        assert!(progress.load(Relaxed) > initial_count + 20);
+        store.publish_view();
+        let view = store.load_view();
+        let rows = Vec::from_iter(view.get_live_rows().iter());
+        let object = view.read_payloads(&rows).await.unwrap()[0].to_object();
+        assert!((0..1_000).all(|index| object.contains_key(&index.to_string())));
+    });
+}
+
+#[test]
+fn large_write_leaves_text_postings_to_a_background_job() {
+    run_simulation(1, async |simulation| {
+        let node = simulation.add_node("a");
+        let store = create_stores(&node, 1, 500).await.remove(0);
+        let params = TextParams {
+            tokenizer: Tokenizer::Word,
+            lowercase: true,
+            min_token_length: None,
+            max_token_length: None,
+        };
+        store.set_index_targets(create_targets(None, &[("text", FieldType::Text(params))]));
+        sleep(Duration::from_secs(5)).await;
+        let count_matches = |text: &str| {
+            let (text, params, mode) = (text.into(), Some(params), TextMode::AllTokens);
+            let (key, predicate) = (
+                "text".parse().unwrap(),
+                Predicate::MatchText { text, params, mode },
+            );
+            let filter = Condition::Field { key, predicate }.into();
+            let filter = CompiledFilter::new(&filter, &|_| params.map(FieldType::Text));
+            filter
+                .bind_to_shard(&*store.load_view())
+                .find_matches()
+                .possible_rows
+                .len()
+        };
+        let has_stale_postings = || {
+            let view = store.load_view();
+            view.get_field_index(&"text".parse().unwrap())
+                .unwrap()
+                .has_stale_postings()
+        };
+        let words = Vec::from_iter((0..1_000).map(|index| format!("word{index}")));
+        let writes = [
+            create_merge(500, json!({"text": words.join(" ")})),
+            create_change(100..500, PointChange::Delete),
+            create_merge(90, json!({"text": words[1..].join(" ")})),
+            create_merge(5, json!({"text": "word0"})),
+        ];
+        let failpoint = node
+            .get_failpoints()
+            .hold_failpoint("storage.purge_postings");
+        for (log_index, write) in (2..).zip(writes) {
+            store.apply_write(log_index, write).await.unwrap();
+        }
+        store.publish_view();
+        assert!(has_stale_postings());
+        assert_eq!(["word0", "word1"].map(count_matches), [15, 95]);
+        drop(failpoint);
+        sleep(Duration::from_secs(5)).await;
+        assert!(!has_stale_postings());
+        assert_eq!(["word0", "word1"].map(count_matches), [15, 95]);
     });
 }

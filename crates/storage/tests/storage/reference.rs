@@ -45,7 +45,8 @@ impl Reference {
                         let (updated, _) = updated_points
                             .entry(point.id)
                             .or_insert((stored.clone(), log_index));
-                        updated.vectors.extend(point.vectors.clone());
+                        let vectors = updated.vectors.drain(..).chain(point.vectors.clone());
+                        updated.vectors = Vec::from_iter(BTreeMap::from_iter(vectors));
                     }
                 }
                 self.0.extend(updated_points);
@@ -111,7 +112,7 @@ impl Reference {
             match change {
                 PointChange::Delete => drop(self.0.remove(id)),
                 PointChange::DeleteVectors(names) => {
-                    point.vectors.retain(|name, _| !names.contains(name));
+                    point.vectors.retain(|(name, _)| !names.contains(name));
                     *version = log_index;
                 }
                 PointChange::UpdatePayload(update) => {
@@ -124,7 +125,7 @@ impl Reference {
 
     fn is_match(&self, id: PointId, filter: &Filter) -> bool {
         self.0.get(&id).is_some_and(|(point, _)| {
-            let has_vector = |name: &str| point.vectors.contains_key(name);
+            let has_vector = |name: &str| find_vector(point, name).is_some();
             filter.matches_point(id, &point.payload.to_object(), &has_vector)
         })
     }
@@ -180,10 +181,15 @@ fn check_field_indexes(view: &View, points: &BTreeMap<Row, &PointWrite>) {
     }
 }
 
+fn find_vector<'a>(point: &'a PointWrite, name: &str) -> Option<&'a [f32]> {
+    let (_, write) = point.vectors.iter().find(|(other, _)| other == name)?;
+    Some(&write.vector)
+}
+
 async fn check_column(column: &VectorColumn, points: &BTreeMap<Row, &PointWrite>) {
     let vectors: BTreeMap<Row, &[f32]> = points
         .iter()
-        .filter_map(|(&row, point)| Some((row, &*point.vectors.get(column.get_name())?.vector)))
+        .filter_map(|(&row, point)| Some((row, find_vector(point, column.get_name())?)))
         .collect();
     let rows = vectors.keys().copied().collect_vec();
     assert_eq!(column.get_rows().iter().collect_vec(), rows);

@@ -184,7 +184,7 @@ impl Workload {
         let generate_point = |id| {
             let codebook_index = self.generate_codebook_index();
             let mut point = self.generate_point(id, codebook_index);
-            point.vectors.retain(|_, _| self.0.random_bool(0.8));
+            point.vectors.retain(|_| self.0.random_bool(0.8));
             point
         };
         ids.into_iter().map(generate_point).collect()
@@ -222,7 +222,7 @@ impl Workload {
         }));
         PointWrite {
             id,
-            vectors,
+            vectors: Vec::from_iter(vectors),
             payload,
         }
     }
