@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::{ClusterId, MapVersion, NodeId};
+use liveshard_model::{ClusterId, ClusterVersion, MapVersion, NodeId};
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::{JoinToken, ShardMap, spans_recovery};
 use liveshard_transport::{Rpc, TrafficClass, Transport};
@@ -206,6 +206,23 @@ impl Discovery {
                 .collect(),
             map_update,
         }
+    }
+
+    /// Answers only a removed node, with a map that every release decodes and accepts as newer.
+    pub fn answer_outdated_probe(&self, Probe(sender): Probe) -> Option<ProbeResponse> {
+        let mut map = ShardMap::clone(&self.store.load_received_map());
+        let sender = sender.filter(|sender| {
+            sender.cluster_id == map.cluster_id && map.is_node_removed(sender.node_id)
+        })?;
+        map.cluster_version = ClusterVersion::V1;
+        map.version.0 = map.version.0.max(sender.map_version.0.saturating_add(1));
+        // Their errors may have variants of later versions.
+        map.finished_restores.clear();
+        Some(ProbeResponse::Member {
+            announcement: self.create_announcement(),
+            changed_addresses: Vec::new(),
+            map_update: Some(MapUpdate::Snapshot(Arc::new(map))),
+        })
     }
 
     pub async fn probe_peers(self: Arc<Self>, runtime: Runtime) {

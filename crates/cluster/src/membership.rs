@@ -126,6 +126,12 @@ struct ProbeResponders {
 
 impl ProbeResponders {
     fn register_handler(self: Arc<Self>, transport: &Transport) {
+        let responders = self.clone();
+        transport.register_outdated_handler(move |probe| {
+            (responders.discovery.get())
+                .and_then(|discovery| discovery.answer_outdated_probe(probe))
+                .unwrap_or(ProbeResponse::Joining)
+        });
         transport.register_join_handler(move |probe| {
             std::future::ready(match (self.discovery.get(), self.joiner.get()) {
                 (Some(discovery), _) => discovery.answer_probe(probe),

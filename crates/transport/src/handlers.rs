@@ -21,10 +21,13 @@ type RequestHandler<Caller> =
 /// Takes the sender and the body. Returns the frame of the reply, if the message has one.
 type MessageHandler = dyn Fn(NodeId, &[u8]) -> Result<Option<Vec<u8>>, RpcError> + Send + Sync;
 
+pub(crate) type JoinHandlers = HandlerTable<RequestHandler<()>>;
+
 #[derive(Default)]
 pub(crate) struct Handlers {
     pub requests: HandlerTable<RequestHandler<NodeId>>,
-    pub join_requests: HandlerTable<RequestHandler<()>>,
+    pub join_requests: JoinHandlers,
+    pub outdated_requests: JoinHandlers,
     pub messages: HandlerTable<MessageHandler>,
 }
 
@@ -52,6 +55,7 @@ impl Handlers {
     pub(crate) fn remove_all(&self) {
         self.requests.0.store(Arc::default());
         self.join_requests.0.store(Arc::default());
+        self.outdated_requests.0.store(Arc::default());
         self.messages.0.store(Arc::default());
     }
 }

@@ -84,7 +84,8 @@ pub(crate) async fn open_connection(
             }
             _ => write_handshake(shared, &mut connection, &(&hello, token)).await?,
         }
-        let (reply, version, _) = read_handshake::<HelloReply>(shared, &mut connection).await?;
+        let (reply, version, _) =
+            decode_handshake::<HelloReply>(shared, &read_handshake(&mut connection).await?)?;
         reply.map_err(|reason| io::Error::new(io::ErrorKind::PermissionDenied, reason))?;
         Ok((connection, version))
     })
@@ -132,18 +133,31 @@ pub(crate) async fn write_handshake(
     connection: &mut Box<dyn Connection>,
     content: &impl Serialize,
 ) -> io::Result<()> {
-    let frame =
-        encode_frame(&(get_protocol_versions(shared), content)).map_err(io::Error::other)?;
+    write_with_versions(connection, get_protocol_versions(shared), content).await
+}
+
+pub(crate) async fn write_with_versions(
+    connection: &mut Box<dyn Connection>,
+    versions: RangeInclusive<u32>,
+    content: &impl Serialize,
+) -> io::Result<()> {
+    let frame = encode_frame(&(versions, content)).map_err(io::Error::other)?;
     connection.write_all(&frame).await?;
     connection.flush().await
 }
 
-/// A token follows a `Hello`. Releases before 0.3.0 send none, and ignore it.
-pub(crate) async fn read_handshake<T: DeserializeOwned>(
-    shared: &Shared,
+pub(crate) struct HandshakeFrame {
+    pub versions: RangeInclusive<u32>,
+    pub body: Vec<u8>,
+}
+
+fn create_error(reason: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason)
+}
+
+pub(crate) async fn read_handshake(
     connection: &mut Box<dyn Connection>,
-) -> io::Result<(T, ClusterVersion, Option<ProcessToken>)> {
-    let create_error = |reason: String| io::Error::new(io::ErrorKind::InvalidData, reason);
+) -> io::Result<HandshakeFrame> {
     let byte_count = connection.read_u32().await?;
     if byte_count > MAX_HANDSHAKE_BYTES {
         let reason = match byte_count.to_be_bytes() {
@@ -159,6 +173,17 @@ pub(crate) async fn read_handshake<T: DeserializeOwned>(
     connection.read_exact(&mut content).await?;
     let (versions, body): (RangeInclusive<u32>, _) =
         postcard::take_from_bytes(&content).map_err(io::Error::other)?;
+    Ok(HandshakeFrame {
+        versions,
+        body: body.to_vec(),
+    })
+}
+
+/// A token follows a `Hello`. Releases before 0.3.0 send none, and ignore it.
+pub(crate) fn decode_handshake<T: DeserializeOwned>(
+    shared: &Shared,
+    HandshakeFrame { versions, body }: &HandshakeFrame,
+) -> io::Result<(T, ClusterVersion, Option<ProcessToken>)> {
     let own_versions = get_protocol_versions(shared);
     let common_version = *versions.end().min(own_versions.end());
     if common_version < *versions.start().max(own_versions.start()) {

@@ -17,12 +17,14 @@ use tokio::{
 use crate::{
     RpcError, TrafficClass,
     frame::{FrameReader, Header, encode_error_response},
+    handlers::JoinHandlers,
     handshake::{
-        HANDSHAKE_TIMEOUT, Hello, HelloReply, PROBE_PADDING, read_handshake, report_mismatch,
-        write_handshake,
+        HANDSHAKE_TIMEOUT, Hello, HelloReply, PROBE_PADDING, decode_handshake, read_handshake,
+        report_mismatch, write_handshake, write_with_versions,
     },
     process_token::{ProcessToken, admit_process},
     relay::start_forwarding,
+    removed_peers::accept_outdated_hello,
     send_queue::{FrameSender, create_send_queue},
     transport::Shared,
 };
@@ -103,20 +105,26 @@ async fn admit_connection(
     shared: Arc<Shared>,
     mut connection: Box<dyn Connection>,
 ) -> io::Result<()> {
-    let (hello, token) =
-        match timeout(HANDSHAKE_TIMEOUT, read_handshake(&shared, &mut connection)).await? {
-            Ok((hello, _, token)) => (hello, token),
-            Err(error) => {
-                // The format of the reply lets the other side name the mismatch too.
-                let _ = write_handshake(
-                    &shared,
-                    &mut connection,
-                    &HelloReply::Err(error.to_string()),
-                )
-                .await;
-                return Err(error);
-            }
-        };
+    let frame = timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut connection)).await?;
+    if let Ok(frame) = &frame
+        && let Some(version) = accept_outdated_hello(&shared, frame)
+    {
+        write_with_versions(&mut connection, version.0..=version.0, &HelloReply::Ok(())).await?;
+        return serve_join_call(&shared.handlers.outdated_requests, connection).await;
+    }
+    let (hello, token) = match frame.and_then(|frame| decode_handshake(&shared, &frame)) {
+        Ok((hello, _, token)) => (hello, token),
+        Err(error) => {
+            // The format of the reply lets the other side name the mismatch too.
+            let _ = write_handshake(
+                &shared,
+                &mut connection,
+                &HelloReply::Err(error.to_string()),
+            )
+            .await;
+            return Err(error);
+        }
+    };
     let reply: HelloReply = match &hello {
         Hello::Member { to, .. } | Hello::Probe(to) if shared.identity.get() != Some(to) => {
             Err(format!(
@@ -151,7 +159,7 @@ async fn admit_connection(
     reply.map_err(io::Error::other)?;
     let (from, to, class) = match hello {
         Hello::Member { from, to, class } => (from, to, class),
-        Hello::Join => return serve_join_call(&shared, connection).await,
+        Hello::Join => return serve_join_call(&shared.handlers.join_requests, connection).await,
         Hello::Relay { .. } | Hello::Probe(_) => return Ok(()),
     };
     if let Some(peer) = shared.get_peer(from) {
@@ -165,7 +173,10 @@ async fn admit_connection(
     Ok(())
 }
 
-async fn serve_join_call(shared: &Shared, connection: Box<dyn Connection>) -> io::Result<()> {
+async fn serve_join_call(
+    handlers: &JoinHandlers,
+    connection: Box<dyn Connection>,
+) -> io::Result<()> {
     let (read_half, mut write_half) = connection.into_halves()?;
     let mut reader = FrameReader::new(read_half, TrafficClass::Control);
     let (header, body) = timeout(HANDSHAKE_TIMEOUT, reader.read_frame()).await??;
@@ -174,7 +185,7 @@ async fn serve_join_call(shared: &Shared, connection: Box<dyn Connection>) -> io
             "expected a request, received {header:?}"
         )));
     };
-    let handler = shared.handlers.join_requests.get_handler(method_id);
+    let handler = handlers.get_handler(method_id);
     let frame = match handler.and_then(|handler| handler((), call_id, &body)) {
         Ok(response) => response.await,
         Err(error) => encode_error_response(call_id, error),

@@ -17,6 +17,7 @@ mod process_token;
 mod protocol;
 mod reconnection;
 mod relay;
+mod removed_peers;
 mod resolver;
 mod route;
 mod send_queue;

@@ -47,6 +47,8 @@ pub(crate) struct Shared {
     pub peer_changes: watch::Sender<()>,
     pub resolver: Resolver,
     pub last_mismatch_warning_time: Mutex<Option<Instant>>,
+    /// When a removed node without a common protocol version last tried to connect.
+    pub outdated_contact_time: Mutex<Option<Instant>>,
     /// By caller, callee and class. The callee of a relayed connection is another node.
     inbound_connections: Mutex<BTreeMap<(NodeId, NodeId, TrafficClass), Task<()>>>,
     peers: ArcSwap<BTreeMap<NodeId, Arc<Peer>>>,
@@ -138,6 +140,7 @@ impl Transport {
             resolver: Resolver::default(),
             inbound_connections: Mutex::default(),
             last_mismatch_warning_time: Mutex::default(),
+            outdated_contact_time: Mutex::default(),
             peers: ArcSwap::default(),
             monitors: Mutex::default(),
             last_node_id: Mutex::default(),
@@ -251,6 +254,17 @@ impl Transport {
             .handlers
             .join_requests
             .insert_handler(R::NAME, handler);
+    }
+
+    /// Registers a join handler for releases that do not support the cluster version. Its response
+    /// must have the encoding of version 1.
+    pub fn register_outdated_handler<R: Rpc>(
+        &self,
+        handler: impl Fn(R) -> R::Response + Send + Sync + 'static,
+    ) {
+        let handler =
+            erase_request_handler(move |(), request| std::future::ready(handler(request)));
+        (self.0.handlers.outdated_requests).insert_handler(R::NAME, handler);
     }
 
     /// `handler` runs on the task that reads the connection, so it must not block.

@@ -1,6 +1,6 @@
 //! Handshakes with a peer of another release, whose frames are written out byte by byte.
 
-use liveshard_model::ClusterVersion;
+use liveshard_model::{ClusterId, ClusterVersion, NodeId};
 use liveshard_runtime::Connection;
 use liveshard_simulator::run_simulation;
 use liveshard_transport::{Rpc, RpcError, TrafficClass, Transport};
@@ -20,7 +20,10 @@ impl Rpc for Ping {
 }
 
 /// `content` is the lowest version, the highest version and the body. Returns the received frame.
-async fn exchange_frames(connection: &mut Box<dyn Connection>, content: [u8; 3]) -> Vec<u8> {
+async fn exchange_frames<const N: usize>(
+    connection: &mut Box<dyn Connection>,
+    content: [u8; N],
+) -> Vec<u8> {
     connection.write_u32(content.len() as u32).await.unwrap();
     connection.write_all(&content).await.unwrap();
     let mut frame = vec![0; connection.read_u32().await.unwrap() as usize];
@@ -73,5 +76,29 @@ fn caller_names_the_versions_of_a_newer_callee() {
             matches!(&result, Err(RpcError::Protocol(reason)) if reason.contains("1..=3 and the other side 4..=5")),
             "{result:?}"
         );
+    });
+}
+
+#[test]
+fn outdated_caller_is_accepted_only_while_a_removed_node_connects() {
+    run_simulation(0, async |simulation| {
+        let callee_runtime = simulation.add_node("b").get_runtime();
+        callee_runtime.raise_cluster_version(ClusterVersion::V3);
+        let callee = Transport::start(callee_runtime, "b:1").await.unwrap();
+        callee.set_identity(ClusterId(7), NodeId(1));
+        callee.set_last_node_id(NodeId(2));
+        let runtime = simulation.add_node("a").get_runtime();
+        let connect = async || runtime.get_network().connect("b:1").await.unwrap();
+        let is_accepted = async || {
+            exchange_frames(&mut connect().await, [2, 2, JOIN_HELLO]).await
+                == [2, 2, ACCEPTING_REPLY]
+        };
+        for (node_id, is_removed) in [(3, false), (2, true)] {
+            // `Hello::Member` to node 1 of cluster 7.
+            exchange_frames(&mut connect().await, [2, 2, 0, node_id, 7, 1, 0]).await;
+            assert_eq!(is_accepted().await, is_removed);
+        }
+        tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+        assert!(!is_accepted().await);
     });
 }
