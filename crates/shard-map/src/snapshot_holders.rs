@@ -1,5 +1,7 @@
 //! A holder has the only copy of its snapshot files, also after a drain.
 
+use std::sync::Arc;
+
 use liveshard_model::{Error, NodeId, Result, ShardId};
 
 use crate::{FileLocation, ShardMap, SnapshotContents};
@@ -13,9 +15,24 @@ impl SnapshotContents {
         };
         (holder_ids.into_iter().flatten()).map(|(&shard_id, &node_id)| (shard_id, node_id))
     }
+
+    fn replace_holder(&mut self, old_id: NodeId, new_id: NodeId) {
+        if let FileLocation::Snapshot { holder_ids, .. } = &mut self.location {
+            (holder_ids.values_mut().filter(|id| **id == old_id)).for_each(|id| *id = new_id);
+        }
+    }
 }
 
 impl ShardMap {
+    /// A node that rejoins keeps its snapshot files. If it has lost them, their reads fail.
+    pub(crate) fn replace_holder(&mut self, old_id: NodeId, new_id: NodeId) {
+        for id in Vec::from_iter(self.snapshots.keys().copied()) {
+            if let Some(publication) = &mut Arc::make_mut(&mut self.snapshots[&id]).publication {
+                publication.contents.replace_holder(old_id, new_id);
+            }
+        }
+    }
+
     /// Fails if `node_id` holds files of a published snapshot or of a running restore.
     pub fn check_holder_removal(&self, node_id: NodeId) -> Result<()> {
         let is_holder = |contents: &SnapshotContents| {

@@ -155,3 +155,36 @@ fn scrub_removes_appended_bytes_from_a_snapshot_file() {
         assert_eq!(disk.get_file_content(path), Some(content));
     });
 }
+
+#[test]
+fn snapshot_is_readable_after_its_holder_has_rejoined() {
+    run_simulation(6, async |simulation| {
+        let fixture = Fixture::start(&simulation, 4, 100).await;
+        let (cluster, expected_points) = (&fixture.cluster, fixture.read_points(SOURCE).await);
+        let host = cluster.get_host(0);
+        let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+        let holder = (cluster.list_hosts().into_iter().skip(1))
+            .find(|host| !host.machine.get_disk().list_files("snapshots").is_empty())
+            .unwrap();
+        let wait_for_rejoin = async |old_id| {
+            wait_until(RECOVERY_TIMEOUT, || holder.find_node_id() > Some(old_id)).await;
+            cluster.wait_for_convergence().await;
+        };
+        let (first_id, image) = (holder.get_node_id(), holder.machine.get_disk().save_image());
+        holder.restart_with_empty_disk();
+        wait_for_rejoin(first_id).await;
+        let restore = restore_target(host.clone(), snapshot.to_location());
+        tokio::time::timeout(RECOVERY_TIMEOUT, restore)
+            .await
+            .unwrap()
+            .unwrap_err();
+
+        let second_id = holder.get_node_id();
+        holder.machine.kill_process();
+        holder.machine.get_disk().restore_image(&image);
+        holder.restart_process();
+        wait_for_rejoin(second_id).await;
+        restore_target(host, snapshot.to_location()).await.unwrap();
+        fixture.check_target(&expected_points).await;
+    });
+}

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use liveshard_fault_tests::{Host, Workload};
 use liveshard_model::*;
+use liveshard_shard_map::{Command, TransferCause, TransferRequest};
 use liveshard_simulator::run_simulation;
 use tokio::time::sleep;
 
@@ -110,12 +111,15 @@ fn shard_that_is_recreated_during_its_restore_is_sealed_again() {
         let failpoint = (founder.machine.get_failpoints()).hold_failpoint("transfer.write_chunk");
         let id = begin_restore(&host, RestoreInput::Backup { name }).await;
 
-        let operation = ShardOperation::Move {
-            from_node_id: founder.get_node_id(),
-            to_node_id: lost_host.get_node_id(),
-        };
+        let command = Command::QueueTransfer(TransferRequest {
+            shard_key: shards[0].key,
+            added_node_id: Some(lost_host.get_node_id()),
+            removed_node_id: Some(founder.get_node_id()),
+            source_node_id: None,
+            cause: TransferCause::Rebalance,
+        });
         let request = host
-            .run_request(async move |node| node.change_shard(TARGET, ShardId(0), operation).await);
+            .run_request(async |node| node.get_cluster().unwrap().submit_command(command).await);
         request.await.unwrap();
         sleep(Duration::from_secs(3)).await;
         lost_host.machine.kill_process();

@@ -1,10 +1,11 @@
 //! `liveshard drain`, `liveshard replace-rack` and `liveshard maintenance`.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use liveshard_model::{ClusterOperation, ClusterOverview, NodeId};
+use liveshard_model::{ClusterOperation, ClusterOverview, NodeId, NodeOverview};
+use liveshard_runtime::Backoff;
 use reqwest::Method;
 use serde_json::Value;
 
@@ -13,6 +14,9 @@ use super::{
     tables::format_plan,
     transfers::{MoveOptions, watch_transfers},
 };
+
+const VOTER_CHANGE_BACKOFF: Backoff =
+    Backoff::for_background().with_timeout(Duration::from_secs(20));
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
@@ -171,12 +175,35 @@ async fn drain_nodes(
     if !options.moves.is_waiting() {
         return Ok(());
     }
-    watch_transfers(session, |overview| is_drain_complete(overview, &peer_ids)).await?;
+    watch_transfers(session, |overview| {
+        is_drain_complete(&overview.nodes, &peer_ids)
+    })
+    .await?;
     eprintln!("Peers [{peer_list}] hold no replicas.");
     if options.remove {
         remove_peers(session, &peer_ids, false).await?;
         eprintln!("Removed peers [{peer_list}].");
+    } else if let Err(error) = VOTER_CHANGE_BACKOFF
+        .retry_operation(|| check_drained_voters(session), |_| true)
+        .await
+    {
+        eprintln!("Remove them before you stop them: {error:#}.");
     }
+    Ok(())
+}
+
+/// Fails unless the metadata group keeps its quorum when all drained nodes stop.
+async fn check_drained_voters(session: &Session) -> Result<()> {
+    let mut voters = session.fetch_overview().await?.nodes;
+    voters.retain(|node| node.is_metadata_voter);
+    let drained_count = (voters.iter())
+        .filter(|node| node.is_draining && node.replica_count == 0)
+        .count();
+    ensure!(
+        2 * drained_count < voters.len(),
+        "{drained_count} of the {} metadata voters are drained",
+        voters.len()
+    );
     Ok(())
 }
 
@@ -214,13 +241,16 @@ async fn remove_peers(
     Ok(())
 }
 
-fn is_drain_complete(overview: &ClusterOverview, peer_ids: &BTreeSet<NodeId>) -> Result<bool> {
+fn is_drain_complete(nodes: &[NodeOverview], peer_ids: &BTreeSet<NodeId>) -> Result<bool> {
     let mut is_complete = true;
-    for node in overview
-        .nodes
-        .iter()
-        .filter(|node| peer_ids.contains(&node.peer_id))
-    {
+    for peer_id in peer_ids {
+        let node = nodes.iter().find(|node| node.peer_id == *peer_id);
+        let node = node.with_context(|| {
+            format!(
+                "peer {peer_id} was removed or replaced during the drain. Its machine may be a new \
+                 peer; see `liveshard nodes` and `liveshard status`"
+            )
+        })?;
         ensure!(
             node.is_draining,
             "the drain of peer {} was cancelled",
@@ -267,5 +297,20 @@ pub(super) async fn manage_maintenance(
                 .change_setting(ClusterOperation::EndMaintenance { peer_ids }, confirmation)
                 .await
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drain_fails_if_its_node_is_replaced() {
+        let error = is_drain_complete(&[], &[NodeId(4)].into()).unwrap_err();
+        assert!(
+            error
+                .to_string()
+                .starts_with("peer 4 was removed or replaced")
+        );
     }
 }

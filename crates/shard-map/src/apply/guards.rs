@@ -7,7 +7,7 @@ use itertools::Itertools;
 use liveshard_model::{Error, NodeId, ReplicaId, Result, ShardKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, NodeState, Replica, Shard, ShardMap};
+use crate::{Command, NodeState, Replica, Shard, ShardMap, SnapshotCommand, TransferCause};
 
 /// The shard replicas that worked when a removal was planned.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +50,7 @@ pub(super) fn check_change(
     {
         previous_map.check_holder_removal(node_id)?;
     }
+    check_restore_conflict(command, map)?;
     if !previous_map.nodes.ptr_eq(&map.nodes) {
         for &node_id in previous_map.nodes.keys() {
             if previous_map.is_staying(node_id) && !map.is_staying(node_id) {
@@ -63,6 +64,42 @@ pub(super) fn check_change(
                 None => check_placement(map, shard)?,
                 Some(previous_shard) => check_replica_change(map, previous_shard, shard)?,
             }
+        }
+    }
+    Ok(())
+}
+
+/// A restore ends on the nodes on which it began, so it would revert an operator's transfer.
+fn check_restore_conflict(command: &Command, map: &ShardMap) -> Result<()> {
+    for restore in map.restores.values() {
+        let shard_keys = restore.replicas.keys().map(|&shard_id| ShardKey {
+            collection_id: restore.collection_id,
+            shard_id,
+        });
+        match command {
+            Command::QueueTransfer(request)
+                if request.cause == TransferCause::Operator
+                    && shard_keys.clone().contains(&request.shard_key) =>
+            {
+                return Err(Error::InvalidInput(format!(
+                    "Cannot change the replicas of {} during restore {}. Wait for the restore, or abort it",
+                    restore.scope, restore.id
+                )));
+            }
+            Command::Snapshot(SnapshotCommand::BeginRestore { .. })
+                if restore.id == map.version =>
+            {
+                let mut transfers = shard_keys.flat_map(|key| map.iter_undecided_transfers(key));
+                if let Some((id, _)) =
+                    transfers.find(|(_, request)| request.cause == TransferCause::Operator)
+                {
+                    return Err(Error::InvalidInput(format!(
+                        "Cannot restore into {} during transfer {id}. Wait for the transfer, or abort it",
+                        restore.scope
+                    )));
+                }
+            }
+            _ => {}
         }
     }
     Ok(())

@@ -78,6 +78,9 @@ pub fn join_node(map: &mut ShardMap, join: &JoinNode) -> Result<()> {
         predecessors.extend(map.nodes.remove(&node_id));
     }
     let node_id = map.insert_node(join.join_token, join.location.clone());
+    if map.cluster_version >= ClusterVersion::V3 {
+        (predecessors.iter()).for_each(|node| map.replace_holder(node.id, node_id));
+    }
     // Rebuilds give a successor the share that its predecessor still holds.
     let has_share =
         |node: &Node| !node.is_fill_pending && map.iter_node_members(node.id).next().is_some();

@@ -13,6 +13,22 @@ fn compute_voter_count(node_count: usize) -> usize {
 }
 
 impl Planner<'_> {
+    /// Drained nodes may be stopped at any time. A group with one of them is then as available as the
+    /// next smaller group, and a group with more is less so.
+    fn compute_expected_voter_count(&self, candidates: &[&Node]) -> usize {
+        let is_in_use = |node: &&&Node| {
+            node.state != NodeState::Draining
+                || self.map.iter_node_members(node.id).next().is_some()
+        };
+        let used_count = candidates.iter().filter(is_in_use).count();
+        match compute_voter_count(candidates.len()) {
+            count if used_count > 0 && count > used_count + 1 => {
+                compute_voter_count(used_count + 1)
+            }
+            count => count,
+        }
+    }
+
     /// Returns a change of the metadata voters if their number is wrong, or if another set has
     /// fewer lost or draining nodes or spans more racks.
     pub fn plan_voter_change(&self) -> Option<Command> {
@@ -25,9 +41,9 @@ impl Planner<'_> {
             .filter(|node: &&Node| node.state != NodeState::Leaving)
             .collect();
         let is_removal_pending = candidates.len() < self.map.nodes.len();
-        let expected_count = compute_voter_count(candidates.len());
+        let expected_count = self.compute_expected_voter_count(&candidates);
         candidates.retain(|node| is_voter(node.id) || self.is_reachable(node.id));
-        let voter_count = compute_voter_count(candidates.len());
+        let voter_count = compute_voter_count(candidates.len()).min(expected_count);
         // Unreachable candidates must not shrink the group.
         if voter_count < expected_count.min(group.voters.len()) && !is_removal_pending {
             return None;

@@ -117,3 +117,30 @@ fn unforced_removal_keeps_the_holder_of_a_new_snapshot() {
     let force = false;
     assert_only_guard_refuses(&mut fixture, Command::RemoveNode { node_id, force });
 }
+
+#[test]
+fn restore_and_operator_transfer_exclude_each_other() {
+    for first_index in 0..2 {
+        let mut fixture = Fixture::new(3, 1).with_collection(1, 3);
+        let transfer = Command::QueueTransfer(TransferRequest {
+            shard_key: fixture.get_shard(0).key,
+            added_node_id: None,
+            removed_node_id: Some(NodeId(1)),
+            source_node_id: None,
+            cause: TransferCause::Operator,
+        });
+        let restore = SnapshotCommand::BeginRestore {
+            collection_id: CollectionId(1),
+            shard_id: None,
+            contents: SnapshotContents {
+                index: Default::default(),
+                location: FileLocation::Backup {
+                    name: "backup".into(),
+                },
+            },
+        };
+        let commands = [transfer, restore.into()];
+        try_guarded(&mut fixture, commands[first_index].clone()).unwrap();
+        assert_only_guard_refuses(&mut fixture, commands[1 - first_index].clone());
+    }
+}

@@ -80,3 +80,33 @@ fn a_node_with_replicas_is_removed_only_by_force() {
         .try_command(fixture.plan_forced_removal(NodeId(2)))
         .unwrap_err();
 }
+
+#[test]
+fn at_most_one_drained_node_keeps_its_vote() {
+    for (node_count, drained_count, expected_voter_count) in
+        [(3, 1, 3), (3, 2, 1), (5, 1, 5), (5, 3, 3), (6, 3, 3)]
+    {
+        let mut fixture = Fixture::new(node_count, 1);
+        fixture.run_until_idle();
+        for id in 1..=drained_count {
+            fixture.run_command(Command::SetNodeDraining {
+                node_id: NodeId(id),
+                is_draining: true,
+            });
+        }
+        fixture.run_until_idle();
+        let voters = &fixture.map.metadata_group.voters;
+        assert_eq!(
+            voters.len(),
+            expected_voter_count,
+            "{drained_count} of {node_count}"
+        );
+        assert!(
+            voters
+                .iter()
+                .filter(|voter| voter.node_id.0 <= drained_count)
+                .count()
+                <= 1
+        );
+    }
+}
