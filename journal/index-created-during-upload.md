@@ -14,3 +14,5 @@ an index that exists when it applies, and the next check then refuses the restor
 **Cost.** One more command. Below cluster version 3, a race remains between the check and the commit.
 
 The additions have since become [part of the completion](restore-config-atomicity.md).
+
+`CompleteRestoreWithConfig` later took over these additions, and `AddPayloadIndex` was removed before its release.

@@ -149,12 +149,6 @@ pub enum Command {
         command: Box<Command>,
         working_replicas: WorkingReplicas,
     },
-    /// Like `SetPayloadIndex`, but keeps an existing index of `key`. Requires cluster version 3.
-    AddPayloadIndex {
-        collection_id: CollectionId,
-        key: JsonPath,
-        schema: FieldSchema,
-    },
 }
 
 /// The variant order is part of the stored format: append new variants.

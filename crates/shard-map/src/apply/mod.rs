@@ -92,11 +92,6 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
             key,
             schema,
         } => collections::set_payload_index(map, *collection_id, key, schema.as_ref()),
-        Command::AddPayloadIndex {
-            collection_id,
-            key,
-            schema,
-        } => collections::add_payload_index(map, *collection_id, key, schema),
         Command::SetCodebook {
             collection_id,
             vector_name,

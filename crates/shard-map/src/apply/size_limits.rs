@@ -32,8 +32,7 @@ fn get_map_limit(command: &Command) -> Option<Limit> {
         | Command::Snapshot(SnapshotCommand::PublishSnapshot { .. }) => {
             Some(limits::CATALOG_BYTE_COUNT)
         }
-        Command::AddPayloadIndex { .. }
-        | Command::Snapshot(
+        Command::Snapshot(
             SnapshotCommand::BeginRestore { .. }
             | SnapshotCommand::BeginRestoreIntoNewCollection { .. },
         ) => Some(limits::RESTORED_CATALOG_BYTE_COUNT),
@@ -50,8 +49,7 @@ pub(super) fn check_result(
         return Ok(());
     };
     if let Command::UpdateCollection { collection_id, .. }
-    | Command::SetPayloadIndex { collection_id, .. }
-    | Command::AddPayloadIndex { collection_id, .. } = command
+    | Command::SetPayloadIndex { collection_id, .. } = command
     {
         check_config([previous_map, map].map(|map| &map.collections[collection_id].config))?;
     }
