@@ -203,7 +203,6 @@ impl Run {
                 disk.release_operations();
             }
             Fault::FullDisk => {
-                self.has_injected_disk_errors.set(true);
                 disk.set_capacity(Some(
                     disk.get_used_bytes() + simulation.generate_in_range(0..4096),
                 ));
@@ -211,7 +210,6 @@ impl Run {
                 disk.set_capacity(None);
             }
             Fault::DiskErrors => {
-                self.has_injected_disk_errors.set(true);
                 let operation = self.choose_element(&DISK_OPERATIONS);
                 disk.set_failure_probability(operation, self.choose_element(&[0.02, 0.2, 1.0]));
                 self.sleep_fault_duration().await;

@@ -17,7 +17,7 @@ mod supervisor;
 mod unmounted_disks;
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -135,7 +135,6 @@ struct Run {
     held_failpoints: RefCell<BTreeSet<&'static str>>,
     /// By host index, from before the first fault.
     initial_images: Vec<DiskImage>,
-    has_injected_disk_errors: Cell<bool>,
     /// The nodes whose removal the operator has requested.
     removed_node_ids: RefCell<BTreeSet<NodeId>>,
     /// By host index, the latest node whose disk was replaced.
@@ -210,7 +209,6 @@ impl Run {
                 .collect(),
             link_block_counts: RefCell::default(),
             held_failpoints: RefCell::default(),
-            has_injected_disk_errors: Cell::default(),
             removed_node_ids: RefCell::default(),
             displaced_node_ids: RefCell::default(),
             simulation,

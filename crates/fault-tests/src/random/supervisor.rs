@@ -38,7 +38,7 @@ impl Run {
                 host.machine.get_disk().wipe_content();
             }
             reason => assert!(
-                self.has_injected_disk_errors.get(),
+                host.machine.get_disk().has_injected_failure(),
                 "host{} stopped without a disk error: {reason:?}",
                 host.index
             ),
@@ -52,8 +52,7 @@ impl Run {
             self.cluster.list_running_hosts().len() == self.scenario.host_count
         })
         .await;
-        // A later exit, such as a failed recovery, has no disk error as its cause.
+        // A process that has just met a disk error may still exit.
         sleep(2 * RESTART_DELAY).await;
-        self.has_injected_disk_errors.set(false);
     }
 }

@@ -39,6 +39,8 @@ struct State {
     statistics: WorkloadStatistics,
     /// A client ends after its current request once this is empty.
     clients: Vec<Task<()>>,
+    /// The requests for which a client has stopped waiting, each with its host index.
+    overdue_requests: Vec<(usize, Task<()>)>,
 }
 
 /// Covers the requests whose node was ready at the call and still ran at the return.
@@ -131,6 +133,7 @@ impl Workload {
             .retry_on_hosts(|host| async move { self.retrieve_keys(&host, keys).await })
             .await;
         self.check_history();
+        self.wait_for_overdue_requests().await;
         self.cluster.wait_for_equal_replicas().await;
     }
 

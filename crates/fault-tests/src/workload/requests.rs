@@ -5,10 +5,10 @@ use std::{ops::Bound, sync::Arc, time::Duration};
 use liveshard_history::{Interval, Key, Observation, Outcome, Write};
 use liveshard_model::*;
 use liveshard_node::Node;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Workload;
-use crate::{Host, points::*};
+use crate::{Host, RECOVERY_TIMEOUT, points::*};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -224,6 +224,18 @@ impl Workload {
         Ok((interval, result?))
     }
 
+    /// Panics unless every request that has exceeded `REQUEST_TIMEOUT` ends, with any result.
+    pub(super) async fn wait_for_overdue_requests(&self) {
+        let requests = std::mem::take(&mut self.state.lock().overdue_requests);
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        for (host_index, task) in requests {
+            assert!(
+                timeout_at(deadline, task).await.is_ok(),
+                "a request to host{host_index} has not ended {RECOVERY_TIMEOUT:?} after all faults"
+            );
+        }
+    }
+
     async fn send_request<T, F>(
         &self,
         host: &Host,
@@ -237,11 +249,15 @@ impl Workload {
         let (node, start_time) = (host.get_node(), Instant::now());
         // A node that has ceased to be ready, as in a partition, still counts.
         let had_started = host.machine.is_running() && node.has_started();
+        let (request, server) = (request(node.clone()), host.clone());
+        let mut response = Box::pin(async move { server.run_request(|_| request).await });
         let (interval, result) = self
             .cluster
-            .measure_interval(timeout(REQUEST_TIMEOUT, host.run_request(request)))
+            .measure_interval(timeout(REQUEST_TIMEOUT, &mut response))
             .await;
         let result = result.unwrap_or_else(|_| {
+            let task = self.cluster.spawn_task(async move { drop(response.await) });
+            self.state.lock().overdue_requests.push((host.index, task));
             Err(Error::UnknownOutcome(format!(
                 "no response within {REQUEST_TIMEOUT:?}"
             )))

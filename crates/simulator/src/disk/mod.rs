@@ -62,6 +62,7 @@ struct State {
     /// When the foreground queue and the bulk queue become empty. They do not delay each other.
     queue_end_times: [Instant; 2],
     failure_probabilities: [f64; OPERATION_COUNT],
+    has_injected_failure: bool,
     operation_counts: [u64; OPERATION_COUNT],
     byte_counts: [u64; OPERATION_COUNT],
     /// The inode and the offset of each byte whose cached copy is inverted.
@@ -100,6 +101,7 @@ impl SimulatedDisk {
             bytes_per_second: None,
             queue_end_times: [Instant::now(); 2],
             failure_probabilities: Default::default(),
+            has_injected_failure: false,
             operation_counts: Default::default(),
             byte_counts: Default::default(),
             corrupt_cached_bytes: Vec::new(),
@@ -147,6 +149,11 @@ impl SimulatedDisk {
     /// Makes each `operation` fail without effect, with the given `probability`.
     pub fn set_failure_probability(&self, operation: DiskOperation, probability: f64) {
         self.0.state.lock().failure_probabilities[operation as usize] = probability;
+    }
+
+    /// Whether [`Self::set_failure_probability`] has failed an operation of the latest process.
+    pub fn has_injected_failure(&self) -> bool {
+        self.0.state.lock().has_injected_failure
     }
 
     /// Suspends every new `operation` until [`Self::release_operations`].
@@ -254,6 +261,7 @@ impl SimulatedDisk {
 
     pub(crate) fn attach_process(&self, process: Arc<Process>) -> Arc<dyn Disk> {
         self.0.state.lock().is_attached = true;
+        self.0.state.lock().has_injected_failure = false;
         Arc::new(QuotaAwareDisk::new(DiskHandle {
             device: self.0.clone(),
             process,
@@ -290,6 +298,7 @@ impl Device {
         }
         let probability = self.state.lock().failure_probabilities[index];
         if probability > 0.0 && self.environment.generate_bool(probability) {
+            self.state.lock().has_injected_failure = true;
             let kind = self.state.lock().failure_kind;
             return Err(io::Error::new(
                 kind,
