@@ -17,12 +17,15 @@ free bytes. Uploads and backlogs were not admitted at all. Failed imports kept t
 | Restore, upload | The missing bytes of a shard, or one range. An upload first checks each holder's total. | The reserve |
 | Write, on the leader | Twice its entry, and the payloads that it copies or rewrites | Half of the reserve |
 | Transfer, reinstall, new field index | The missing bytes, or one file | 2 MiB, or 1/8 of a small reserve |
-| Backlog of an exhausted follower | Nothing; each append is checked | Two thirds of the free space |
+| Backlog of an exhausted follower | Nothing; each append, or the growth by a checkpoint, is checked | Two thirds of the free space |
 
 - A restore or an upload deletes its unfinished files at `DiskFull`, without a commit.
 - A follower that refuses a backlog reports a full log for that group only. A leader that needs it refuses all commands with 507.
   Deletions and appends below 1/256 of the free space are never refused.
 - The WAL creates a second file even in its last 2 MiB, because it cannot release its only file.
+
+**Failed attempt.** At first a leader without space refused plain upserts with 507 while it handed over, although its followers had
+space. Two existing tests of F13 caught that.
 
 **Rejected.** A reservation on each follower needs a call before every large write, and its release another. The leader instead
 multiplies the rewritten bytes by the number of voters, which covers the parts of a request that other leaders admit.

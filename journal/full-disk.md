@@ -81,7 +81,7 @@ refused writes forever. There were two causes, and seed 269 still failed with on
   A forced schedule showed the general case: one `ENOSPC` at the manifest left a node at `Low` with 1 TB free. Now an empty
   deferral claims nothing, and above the reserve indexes are also retried after a delay that doubles from 1 s to 60 s. Another
   threshold on free space was rejected, because any measurement can miss a transient shortage. The cost is that a field index that
-  does not fit fills the disk briefly once a minute. The retry also requests a checkpoint after new writes, because continuing
+  does not fit is partly written once a minute. The retry also requests a checkpoint after new writes, because continuing
   deletions prevent the idle one.
 - **WAL files never shrank.** Commits extend the active file while no spare exists, and reuse kept that length. Three files held
   209 KB of the 1 MiB disk, with a `max_file_bytes` of 16 KiB. A released file above twice that limit is now truncated. Deleting it
@@ -90,8 +90,8 @@ refused writes forever. There were two causes, and seed 269 still failed with on
 ## Limits
 
 `deleting_points_makes_full_disks_writable` passed 59 of the seeds 0 to 59. In the other, a follower below
-a quarter of the reserve refused a checkpoint larger than its files, and stayed behind. Such a replica
-needs an operator.
+a quarter of the reserve refused a checkpoint larger than its files, and stayed behind. It may now
+grow by a third of its free space. Beyond that, it needs an operator.
 
 On the other three of those five seeds, writes resumed, but one replica of three did not start again. Staging left no room for the
 writes that follow the files, until [the admission of disk space](disk-space-admission.md) did:

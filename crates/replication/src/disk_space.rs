@@ -17,11 +17,17 @@ impl Group {
         if let Body::Append(append) = &message.body
             && driver.lacks_space_for(append.entries.last().map_or(0, |entry| entry.id.index))
         {
-            let list_commands = || append.entries.iter().filter_map(Entry::to_command);
-            let byte_count = list_commands().map(|command| command.len() as u64).sum();
-            if !self.can_log_backlog(byte_count)
-                && list_commands().any(|command| (driver.is_growth)(&decode_command(&command).1))
-            {
+            let byte_count = (append.entries.iter().filter_map(Entry::to_command))
+                .filter(|command| (driver.is_growth)(&decode_command(command).1))
+                .map(|command| command.len() as u64)
+                .sum();
+            if self.can_log_backlog(byte_count) {
+                self.0
+                    .context
+                    .runtime
+                    .get_space_budget()
+                    .record_backlog(byte_count);
+            } else {
                 let term = message.term;
                 driver.refused_append = Some(RefusedAppend { term, byte_count });
                 driver.set_log_capacity(true, driver.raft.get_condition().space_level);

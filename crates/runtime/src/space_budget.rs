@@ -41,6 +41,8 @@ struct State {
     measured_written_bytes: u64,
     /// The most free space since the level became `SpaceLevel::Exhausted`.
     max_exhausted_free_bytes: Option<u64>,
+    /// The size of the backlogs that were admitted since then.
+    backlog_bytes: u64,
 }
 
 impl State {
@@ -120,9 +122,17 @@ impl SpaceBudget {
         state.max_exhausted_free_bytes = (state.space.map(|space| space.free_bytes))
             .max(state.max_exhausted_free_bytes)
             .filter(|_| level == SpaceLevel::Exhausted);
+        if level != SpaceLevel::Exhausted {
+            state.backlog_bytes = 0;
+        }
     }
 
-    /// Whether a follower may log `byte_count` bytes of writes that its leader has admitted, after
+    /// Records that a follower has stored `byte_count` bytes after [`Self::can_log_backlog`].
+    pub fn record_backlog(&self, byte_count: u64) {
+        self.0.lock().backlog_bytes += byte_count;
+    }
+
+    /// Whether a follower may add `byte_count` bytes of missed writes, as entries or files, after
     /// the WAL's `pending_bytes`. At `SpaceLevel::Exhausted`, all such backlogs may take a third of
     /// the free space, so that their flushes leave another third for deletions and metadata changes.
     pub fn can_log_backlog(&self, byte_count: u64, pending_bytes: u64) -> bool {
@@ -133,7 +143,10 @@ impl SpaceBudget {
         };
         let free_bytes = space.free_bytes.saturating_sub(pending_bytes);
         byte_count <= free_bytes / SMALL_BACKLOG_DIVISOR
+            // Earlier backlogs may have replaced points, and so have taken no space.
             || byte_count + max_free_bytes / 3 * 2 <= free_bytes
+            // Another program may have taken the space.
+            || 3 * byte_count + 2 * state.backlog_bytes <= free_bytes
     }
 }
 
@@ -192,5 +205,30 @@ impl Runtime {
                 shortage.available_bytes
             ))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn set_free_bytes(budget: &SpaceBudget, free_bytes: u64) {
+        budget.0.lock().space = Some(DiskSpace {
+            free_bytes,
+            total_bytes: 64_000,
+            free_inode_count: u64::MAX,
+        });
+        budget.record_usage(SpaceLevel::Exhausted, 0);
+    }
+
+    #[test]
+    fn backlogs_get_a_third_of_the_space_that_another_program_leaves() {
+        let budget = SpaceBudget::default();
+        set_free_bytes(&budget, 1800);
+        set_free_bytes(&budget, 900);
+        assert!(budget.can_log_backlog(300, 0) && !budget.can_log_backlog(301, 0));
+        budget.record_backlog(300);
+        set_free_bytes(&budget, 600);
+        assert!(budget.can_log_backlog(2, 0) && !budget.can_log_backlog(3, 0));
     }
 }

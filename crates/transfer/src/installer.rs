@@ -166,8 +166,11 @@ impl Installer {
             let local_bytes = self.staging.measure_replica_bytes().await?;
             self.growth_bytes = Some(size_bytes.saturating_sub(local_bytes));
         }
-        if context.storage.get_space_level() == SpaceLevel::Exhausted && self.growth_bytes > Some(0)
-        {
+        let (budget, growth_bytes) = (
+            context.runtime.get_space_budget(),
+            self.growth_bytes.unwrap_or(0),
+        );
+        if !budget.can_log_backlog(growth_bytes, 0) {
             return Err(Error::DiskFull(format!(
                 "the disk is too full for the replica to grow to {size_bytes} bytes"
             )));
@@ -228,6 +231,7 @@ impl Installer {
             self.backoff.record_success();
             return Ok(None);
         }
+        budget.record_backlog(growth_bytes);
         tracing::info!(transfer_id, duration = ?start_time.elapsed(), "staged the checkpoint");
         Ok(Some(manifest))
     }

@@ -160,3 +160,24 @@ fn outdated_replica_deletes_its_files_if_the_manifest_does_not_fit_beside_them()
         workload.finish_and_check().await;
     });
 }
+
+#[test]
+fn exhausted_replica_installs_a_slightly_larger_checkpoint() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start_with_options(&simulation, 3, |options| {
+            options.replication.voter_retention_bytes = 0;
+        })
+        .await;
+        let workload = load_collection(&cluster, 3).await;
+        sleep(Duration::from_secs(20)).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        simulation.get_network().isolate_nodes([&hosts[2].machine]);
+        set_free_bytes(&hosts[2], 150 << 10).await;
+        workload.load_static_points(100).await;
+        sleep(Duration::from_secs(20)).await;
+        let commits = (hosts[2].machine.get_failpoints()).count_hits("transfer.commit");
+        simulation.get_network().heal_partitions();
+        workload.finish_and_check().await;
+        assert!(commits.get_hit_count() > 0);
+    });
+}
