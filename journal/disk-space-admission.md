@@ -16,7 +16,7 @@ free bytes. Uploads and backlogs were not admitted at all. Failed imports kept t
 | --- | --- | --- |
 | Restore, upload | The missing bytes of a shard, or one range. An upload first checks each holder's total. | The reserve |
 | Write, on the leader | Twice its entry, and the payloads that it copies or rewrites | Half of the reserve |
-| Transfer, reinstall, new field index | The missing bytes, or one file | 2 MiB, or 1/8 of a small reserve |
+| Transfer, reinstall, compaction, new field index | The missing bytes, or one file | 2 MiB, or 1/8 of a small reserve |
 | Backlog of an exhausted follower | Nothing; each append, or the growth by a checkpoint, is checked | Two thirds of the free space |
 
 - A restore or an upload deletes its unfinished files at `DiskFull`, without a commit.

@@ -110,6 +110,10 @@ impl SpaceBudget {
         })
     }
 
+    pub fn get_available_bytes(&self, purpose: SpacePurpose) -> u64 {
+        self.0.lock().compute_available_bytes(purpose)
+    }
+
     /// The bytes that admitted imports and replacements have yet to write.
     pub fn get_reserved_file_bytes(&self) -> u64 {
         self.0.lock().reserved_file_bytes

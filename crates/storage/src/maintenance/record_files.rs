@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use liveshard_model::{Result, compute_reserve_bytes};
-use liveshard_runtime::BulkClass;
+use liveshard_runtime::{BulkClass, SpacePurpose};
 use roaring::RoaringTreemap;
 
 use super::compaction_plan::{CompactionPlan, plan_compaction};
@@ -89,12 +89,9 @@ pub(super) async fn compact_logs(replica: &Arc<Replica>) -> Result<()> {
         wait_for_space(replica).await?;
 
         let _permit = replica.context.compaction_permits.acquire().await;
-        let free_bytes = replica
-            .get_runtime()
-            .get_disk()
-            .get_space()
-            .await?
-            .free_bytes;
+        replica.get_runtime().measure_space().await?;
+        let budget = replica.get_runtime().get_space_budget();
+        let free_bytes = budget.get_available_bytes(SpacePurpose::Replacement);
         let plan = replica.submit_update(move |state| plan_compaction(state, free_bytes));
         let Some(CompactionPlan {
             log_number,
@@ -110,6 +107,16 @@ pub(super) async fn compact_logs(replica: &Arc<Replica>) -> Result<()> {
             .pass_failpoint("storage.compaction")
             .await;
         let input_log = RecordLog::from_files(files);
+        let record_bytes = sequences
+            .iter()
+            .map(|sequence| input_log.get_record_len(sequence) as u64);
+        let _space = (replica.get_runtime())
+            .reserve_space(
+                "a compaction",
+                SpacePurpose::Replacement,
+                record_bytes.sum(),
+            )
+            .await?;
         let output = write_records(replica, &input_log, &sequences, BulkClass::Compaction).await?;
         replica
             .submit_update(move |state| {
