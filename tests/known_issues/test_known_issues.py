@@ -1,4 +1,5 @@
-"""Runs the scripts that show the open bugs, as expected failures. Requires root and cgroup v1.
+"""Runs the scripts that show the open bugs, as expected failures, and those of `fixed_bugs.toml`.
+Requires root and cgroup v1.
 
 LIVESHARD_BINARY names a release build, LIVESHARD_PREVIOUS_BINARY release 0.1.0, and WEED_BINARY
 the server of SeaweedFS.
@@ -19,6 +20,7 @@ import pytest
 DIRECTORY = Path(__file__).absolute().parent
 SCRIPT_NAMES_BY_TITLE = tomllib.loads((DIRECTORY / "open_bugs.toml").read_text())
 SCRIPT_NAMES = [name for names in SCRIPT_NAMES_BY_TITLE.values() for name in names]
+FIXED_SCRIPT_NAMES = tomllib.loads((DIRECTORY / "fixed_bugs.toml").read_text())["scripts"]
 # A node's thread count grows with its CPUs, and unpinned clusters can exhaust `pid_max`.
 CPUS_PER_SCRIPT = 4
 JOB_COUNT = 8
@@ -70,8 +72,13 @@ def run_selected_scripts(request: pytest.FixtureRequest) -> dict[str, ScriptResu
 
 
 # Not strict, because a race does not show in every run.
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="known issue")
-@pytest.mark.parametrize("script_name", SCRIPT_NAMES)
+EXPECTED_FAILURE = pytest.mark.xfail(raises=AssertionError, strict=False, reason="known issue")
+
+
+@pytest.mark.parametrize(
+    "script_name",
+    [pytest.param(name, marks=EXPECTED_FAILURE) for name in SCRIPT_NAMES] + FIXED_SCRIPT_NAMES,
+)
 def test_bug_is_absent(results: dict[str, ScriptResult], script_name: str) -> None:
     result = results[script_name]
     if not result.has_verdict():

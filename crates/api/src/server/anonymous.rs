@@ -268,10 +268,16 @@ mod tests {
         let connections =
             Vec::from_iter((0..301).map(|_| clients.register_connection(true, false)));
         // These have sent nothing, and need no capacity.
-        (0..1000).for_each(|_| drop(clients.register_connection(true, false)));
+        let idle_connections =
+            Vec::from_iter((0..1000).map(|_| clients.register_connection(true, false)));
         for connection in &connections {
             connection.wait_for_capacity().await;
         }
+        assert!(
+            !idle_connections
+                .iter()
+                .any(|connection| connection.eviction.is_cancelled())
+        );
         assert!(start_time.elapsed() >= PROTECTION_DURATION);
         assert!(connections[0].eviction.is_cancelled() && !connections[1].eviction.is_cancelled());
     }

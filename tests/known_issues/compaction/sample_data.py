@@ -1,0 +1,1 @@
+../storage/sample_data.py

@@ -1,1 +1,0 @@
-../stress/local_cluster.py
