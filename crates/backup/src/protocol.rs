@@ -132,6 +132,10 @@ async fn write_admitted_range(runtime: &Runtime, request: &WriteRange) -> Result
             byte_count,
         )
         .await?;
+    store_range(runtime, request).await
+}
+
+pub(crate) async fn store_range(runtime: &Runtime, request: &WriteRange) -> Result<()> {
     let (disk, bulk_io) = (runtime.get_disk(), runtime.get_bulk_io());
     let path = get_file_path(request.snapshot_id, request.hash);
     // A restored replica links these files, so cached pages warm it (F17).

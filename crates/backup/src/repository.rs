@@ -159,10 +159,10 @@ impl Repository {
         }
         let content = checkpoint.get_manifest_bytes().clone();
         let file = FileDescriptor::from_content(&content, MANIFEST_CHUNK_BYTES);
-        // This also syncs the directory.
-        protocol::write_range(
-            self.clone(),
-            WriteRange {
+        // This also syncs the directory. It may use the reserve, so that a full disk can be backed up.
+        protocol::store_range(
+            &self.runtime,
+            &WriteRange {
                 snapshot_id,
                 hash: file.hash,
                 offset: 0,
