@@ -26,10 +26,18 @@ and `restarted_voter_completes_the_join_on_which_it_has_relied`.
 **Cost.** One peer message, `cluster.announce_join`, and short-lived empty files in `metadata/removals/`. A voter that
 restarts during an announcement completes the removal even if it had not relied on it yet.
 
-**Still open.** A fork needs an old disk on one of three voters, and an accepted join or a forced removal of the only other
-voter with the lost versions. It remains possible if that node returns before the completion commits, which
-`disk_that_returns_before_the_completion_forks_no_map` shows as an expected failure. By reading, it is also possible if a node
-without a vote has the lost versions. Two repairs were considered and not built:
+**A return before the completion.** If A returned while B was down, C still fetched A's higher version and lost an acknowledged
+collection. Before a voter relies on an announcement, every reachable node now durably stops fetching maps from that node. If
+it returns, they compare its map with the current one, and replace it if it has a lost version. This costs the message
+`cluster.ignore_maps` and empty files in `metadata/ignored-peers/`. The first version deadlocked: B, rejected by A, waited for
+A's newer map before it decided to rejoin. Test: `disk_that_returns_before_the_completion_forks_no_map`.
+
+**Lost versions on a node without a vote.** All nodes fetched them, and the group acknowledged commands that no map showed.
+Every leader now refuses commands if its log lacks a version that it has received, and `status` proposes `recover metadata`.
+Test: `group_that_has_lost_versions_acknowledges_no_command`.
+
+**Still open.** By reading, a further node that is down during the announcement, or runs an older release, can pass the lost
+versions on. Two other repairs were considered and not built:
 
 - A node that finds its map different from the leader's gives up its id. Nodes fetch a higher version from any peer, so all
   of them can have the other map before the first difference shows, and all would leave.

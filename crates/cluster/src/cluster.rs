@@ -77,6 +77,13 @@ impl Cluster {
         runtime
             .spawn_task(cluster.clone().replace_outdated_log())
             .detach();
+        runtime
+            .spawn_task(cluster.clone().verify_ignored_peers())
+            .detach();
+        runtime
+            .spawn_task(cluster.clone().receive_legacy_removals())
+            .detach();
+        cluster.register_log_damage_handler();
         cluster.register_recovery_handlers();
         cluster.register_removal_handler();
         cluster.register_description_handler();

@@ -307,7 +307,7 @@ impl Discovery {
                 .lock()
                 .learned_addresses
                 .extend(changed_addresses);
-            match map_update {
+            match map_update.filter(|_| !self.store.is_peer_ignored(announcement.node_id)) {
                 // The others may have continued from an earlier version than this removed node has.
                 Some(MapUpdate::Snapshot(mut snapshot))
                     if snapshot.is_node_removed(self.node_id)

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use itertools::Itertools;
-use liveshard_model::MapVersion;
+use liveshard_model::{MapVersion, NodeId};
 use liveshard_runtime::Runtime;
 use liveshard_transport::{HEARTBEAT_INTERVAL, Message, Rpc, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
@@ -52,18 +52,29 @@ pub(crate) async fn fetch_missed_versions(
         let source_ids = (store.load_map().nodes.keys().copied())
             .filter(|&node_id| {
                 let status = transport.get_peer_status(node_id);
-                status.is_reachable && status.gauges.map_version > known_version
+                status.is_reachable
+                    && status.gauges.map_version > known_version
+                    && !store.is_peer_ignored(node_id)
             })
             .collect_vec();
         if source_ids.is_empty() {
             continue;
         }
         let source_id = source_ids[runtime.generate_random_u64() as usize % source_ids.len()];
-        let request = FetchMap { known_version };
-        if let Ok(Ok(Some(update))) =
-            timeout(FETCH_TIMEOUT, transport.call(source_id, &request)).await
-        {
+        if let Some(update) = fetch_update(transport, source_id, known_version).await {
             store.receive_update(update);
         }
     }
+}
+
+pub(crate) async fn fetch_update(
+    transport: &Transport,
+    source_id: NodeId,
+    known_version: MapVersion,
+) -> Option<MapUpdate> {
+    let request = FetchMap { known_version };
+    timeout(FETCH_TIMEOUT, transport.call(source_id, &request))
+        .await
+        .ok()?
+        .ok()?
 }

@@ -46,6 +46,17 @@ impl MapEvidence for CurrentMap {
             .collect()
     }
 
+    fn has_newest_map(&self) -> bool {
+        let (store, transport) = (&self.membership.store, &self.membership.transport);
+        transport.list_peers().into_iter().all(|node_id| {
+            let status = transport.get_peer_status(node_id);
+            status.is_down
+                || store.is_peer_ignored(node_id)
+                || (status.is_reachable
+                    && status.gauges.map_version <= store.get_received_version())
+        })
+    }
+
     fn list_only_replicas(&self) -> Vec<ReplicaId> {
         let map = self.membership.store.load_received_map();
         let node_id = self.membership.node_id;

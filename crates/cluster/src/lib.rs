@@ -6,7 +6,8 @@
 //!
 //! The failpoint `cluster.publish_map` delays the publication of received map versions,
 //! `cluster.fetch_checkpoint` the install of a metadata replica, and `cluster.start_voter` its start.
-//! `cluster.submit_join` delays a join that is already being announced.
+//! `cluster.submit_join` delays a join that is already being announced. With
+//! `cluster.announce_removal`, a node requests a forced removal only as release 0.1.0 does.
 
 mod admission;
 mod cluster;
@@ -23,7 +24,10 @@ mod forgotten_voters;
 mod identity;
 mod init;
 mod join;
+mod legacy_removals;
+mod log_damage;
 mod lost_nodes;
+mod map_forks;
 mod map_store;
 mod membership;
 mod metadata;

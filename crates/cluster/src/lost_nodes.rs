@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Cluster, cluster::poll_until, metadata::Checkpoint};
 
-const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
+pub(crate) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a metadata replica may rely on one announcement.
 const ANNOUNCEMENT_LIFETIME: Duration = ANNOUNCEMENT_INTERVAL.saturating_mul(2);
 /// By this time after an announcement, a metadata replica has either relied on it or never will.
@@ -51,27 +51,57 @@ impl Rpc for AnnounceJoin {
     type Response = ();
 }
 
-/// When the latest announcement of each uncommitted removal expires, and its `is_refused`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RequestKind {
+    Refused,
+    Join,
+    ForcedRemoval,
+}
+
+/// When the latest announcement of each uncommitted removal expires.
 #[derive(Default)]
-pub(crate) struct RemovalRequests(Mutex<BTreeMap<NodeId, (Instant, bool)>>);
+pub(crate) struct RemovalRequests(Mutex<BTreeMap<(NodeId, RequestKind), Instant>>);
 
 impl RemovalRequests {
-    fn record_request(&self, node_id: NodeId, is_refused: bool) {
+    /// Returns the time at which the request expires.
+    fn record_request(&self, node_id: NodeId, kind: RequestKind) -> Instant {
         let deadline = Instant::now() + ANNOUNCEMENT_LIFETIME;
-        self.0.lock().insert(node_id, (deadline, is_refused));
+        self.0.lock().insert((node_id, kind), deadline);
+        deadline
+    }
+
+    pub fn record_join(&self, node_id: NodeId, is_refused: bool) {
+        let kind = match is_refused {
+            true => RequestKind::Refused,
+            false => RequestKind::Join,
+        };
+        self.record_request(node_id, kind);
+    }
+
+    fn find_deadline(&self, node_id: NodeId, kind: RequestKind) -> Option<Instant> {
+        self.0.lock().get(&(node_id, kind)).copied()
+    }
+
+    /// Returns the greatest kind among the unexpired requests of each node.
+    fn list_requests(&self) -> BTreeMap<NodeId, RequestKind> {
+        (self.0.lock().iter())
+            .filter(|(_, deadline)| Instant::now() < **deadline)
+            .map(|(request, _)| *request)
+            .collect()
+    }
+
+    pub fn has_forced_request(&self, node_id: NodeId) -> bool {
+        self.list_requests().get(&node_id) == Some(&RequestKind::ForcedRemoval)
     }
 
     pub fn has_accepted_request(&self, node_id: NodeId) -> bool {
-        (self.0.lock().get(&node_id))
-            .is_some_and(|(deadline, is_refused)| !is_refused && Instant::now() < *deadline)
+        self.list_requests().get(&node_id) >= Some(&RequestKind::Join)
     }
 
     /// The node of a refused request may return with its log. Five voters tolerate one such node
     /// beside an old disk, so that request counts only while there is no other.
     pub fn has_request(&self, node_id: NodeId) -> bool {
-        let (now, mut requests) = (Instant::now(), self.0.lock());
-        requests.retain(|_, (deadline, _)| now < *deadline);
-        (requests.get(&node_id)).is_some_and(|(_, is_refused)| !is_refused || requests.len() == 1)
+        self.has_accepted_request(node_id) || self.list_requests().keys().eq([&node_id])
     }
 }
 
@@ -90,51 +120,49 @@ impl Cluster {
                 is_refused,
             } = announcement;
             if is_forced {
-                let completion = cluster.clone().complete_forced_removal(node_id);
-                cluster.accept_and_complete(announcement, completion);
+                let completion = cluster.clone().complete_forced_removal(node_id, is_refused);
+                cluster.accept_and_complete(node_id, true, completion);
             } else if cluster.needs_announcement(node_id) {
-                cluster.removal_requests.record_request(node_id, is_refused);
+                cluster.removal_requests.record_join(node_id, is_refused);
             }
             std::future::ready(())
         });
         let cluster = self.clone();
         transport.register_handler(move |_, AnnounceJoin { replaced_id, join }| {
-            let announcement = AnnounceRemoval {
-                node_id: replaced_id,
-                is_forced: false,
-                is_refused: false,
-            };
-            cluster.accept_and_complete(
-                announcement,
-                cluster.clone().complete_join(replaced_id, join),
-            );
+            let completion = cluster.clone().complete_join(replaced_id, join);
+            cluster.accept_and_complete(replaced_id, false, completion);
             std::future::ready(())
         });
     }
 
-    fn needs_announcement(&self, node_id: NodeId) -> bool {
+    pub(crate) fn needs_announcement(&self, node_id: NodeId) -> bool {
         self.needs_removal_evidence() && !self.is_node_reachable(node_id)
     }
 
-    /// Lets the metadata replica rely on `announcement`, and then runs `completion`.
+    pub(crate) fn has_reachable_voter_majority(&self) -> bool {
+        let voters = &self.load_map().metadata_group.voters;
+        let reachable_count = (voters.iter())
+            .filter(|voter| self.is_node_reachable(voter.node_id))
+            .count();
+        2 * reachable_count > voters.len()
+    }
+
+    /// Runs `completion`, which lets the metadata replica rely on the removal of `node_id`.
     fn accept_and_complete(
         &self,
-        announcement: AnnounceRemoval,
+        node_id: NodeId,
+        is_forced: bool,
         completion: impl Future<Output = ()> + Send + 'static,
     ) {
-        let AnnounceRemoval {
-            node_id,
-            is_forced,
-            is_refused,
-        } = announcement;
         if !self.needs_announcement(node_id) {
             return;
         }
         let cluster = self.clone();
         let task = async move {
             let acceptance = async {
-                if cluster.needs_announcement(node_id) {
-                    cluster.removal_requests.record_request(node_id, is_refused);
+                if cluster.ignore_maps_everywhere(node_id).await
+                    && cluster.needs_announcement(node_id)
+                {
                     completion.await;
                 }
             };
@@ -156,11 +184,17 @@ impl Cluster {
             is_forced: true,
             is_refused: apply_command(&self.load_map(), &command).is_err(),
         };
-        let submission = self.announce_during(vec![announcement], self.submit_command(command));
+        let failpoints = self.membership.runtime.get_failpoints();
+        let announcements = Vec::from_iter(
+            (!failpoints.is_held(format_args!("cluster.announce_removal"))).then_some(announcement),
+        );
+        let _legacy_request = self.client.replication.report_node_as_lost(node_id);
+        let submission = self.announce_during(announcements, self.submit_command(command));
         submission.await.map_err(|error| match error {
             // A metadata replica may have accepted an announcement.
             Error::Unavailable(cause) => {
-                Error::UnknownOutcome(format!("{cause}. The removal may still take effect"))
+                Error::UnknownOutcome(format!("{cause}. The removal may still take effect, once the waits that `liveshard status` \
+                 lists have ended"))
             }
             error => error,
         })
@@ -219,6 +253,7 @@ impl Cluster {
     /// map versions that the group has lost, even if the joining process has ended. It stays only if
     /// a shard has come to need its disk.
     async fn complete_join(self, replaced_id: NodeId, join: JoinNode) {
+        self.removal_requests.record_join(replaced_id, false);
         let has_returned = || self.is_node_reachable(replaced_id);
         let is_wait_over = || has_returned() || !self.needs_removal_evidence();
         if !poll_until(COMPLETION_DELAY, is_wait_over).await || has_returned() {
@@ -243,17 +278,34 @@ impl Cluster {
 
     /// If the metadata replica has continued without `node_id`, that node must not return with a
     /// longer log, even if the requester has failed or timed out.
-    async fn complete_forced_removal(self, node_id: NodeId) {
-        sleep(COMPLETION_DELAY).await;
-        while !self.needs_removal_evidence() && !is_removal_committed(&self.load_map(), node_id) {
-            let command = Command::RemoveNode {
-                node_id,
-                force: true,
-            };
-            if let Err(error) = self.submit_command(command).await {
-                tracing::warn!(%node_id, %error, "cannot complete the removal of the peer yet");
-                sleep(ANNOUNCEMENT_LIFETIME).await;
+    async fn complete_forced_removal(self, node_id: NodeId, is_refused: bool) {
+        let kind = match is_refused {
+            true => RequestKind::Refused,
+            false => RequestKind::ForcedRemoval,
+        };
+        let requests = &self.removal_requests;
+        let mut deadline = requests.record_request(node_id, kind);
+        sleep(ANNOUNCEMENT_INTERVAL).await;
+        while !is_removal_committed(&self.load_map(), node_id) {
+            if !self.needs_removal_evidence() {
+                let command = Command::RemoveNode {
+                    node_id,
+                    force: true,
+                };
+                if let Err(error) = self.submit_command(command).await {
+                    tracing::warn!(%node_id, %error, "cannot complete the removal of the peer yet");
+                }
+            } else if !is_refused
+                && requests.find_deadline(node_id, kind) == Some(deadline)
+                && !self.is_node_reachable(node_id)
+                && self.has_reachable_voter_majority()
+            {
+                // The wait may need a further removal, so the latest announcement stays valid.
+                deadline = requests.record_request(node_id, kind);
+            } else if Instant::now() >= deadline + ANNOUNCEMENT_INTERVAL {
+                return;
             }
+            sleep(ANNOUNCEMENT_INTERVAL).await;
         }
     }
 
@@ -282,8 +334,8 @@ impl Cluster {
         map
     }
 
-    /// Whether the metadata replica waits for the witness of its stop, or for a voter while its disk
-    /// may be old.
+    /// Whether the metadata replica waits for the witness of its stop, for a voter while its disk may
+    /// be old, for the verdicts of dead peers, or for the maps that replace its outdated log.
     fn needs_removal_evidence(&self) -> bool {
         let map = self.membership.store.load_received_map();
         (map.metadata_group.find_member(self.get_node_id()))
@@ -291,6 +343,9 @@ impl Cluster {
             .is_some_and(|group| {
                 group.find_awaited_witness().is_some()
                     || (group.is_awaiting_voter() && !group.is_disk_current())
+                    || (self.client.replication.lacks_verdicts(&group)
+                        && self.has_reachable_voter_majority())
+                    || self.is_outdated_sole_voter()
             })
     }
 }

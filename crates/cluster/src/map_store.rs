@@ -1,7 +1,7 @@
 //! A node's copy of the shard map: the newest known version, its publication and its cache file.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     io,
     path::Path,
     sync::{
@@ -12,7 +12,7 @@ use std::{
 };
 
 use arc_swap::ArcSwap;
-use liveshard_model::MapVersion;
+use liveshard_model::{MapVersion, NodeId};
 use liveshard_runtime::{FileFormat, Runtime};
 use liveshard_shard_map::{Command, ShardMap, apply_command, count_serialized_bytes};
 use parking_lot::Mutex;
@@ -22,7 +22,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::Cluster;
+use crate::{Cluster, map_forks::read_ignored_peers};
 
 /// A node that is further behind receives the whole map.
 const HISTORY_LENGTH: usize = 256;
@@ -58,6 +58,10 @@ pub(crate) struct MapStore {
     publications: watch::Sender<Arc<ShardMap>>,
     cache_progress: watch::Sender<CacheProgress>,
     cache_write_requested: Notify,
+    /// The peers from which no map may be fetched; see `map_forks`.
+    pub ignored_peer_ids: Mutex<BTreeSet<NodeId>>,
+    /// Makes the metadata replica rewrite its checkpoint.
+    pub is_checkpoint_corrupt: AtomicBool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -94,6 +98,7 @@ impl MapStore {
                 map.cluster_id == initial_map.cluster_id && map.version > initial_map.version
             })
             .unwrap_or(initial_map);
+        let ignored_peer_ids = read_ignored_peers(runtime).await;
         runtime.raise_cluster_version(map.cluster_version);
         Self {
             runtime: runtime.clone(),
@@ -104,6 +109,8 @@ impl MapStore {
             publications: watch::Sender::new(map),
             cache_progress: watch::Sender::default(),
             cache_write_requested: Notify::new(),
+            ignored_peer_ids: Mutex::new(ignored_peer_ids),
+            is_checkpoint_corrupt: AtomicBool::new(false),
         }
     }
 
@@ -151,6 +158,10 @@ impl MapStore {
         let is_satisfied = condition(&self.load_received_map());
         self.is_frozen.fetch_or(is_satisfied, Ordering::Relaxed);
         is_satisfied
+    }
+
+    pub fn is_peer_ignored(&self, node_id: NodeId) -> bool {
+        self.ignored_peer_ids.lock().contains(&node_id)
     }
 
     pub fn receive_snapshot(&self, map: Arc<ShardMap>) {

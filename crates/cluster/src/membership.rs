@@ -6,12 +6,12 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::{Error, NodeId, Result};
+use liveshard_model::{ClusterVersion, Error, NodeId, Result};
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::ShardMap;
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::Instant};
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
     ClusterOptions, InitReceiver,
@@ -21,6 +21,8 @@ use crate::{
     duplicates::check_recorded_address,
     identity::Identity,
     join::Joiner,
+    log_damage::LogDamage,
+    map_forks,
     map_store::MapStore,
     outdated_data,
 };
@@ -40,8 +42,8 @@ pub struct Membership {
     pub(crate) has_read_current_map: AtomicBool,
     /// Whether the node, if it is the only metadata voter, can have forgotten no member (G8).
     pub(crate) knows_all_members: AtomicBool,
-    /// Notified when the log of this node, as the only metadata voter, lacks a committed version.
-    pub(crate) outdated_log_found: Notify,
+    /// Why the current metadata replica of this node cannot serve.
+    pub(crate) metadata_damage: watch::Sender<Option<LogDamage>>,
     majority_expiry_time: Mutex<Instant>,
 }
 
@@ -97,6 +99,7 @@ pub async fn join_cluster(
     let check = check_recorded_address(transport, &map, node_id, None);
     check.await.map_err(Error::InvalidInput)?;
     distribution::register_handlers(transport, &store);
+    map_forks::register_handler(runtime, transport, &store);
     transport.set_map_version(map.version);
     transport.set_identity(map.cluster_id, node_id);
     let membership = Membership {
@@ -108,7 +111,7 @@ pub async fn join_cluster(
         conflicts: Arc::default(),
         has_read_current_map: AtomicBool::new(false),
         knows_all_members: AtomicBool::new(is_new_member),
-        outdated_log_found: Notify::new(),
+        metadata_damage: watch::Sender::new(None),
         majority_expiry_time: Mutex::new(Instant::now()),
     };
     responders
@@ -183,6 +186,18 @@ impl Membership {
 
     pub(crate) fn is_reachable(&self, node_id: NodeId) -> bool {
         self.transport.get_peer_status(node_id).is_reachable
+    }
+
+    /// The cluster version cannot rise without a quorum, so the peer's own release decides.
+    pub(crate) fn supports_v3(&self, node_id: NodeId) -> bool {
+        let status = self.transport.get_peer_status(node_id);
+        (status.protocol_version).is_none_or(|version| version >= ClusterVersion::V3)
+    }
+
+    pub(crate) fn list_reachable_v3_nodes(&self) -> Vec<NodeId> {
+        (self.load_map().nodes.keys().copied())
+            .filter(|&node_id| self.is_reachable(node_id) && self.supports_v3(node_id))
+            .collect()
     }
 
     pub(crate) fn is_healthy(&self, node_id: NodeId) -> bool {

@@ -4,7 +4,7 @@
 use std::{io, path::Path};
 
 use liveshard_model::{NodeId, Result};
-use liveshard_runtime::Backoff;
+use liveshard_runtime::{Backoff, Runtime};
 use liveshard_shard_map::{JoinNode, JoinToken};
 
 use crate::Cluster;
@@ -13,9 +13,24 @@ const DIRECTORY: &str = "metadata/removals";
 const FORCED_KIND: &str = "forced";
 const JOIN_KIND: &str = "join";
 
+/// A disk error must not block the removal that restores the quorum, so it only omits the marker.
+pub(crate) async fn create_marker(runtime: &Runtime, path: &Path) {
+    let disk = runtime.get_disk();
+    let creation = async {
+        if !disk.has_path(path).await? {
+            let directory = path.parent().expect("a marker is in a directory");
+            disk.create_directory(directory).await?;
+            disk.create_file(path).await?;
+        }
+        disk.sync_parent_directory(path).await
+    };
+    if let Err(error) = creation.await {
+        tracing::warn!(?path, %error, "cannot record the announced removal of a peer");
+    }
+}
+
 impl Cluster {
-    /// Runs `completion` while a durable marker exists. A disk error must not block the removal that
-    /// restores the quorum, so it only omits the marker.
+    /// Runs `completion` while a durable marker exists.
     pub(crate) async fn run_with_marker(
         &self,
         node_id: NodeId,
@@ -23,22 +38,15 @@ impl Cluster {
         completion: impl Future<Output = ()>,
     ) {
         let runtime = &self.membership.runtime;
-        let (disk, number) = (runtime.get_disk(), runtime.generate_random_u64());
+        let number = runtime.generate_random_u64();
         let kind = if is_forced { FORCED_KIND } else { JOIN_KIND };
         let path = Path::new(DIRECTORY).join(format!("{kind}-{node_id}-{number}"));
-        let creation = async {
-            disk.create_directory(Path::new(DIRECTORY)).await?;
-            disk.create_file(&path).await?;
-            disk.sync_parent_directory(&path).await
-        };
-        if let Err(error) = creation.await {
-            tracing::warn!(%node_id, %error, "cannot record the announced removal of the peer");
-        }
+        create_marker(runtime, &path).await;
         completion.await;
         self.remove_marker(&path).await;
     }
 
-    async fn remove_marker(&self, path: &Path) {
+    pub(crate) async fn remove_marker(&self, path: &Path) {
         let reclaimer = self.membership.runtime.get_reclaimer();
         let removal =
             Backoff::for_background().retry_operation(|| reclaimer.move_to_trash(path), |_| true);
@@ -68,7 +76,7 @@ impl Cluster {
     }
 
     /// Fails if it must be repeated. A node that has returned stays if a shard needs it.
-    async fn resume_removal(&self, node_id: NodeId, is_forced: bool) -> Result<()> {
+    pub(crate) async fn resume_removal(&self, node_id: NodeId, is_forced: bool) -> Result<()> {
         let map = self.read_linearizable_map().await?;
         let result = if !map.is_staying(node_id) {
             Ok(())

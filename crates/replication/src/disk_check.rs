@@ -21,6 +21,9 @@ pub trait MapEvidence: Send + Sync + 'static {
     /// the target and the losing replica of a transfer.
     fn list_shard_peers(&self, member: Member) -> Vec<NodeId>;
 
+    /// Whether no peer that may be up can supply a newer map.
+    fn has_newest_map(&self) -> bool;
+
     /// Returns the local replicas whose shards have no other voter.
     fn list_only_replicas(&self) -> Vec<ReplicaId>;
 
@@ -58,6 +61,15 @@ impl Replication {
         let mut node_ids = BTreeSet::new();
         for group in self.list_groups() {
             node_ids.extend(group.find_awaited_witness());
+            let is_removed = |node_id| self.is_node_removed(group.0.member, node_id);
+            if self.lacks_verdicts_without(&group, is_removed) {
+                let context = &self.0.context;
+                node_ids.extend(
+                    (context.stamps.list_silent_peers().into_iter()).filter(|&id| {
+                        context.transport.get_peer_status(id).is_down && !is_removed(id)
+                    }),
+                );
+            }
             let (member, raft) = (group.0.member, &group.0.driver.lock().raft);
             node_ids.extend(
                 raft.list_blocking_voters()
@@ -69,6 +81,32 @@ impl Replication {
             }
         }
         node_ids
+    }
+
+    /// Whether `group` awaits a voter, and too few peers have accepted the stamp to waive one unless
+    /// some are removed.
+    pub fn lacks_verdicts(&self, group: &Group) -> bool {
+        self.lacks_verdicts_without(group, |_| false)
+    }
+
+    fn lacks_verdicts_without(&self, group: &Group, is_removed: impl Fn(NodeId) -> bool) -> bool {
+        let is_sole_voter = group.0.driver.lock().raft.list_awaited_voters() == [group.0.member];
+        group.is_awaiting_voter()
+            && !(self.0.context.stamps).has_enough_verdicts(is_sole_voter, is_removed)
+    }
+
+    /// Until the returned guard is dropped, peers of release 0.1.0 do not wait for `node_id`.
+    pub fn report_node_as_lost(&self, node_id: NodeId) -> impl Drop + use<> {
+        let stamps = self.0.context.stamps.clone();
+        stamps.lost_node_ids.lock().insert(node_id);
+        scopeguard::guard(stamps, move |stamps| {
+            stamps.lost_node_ids.lock().remove(&node_id);
+        })
+    }
+
+    /// Returns the nodes that peers report as lost. Release 0.1.0 includes those of unchecked joins.
+    pub fn list_reported_lost_nodes(&self) -> BTreeSet<NodeId> {
+        self.0.context.stamps.list_reported_lost_nodes()
     }
 
     /// Replaces the waivers of `group`, so that none outlasts its evidence.
@@ -84,7 +122,9 @@ impl Replication {
             raft.reset_waivers(required_ids);
             for voter in raft.list_awaited_voters() {
                 if waived_voters.contains(&voter)
-                    && self.0.context.stamps.request_waiver(voter.node_id)
+                    && (self.0.context.stamps).request_waiver(voter.node_id, |id| {
+                        self.is_node_removed(group.0.member, id)
+                    })
                 {
                     raft.waive_node(voter.node_id);
                 } else if evidence.has_all_voters {

@@ -103,8 +103,11 @@ impl Replication {
     }
 
     fn handle_rejection(&self) {
-        (self.0.context.stamps)
-            .handle_rejection(|| self.has_required_voter(), || self.has_only_replica());
+        (self.0.context.stamps).handle_rejection(
+            || self.has_required_voter(),
+            || self.has_only_replica(),
+            || (self.0.map_evidence.get()).is_none_or(|map| map.has_newest_map()),
+        );
     }
 
     fn has_required_voter(&self) -> bool {

@@ -67,7 +67,7 @@ enum Rollback {
 #[derive(Serialize, Deserialize)]
 struct Announcement {
     stamp: Stamp,
-    /// Only release 0.1.0 uses this field.
+    /// The peers that are down. Only cluster version 1 needs this field.
     awaited_nodes: BTreeSet<NodeId>,
 }
 
@@ -82,7 +82,7 @@ pub(crate) struct Verdict {
     is_behind: bool,
     /// The highest id of another process of the recipient that the sender has heard since its start.
     last_other_process_id: Option<u64>,
-    /// Only release 0.1.0 uses this field. It includes uncommitted removals.
+    /// The `awaited_nodes` whose removal the sender has requested.
     lost_nodes: BTreeSet<NodeId>,
     /// The replicas whose files the sender is reading, for recipients of release 0.1.0.
     opening_replica_ids: BTreeSet<ReplicaId>,
@@ -149,6 +149,8 @@ pub(crate) struct Stamps {
     /// `None` if the machine has no usable shared memory.
     pub boot_record: Option<BootRecord>,
     pub opening_replica_ids: Mutex<BTreeSet<ReplicaId>>,
+    /// The nodes whose forced removal this node is submitting.
+    pub lost_node_ids: Mutex<BTreeSet<NodeId>>,
     process_id: u64,
     start_sequence: WalSequence,
     /// The durable WAL sequence that the boot record has.
@@ -192,6 +194,7 @@ impl Stamps {
             start_time: Instant::now(),
             boot_record: boot_record.ok(),
             opening_replica_ids: Mutex::default(),
+            lost_node_ids: Mutex::default(),
             process_id: file.process_id,
             start_sequence: wal.get_durable_sequence(),
             recorded_sequence: AtomicU64::default(),
@@ -280,6 +283,9 @@ impl Stamps {
         let stamp = self.get_own_stamp();
         let needs_verdicts = is_audit && has_recovering_replica();
         let mut recipients = self.transport.list_peers();
+        let awaited_nodes = (recipients.iter().copied())
+            .filter(|&id| needs_verdicts && self.transport.get_peer_status(id).is_down)
+            .collect();
         let mut verification = self.verification.lock();
         recipients.retain(|&node_id| {
             let delivery = Delivery {
@@ -306,7 +312,7 @@ impl Stamps {
         drop(verification);
         let announcement = Announcement {
             stamp,
-            awaited_nodes: BTreeSet::new(),
+            awaited_nodes,
         };
         for node_id in recipients {
             self.transport.send_message(node_id, &announcement);
@@ -340,7 +346,7 @@ impl Stamps {
             process_id,
             last_other_process_id: heard_ids.into_iter().flatten().find(|&id| id != process_id),
             is_behind: false,
-            lost_nodes: BTreeSet::new(),
+            lost_nodes: &announcement.awaited_nodes & &self.lost_node_ids.lock(),
             opening_replica_ids: self.opening_replica_ids.lock().clone(),
         };
         self.transport.send_message(from, &verdict);
@@ -368,12 +374,13 @@ impl Stamps {
         &self,
         has_required_voter: impl FnOnce() -> bool,
         has_only_replica: impl FnOnce() -> bool,
+        has_newest_map: impl FnOnce() -> bool,
     ) {
         if !self.verification.lock().is_rejected || self.found_behind.is_cancelled() {
             return;
         }
         // In the map of an old disk, an only replica may still have peers.
-        let has_newest_map = self.has_newest_map();
+        let has_newest_map = has_newest_map();
         let (has_required_voter, has_only_replica) = (has_required_voter(), has_only_replica());
         let mut verification = self.verification.lock();
         if verification.has_waived_node
@@ -399,32 +406,15 @@ impl Stamps {
         }
     }
 
-    /// Whether no peer that may be up has a newer shard map.
-    fn has_newest_map(&self) -> bool {
-        let get_status = |node_id| self.transport.get_peer_status(node_id);
-        let version = get_status(self.transport.get_node_id()).gauges.map_version;
-        (self.transport.list_peers().into_iter().map(get_status)).all(|status| {
-            status.is_down || (status.is_reachable && status.gauges.map_version <= version)
-        })
-    }
-
     /// Returns whether enough peers have accepted the stamp for a replica to continue without the
     /// voter on `node_id`. If so, a later rejection of the stamp makes this node rejoin.
-    pub fn request_waiver(&self, node_id: NodeId) -> bool {
-        let peers = self.transport.list_peers();
-        let mut verification = self.verification.lock();
-        let mut silent_peers = peers.clone();
-        silent_peers.retain(|peer| !verification.witnesses.contains_key(peer));
-        let have_live_peers_answered =
-            (silent_peers.iter()).all(|&peer| self.transport.get_peer_status(peer).is_down);
+    pub fn request_waiver(&self, node_id: NodeId, is_removed: impl Fn(NodeId) -> bool) -> bool {
         let is_sole_voter = node_id == self.transport.get_node_id();
-        let is_accepted = if is_sole_voter {
-            // To an isolated node all peers are down, so their silence alone proves nothing.
-            2 * silent_peers.len() <= peers.len() + 1 && have_live_peers_answered
-        } else {
-            2 * silent_peers.len() <= peers.len()
-                && (have_live_peers_answered || self.start_time.elapsed() >= VERDICT_TIMEOUT)
-        };
+        let is_down = |&peer_id: &NodeId| self.transport.get_peer_status(peer_id).is_down;
+        let is_accepted = self.has_enough_verdicts(is_sole_voter, is_removed)
+            && (self.list_silent_peers().iter().all(is_down)
+                || (!is_sole_voter && self.start_time.elapsed() >= VERDICT_TIMEOUT));
+        let mut verification = self.verification.lock();
         if !is_accepted || verification.is_rejected || self.found_behind.is_cancelled() {
             return false;
         }
@@ -435,6 +425,33 @@ impl Stamps {
         let is_waived = !self.is_catching_up();
         verification.has_waived_node |= is_waived;
         is_waived
+    }
+
+    /// Whether half of the peers have accepted the stamp, or half of the nodes for a sole voter. To an
+    /// isolated node all peers are down, so only those that are also removed do not count.
+    pub fn has_enough_verdicts(
+        &self,
+        is_sole_voter: bool,
+        is_removed: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let (witness_ids, mut silent_ids): (Vec<_>, Vec<_>) =
+            (self.transport.list_peers().into_iter()).partition(|&id| self.has_verdict(id));
+        silent_ids.retain(|&id| !(self.transport.get_peer_status(id).is_down && is_removed(id)));
+        silent_ids.len() <= witness_ids.len() + usize::from(is_sole_voter)
+    }
+
+    pub fn list_silent_peers(&self) -> Vec<NodeId> {
+        let mut peer_ids = self.transport.list_peers();
+        peer_ids.retain(|&id| !self.has_verdict(id));
+        peer_ids
+    }
+
+    /// Returns the `lost_nodes` of the latest verdict of each reachable peer.
+    pub fn list_reported_lost_nodes(&self) -> BTreeSet<NodeId> {
+        (self.verification.lock().witnesses.iter())
+            .filter(|(id, _)| self.transport.get_peer_status(**id).is_reachable)
+            .flat_map(|(_, verdict)| verdict.lost_nodes.iter().copied())
+            .collect()
     }
 
     /// Whether `node_id` has accepted the stamp of this process.

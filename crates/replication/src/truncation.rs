@@ -107,6 +107,12 @@ impl Replication {
         }
     }
 
+    /// Whether the node has lost records, and no peer can supply those of its only replicas.
+    pub fn needs_truncation_acceptance(&self) -> bool {
+        self.0.context.stamps.get_truncation() == Truncation::Recorded
+            && (self.has_only_replica() || !self.list_passive_sole_voters().is_empty())
+    }
+
     /// For a caller that has its own proof of lost records.
     pub fn report_truncation(&self) {
         self.0.context.stamps.report_truncation();

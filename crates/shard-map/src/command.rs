@@ -149,6 +149,9 @@ pub enum Command {
         command: Box<Command>,
         working_replicas: WorkingReplicas,
     },
+    /// Changes nothing. It proves to a metadata recovery that the preceding log is committed through
+    /// this version, so only the leader that has applied it may propose it. Requires cluster version 3.
+    RecordCommittedVersion(MapVersion),
 }
 
 /// The variant order is part of the stored format: append new variants.

@@ -11,6 +11,7 @@ use crate::{context::Context, scrub_schedule::Schedule, snapshot_scrub::scrub_sn
 pub(crate) async fn scrub_files(context: Arc<Context>, interval: Duration) {
     tokio::join!(
         scrub_replicas(&context, interval),
+        context.cluster.scrub_metadata_checkpoint(interval),
         scrub_snapshots(&context, interval)
     );
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use arc_swap::ArcSwapOption;
-use liveshard_model::{MapVersion, NodeId};
+use liveshard_model::{ClusterVersion, MapVersion, NodeId};
 use liveshard_replication::{Group, ProposeError, Replication, RequestId};
 use liveshard_shard_map::{Command, Replica};
 use liveshard_transport::{Rpc, TrafficClass, Transport};
@@ -20,7 +20,9 @@ use super::{
     state_machine::{Checkpoint, CommandOutcome},
     to_member,
 };
-use crate::{Membership, map_store::wait_for_map, upgrade::ReadFinalVersion};
+use crate::{
+    Membership, log_damage::LogDamage, map_store::wait_for_map, upgrade::ReadFinalVersion,
+};
 
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -96,6 +98,7 @@ pub(crate) struct Voter {
     pub applied_version: Arc<AtomicU64>,
     /// Whether `drive_upgrade` may propose a command for bindings that it has requested.
     pub is_raising_version: AtomicBool,
+    pub unrecorded_deletion_version: Arc<AtomicU64>,
 }
 
 pub(super) type VoterSlot = Arc<ArcSwapOption<Voter>>;
@@ -166,6 +169,21 @@ impl Voter {
         {
             return Err(ProposeError::NotLeader { leader: None });
         }
+        let outcome = self.commit_entry(request_id, command).await?;
+        // A recovery replays a deletion, and so the later commands, only with this record.
+        let version = MapVersion(self.unrecorded_deletion_version.load(Ordering::SeqCst));
+        if version.0 > 0 && self.membership.runtime.get_cluster_version() >= ClusterVersion::V3 {
+            let record = Command::RecordCommittedVersion(version);
+            (self.commit_entry(None, &record).await).map_err(|_| ProposeError::UnknownOutcome)?;
+        }
+        Ok(outcome)
+    }
+
+    async fn commit_entry(
+        &self,
+        request_id: Option<RequestId>,
+        command: &Command,
+    ) -> Result<CommandOutcome, ProposeError> {
         let entry = postcard::to_stdvec(command).expect("a command supports postcard");
         let applied = self.group.propose_command(request_id, entry.into()).await?;
         Ok(postcard::from_bytes(&applied.response).expect("the state machine encoded an outcome"))
@@ -191,12 +209,12 @@ impl Voter {
         false
     }
 
-    /// Whether this replica is the only voter, and has not applied `version`.
+    /// Whether this replica is a voter, and has not applied `version`.
     fn lacks_version(&self, version: MapVersion) -> bool {
         let map = self.membership.store.load_received_map();
-        let voters = map.metadata_group.voters.iter().copied().map(to_member);
+        let mut voters = map.metadata_group.voters.iter().copied().map(to_member);
         self.applied_version.load(Ordering::SeqCst) < version.0
-            && voters.eq([self.group.get_member()])
+            && voters.any(|voter| voter == self.group.get_member())
     }
 
     pub async fn confirm_version(&self) -> Result<ConfirmedVersion, Refusal> {
@@ -208,7 +226,7 @@ impl Voter {
             .await;
         outcomes[0].map_err(Refusal::new)?;
         if self.lacks_version(received_version) {
-            self.membership.outdated_log_found.notify_one();
+            (self.membership.metadata_damage).send_replace(Some(LogDamage::OutdatedMetadataLog));
             return Err(Refusal::new("its disk is outdated"));
         }
         Ok(ConfirmedVersion {

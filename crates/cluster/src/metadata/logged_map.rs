@@ -54,6 +54,12 @@ fn replay_commands(
     survivor_logs: &[LogSummary],
 ) -> Option<LoggedMap> {
     let mut last_entry_id = None;
+    let recorded_version = (commands.iter())
+        .filter_map(|(_, command)| match command {
+            Command::RecordCommittedVersion(version) => Some(*version),
+            _ => None,
+        })
+        .fold(committed_map.version, Ord::max);
     for (entry_id, command) in commands {
         // A later leader has replaced this part of the log.
         if map.version == committed_map.version && *map != *committed_map {
@@ -68,7 +74,7 @@ fn replay_commands(
         }
         // A later leader may have overwritten a deletion and accepted writes, and a restarted
         // survivor cannot tell. The operator can repeat a deletion, but cannot undo it.
-        if next_map.version > committed_map.version
+        if next_map.version > recorded_version
             && (next_map.collections.len() < map.collections.len()
                 || survivor_logs.iter().any(|log| log.is_excluded(entry_id)))
         {

@@ -4,14 +4,27 @@
 use liveshard_runtime::Backoff;
 
 use super::recovery::RecoveryCause;
-use crate::{Cluster, map_store::wait_for_map};
+use crate::{Cluster, log_damage::LogDamage, map_store::wait_for_map};
 
 impl Cluster {
+    pub(crate) fn is_outdated_sole_voter(&self) -> bool {
+        let map = self.membership.store.load_received_map();
+        *self.membership.metadata_damage.borrow() == Some(LogDamage::OutdatedMetadataLog)
+            && (map.metadata_group.voters.iter().map(|voter| voter.node_id))
+                .eq([self.get_node_id()])
+    }
+
     /// Makes the node rejoin if other nodes have all its shards. Otherwise founds a new metadata
     /// group from the newest map, once an operator has accepted the loss of the WAL records.
     pub(crate) async fn replace_outdated_log(self) {
         let (store, replication) = (&self.membership.store, &self.client.replication);
-        self.membership.outdated_log_found.notified().await;
+        let mut damages = self.membership.metadata_damage.subscribe();
+        while !self.is_outdated_sole_voter() {
+            damages
+                .changed()
+                .await
+                .expect("the cluster owns the sender");
+        }
         let outdated_map = store.load_received_map();
         let (version, voters) = (outdated_map.version, &outdated_map.metadata_group.voters);
         tracing::error!(%version, "the log of the only metadata voter lacks a committed version");

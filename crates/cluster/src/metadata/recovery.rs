@@ -10,7 +10,7 @@ use std::{
 
 use futures::future::try_join_all;
 use itertools::Itertools;
-use liveshard_model::{ClusterVersion, Error, NodeId, RecoveryOutcome, Result, ShardKey};
+use liveshard_model::{Error, NodeId, RecoveryOutcome, Result, ShardKey};
 use liveshard_replication::{Configuration, LogSummary, Stage};
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, ShardMap, create_recovered_map};
@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{Checkpoint, METADATA_TIMEOUT, logged_map::LoggedMap};
-use crate::Cluster;
+use crate::{Cluster, log_damage::LogDamage};
 
 /// Lets a node that has just started connect to its peers, and lets the survivors exchange maps.
 const CONNECT_DELAY: Duration = Duration::from_secs(1);
@@ -187,12 +187,22 @@ impl Cluster {
             ..
         } = newest.expect("this node is a survivor");
         let voters = &map.metadata_group.voters;
+        let mut damaged_ids = self.collect_log_damage().await;
+        let unreadable_ids =
+            (damaged_ids.remove(&LogDamage::UnreadableMetadataCheckpoint)).unwrap_or_default();
         let reachable_count = voters
             .iter()
             .filter(|voter| reachable_ids.contains(&voter.node_id))
+            .filter(|voter| !unreadable_ids.contains(&voter.node_id))
             .count();
-        let is_majority_outdated = cause == RecoveryCause::OutdatedLog
-            && (voters.iter().map(|voter| voter.node_id)).eq([self.get_node_id()]);
+        let is_majority_outdated = match &voters[..] {
+            // A sole voter replaces its outdated log itself.
+            [voter] => cause == RecoveryCause::OutdatedLog && voter.node_id == self.get_node_id(),
+            _ => {
+                cause != RecoveryCause::OutdatedLog
+                    && damaged_ids.contains_key(&LogDamage::OutdatedMetadataLog)
+            }
+        };
         if 2 * reachable_count > voters.len() && !is_majority_outdated {
             return Err(Error::InvalidInput(format!(
                 "The metadata group has a majority: {reachable_count} of its {} voters are reachable",
@@ -233,7 +243,8 @@ impl Cluster {
             return Err(Error::from_unaccepted_data_loss(&effects));
         }
         if cause == RecoveryCause::OutdatedLog
-            && let Some(id) = (lost_ids.iter()).find(|&&id| !self.removal_requests.has_request(id))
+            && let Some(id) =
+                (lost_ids.iter()).find(|&&id| !self.removal_requests.has_forced_request(id))
         {
             return Err(Error::Unavailable(format!(
                 "Peer {id} is unreachable, and may have a newer shard map. Start it, or remove it \
@@ -298,12 +309,6 @@ impl Cluster {
         Ok(survivors)
     }
 
-    /// The cluster version cannot rise without a quorum, so the peer's own release decides.
-    fn supports_log_inspection(&self, node_id: NodeId) -> bool {
-        let status = self.membership.transport.get_peer_status(node_id);
-        (status.protocol_version).is_none_or(|version| version >= ClusterVersion::V3)
-    }
-
     async fn summarize_metadata_logs(
         &self,
         map: &ShardMap,
@@ -312,7 +317,7 @@ impl Cluster {
         let mut logs = Vec::new();
         for &node_id in survivor_ids {
             if let Some(replica) = map.metadata_group.find_member(node_id)
-                && self.supports_log_inspection(node_id)
+                && self.membership.supports_v3(node_id)
             {
                 let request = SummarizeMetadataLog(replica);
                 logs.extend(self.call_survivor(node_id, &request).await?);
@@ -326,7 +331,7 @@ impl Cluster {
         survivor: &Survivor,
         request: &InspectLogs,
     ) -> Result<(Survivor, Option<LoggedMap>)> {
-        if !self.supports_log_inspection(survivor.node_id) {
+        if !self.membership.supports_v3(survivor.node_id) {
             return Ok((survivor.clone(), None));
         }
         self.call_survivor(survivor.node_id, request).await?

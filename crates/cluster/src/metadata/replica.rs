@@ -15,7 +15,8 @@ use super::{
     voter_change::drive_voter_changes,
 };
 use crate::{
-    Membership, controller::run_controller, map_store::wait_for_map, upgrade::drive_upgrade,
+    Membership, controller::run_controller, log_damage::LogDamage, map_store::wait_for_map,
+    upgrade::drive_upgrade,
 };
 
 type FatalError = Box<dyn Error + Send + Sync>;
@@ -68,6 +69,8 @@ impl ReplicaHost {
         // The log and the vote are in the WAL, so a damaged checkpoint can be fetched again.
         let read_result = Checkpoint::read_file(runtime).await;
         let is_unreadable = read_result.is_err();
+        let damage = &self.membership.metadata_damage;
+        damage.send_replace(is_unreadable.then_some(LogDamage::UnreadableMetadataCheckpoint));
         let mut checkpoint = read_result
             .inspect_err(|error| tracing::error!(%error, "cannot read the metadata checkpoint"))
             .unwrap_or_default()
@@ -131,6 +134,7 @@ impl ReplicaHost {
                 }
                 result => Arc::new(result?),
             };
+            damage.send_replace(None);
             self.slot.store(Some(voter.clone()));
             tokio::select! {
                 _ = wait_for_retirement() => {}
@@ -207,6 +211,7 @@ impl ReplicaHost {
         store.receive_snapshot(checkpoint.map.clone());
         let state_machine = MapStateMachine::new(runtime.clone(), store.clone(), &checkpoint);
         let applied_version = state_machine.applied_version.clone();
+        let unrecorded_deletion_version = state_machine.unrecorded_deletion_version.clone();
         let member = to_member(checkpoint.replica);
         let replication = self.client.replication.clone();
         let group = replication
@@ -218,6 +223,7 @@ impl ReplicaHost {
             group,
             applied_version,
             is_raising_version: false.into(),
+            unrecorded_deletion_version,
         })
     }
 

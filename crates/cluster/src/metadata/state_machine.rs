@@ -7,6 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use async_trait::async_trait;
@@ -15,11 +16,15 @@ use futures::future::BoxFuture;
 use liveshard_model::{MapVersion, Result};
 use liveshard_replication::{InitialState, StateMachine};
 use liveshard_runtime::{FileFormat, Runtime};
-use liveshard_shard_map::{Replica, ShardMap, apply_command};
+use liveshard_shard_map::{Command, Replica, ShardMap, apply_command};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use super::to_member;
-use crate::map_store::{MapStore, MapUpdate};
+use crate::{
+    Cluster,
+    map_store::{MapStore, MapUpdate},
+};
 
 const DIRECTORY: &str = "metadata";
 const PATH: &str = "metadata/checkpoint";
@@ -123,6 +128,19 @@ impl Checkpoint {
     }
 }
 
+impl Cluster {
+    /// Reads the checkpoint once per `interval`. If that fails, the replica rewrites it from memory.
+    pub async fn scrub_metadata_checkpoint(&self, interval: Duration) {
+        loop {
+            sleep(interval).await;
+            if let Err(error) = Checkpoint::read_file(&self.membership.runtime).await {
+                tracing::warn!(%error, "rewriting the corrupt file {PATH}");
+                (self.membership.store.is_checkpoint_corrupt).store(true, Ordering::SeqCst);
+            }
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CommandOutcome {
     /// The version that the command produced, or the one that rejected it.
@@ -138,6 +156,8 @@ pub(super) struct MapStateMachine {
     map: Arc<ShardMap>,
     /// The version of `map`.
     pub applied_version: Arc<AtomicU64>,
+    /// The version of the last deletion of a collection, or 0 if the log records it as committed.
+    pub unrecorded_deletion_version: Arc<AtomicU64>,
     uncheckpointed_count: u64,
 }
 
@@ -149,6 +169,7 @@ impl MapStateMachine {
             replica: checkpoint.replica,
             map: checkpoint.map.clone(),
             applied_version: Arc::new(checkpoint.map.version.0.into()),
+            unrecorded_deletion_version: Arc::default(),
             uncheckpointed_count: 0,
         }
     }
@@ -160,6 +181,14 @@ impl StateMachine for MapStateMachine {
         let command = postcard::from_bytes(&command).map_err(io::Error::other)?;
         self.uncheckpointed_count += 1;
         let result = apply_command(&self.map, &command).map(|next_map| {
+            let deletion_version = &self.unrecorded_deletion_version;
+            if next_map.collections.len() < self.map.collections.len() {
+                deletion_version.store(next_map.version.0, Ordering::SeqCst);
+            } else if let Command::RecordCommittedVersion(version) = command
+                && version.0 >= deletion_version.load(Ordering::SeqCst)
+            {
+                deletion_version.store(0, Ordering::SeqCst);
+            }
             self.store.receive_update(MapUpdate::Commands {
                 base_version: self.map.version,
                 commands: vec![Arc::new(command)],
@@ -182,6 +211,7 @@ impl StateMachine for MapStateMachine {
 
     fn is_checkpoint_due(&self) -> bool {
         self.uncheckpointed_count >= COMMANDS_PER_CHECKPOINT
+            || self.store.is_checkpoint_corrupt.load(Ordering::SeqCst)
     }
 
     fn start_checkpoint(
@@ -190,6 +220,7 @@ impl StateMachine for MapStateMachine {
         replication_state: Bytes,
     ) -> BoxFuture<'static, io::Result<()>> {
         self.uncheckpointed_count = 0;
+        (self.store.is_checkpoint_corrupt).store(false, Ordering::SeqCst);
         let runtime = self.runtime.clone();
         let checkpoint = Checkpoint {
             replica: self.replica,

@@ -10,7 +10,10 @@ use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::{Cluster, Membership, forgotten_voters::AwaitedPeer, lost_nodes::is_removal_committed};
+use crate::{
+    Cluster, Membership, forgotten_voters::AwaitedPeer, log_damage::LogDamage,
+    lost_nodes::is_removal_committed,
+};
 
 /// Exceeds the timeout of the probes that the handler may send.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -48,6 +51,10 @@ impl Cluster {
 
     async fn list_awaited_peers(self) -> Vec<AwaitedPeer> {
         let mut node_ids = self.client.replication.list_awaited_nodes();
+        if self.is_outdated_sole_voter() {
+            let map = self.load_map();
+            node_ids.extend(map.nodes.keys().filter(|&&id| !self.is_node_reachable(id)));
+        }
         // The removal may need a quorum that only the admission of another node's join restores.
         node_ids.retain(|&node_id| !self.removal_requests.has_accepted_request(node_id));
         let mut peers = node_ids.into_iter().map(AwaitedPeer::Member).collect_vec();
@@ -60,13 +67,28 @@ impl Cluster {
     pub(super) async fn collect_disk_waits(&self) -> Vec<DiskWait> {
         let map = self.load_map();
         let mut waiting_ids = BTreeMap::<_, Vec<_>>::new();
-        for (node_id, peers) in self.membership.fetch_awaited_peers().await {
+        let (awaited_peers, damaged_ids) = tokio::join!(
+            self.membership.fetch_awaited_peers(),
+            self.collect_log_damage()
+        );
+        let is_truncated = |node_id| {
+            (damaged_ids.get(&LogDamage::TruncatedWal)).is_some_and(|ids| ids.contains(&node_id))
+        };
+        for (node_id, mut peers) in awaited_peers {
+            // Peers drop the messages of a node with a truncated WAL, which has its own remedy.
+            peers.retain(|peer| {
+                !matches!(*peer, AwaitedPeer::Member(id)
+                    if self.is_node_reachable(id) && (is_truncated(id) || is_truncated(node_id)))
+            });
             for peer in peers {
                 waiting_ids.entry(peer).or_default().push(node_id);
             }
         }
-        (waiting_ids.into_iter())
-            .map(|(peer, node_ids)| self.describe_wait(&map, peer, node_ids))
+        let peer_waits = (waiting_ids.into_iter())
+            .map(|(peer, node_ids)| self.describe_wait(&map, peer, node_ids));
+        (damaged_ids.into_iter())
+            .filter_map(|(damage, node_ids)| describe_damage(&map, damage, node_ids))
+            .chain(peer_waits)
             .collect()
     }
 
@@ -116,13 +138,11 @@ impl Cluster {
             let advice = "is removed. The wait ends when the metadata group has a quorum";
             return (format!("Peer {node_id} {advice}"), None);
         }
-        let voters = &map.metadata_group.voters;
-        let reachable_count = (voters.iter())
-            .filter(|voter| self.is_node_reachable(voter.node_id))
-            .count();
         let dependent_group = map
             .find_dependent_shard(node_id, |other_id, _| self.is_node_reachable(other_id))
-            .or_else(|| (2 * reachable_count <= voters.len()).then(|| "the metadata group".into()));
+            .or_else(|| {
+                (!self.has_reachable_voter_majority()).then(|| "the metadata group".into())
+            });
         match dependent_group {
             Some(group) => (
                 format!(
@@ -143,6 +163,47 @@ impl Cluster {
             ),
         }
     }
+}
+
+fn describe_damage(map: &ShardMap, damage: LogDamage, node_ids: Vec<NodeId>) -> Option<DiskWait> {
+    const RECOVERY: (&str, &str) = (
+        "liveshard recover metadata",
+        "With --accept-data-loss, it removes all unreachable peers, and loses the metadata changes \
+         that no reachable peer has stored",
+    );
+    let (advice, (command, risk)) = match damage {
+        LogDamage::TruncatedWal => (
+            "The WAL has lost its last records. Start the peer with its current data directory, or \
+             restore a backup. To continue without those records, run this command in its data \
+             directory, and cancel the transfers of its only replicas",
+            (
+                "rm wal-truncated",
+                "The acknowledged writes that only those records had are lost",
+            ),
+        ),
+        LogDamage::UnreadableMetadataCheckpoint => (
+            "The file metadata/checkpoint is unreadable. The metadata leader replaces it. If there \
+             is none although all other voters run, found a new metadata group",
+            RECOVERY,
+        ),
+        // A sole voter replaces its log itself.
+        LogDamage::OutdatedMetadataLog if map.metadata_group.voters.len() == 1 => return None,
+        LogDamage::OutdatedMetadataLog => (
+            "The metadata log lacks committed changes. Found a new metadata group from the newest \
+             shard map",
+            RECOVERY,
+        ),
+    };
+    Some(DiskWait {
+        waiting_peer_ids: node_ids,
+        awaited_peer_id: None,
+        awaited_address: None,
+        advice: advice.into(),
+        remedy: Some(Remedy {
+            command: command.into(),
+            risk: risk.into(),
+        }),
+    })
 }
 
 const OLD_DISK_RISK: &str =

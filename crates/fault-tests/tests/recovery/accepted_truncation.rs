@@ -38,6 +38,12 @@ async fn start_cluster(
 async fn check_acceptance(cluster: &TestCluster, workload: &Workload, host: &Host) {
     let shard = cluster.get_collection(NAME).shards[0].clone();
     assert_remains_unavailable(workload, [host]).await;
+    let [wait] = (disk_waits::fetch_waits(&cluster.choose_host())
+        .await
+        .try_into())
+    .unwrap();
+    assert_eq!(wait.waiting_peer_ids, [host.get_node_id()]);
+    assert_eq!(wait.remedy.unwrap().command, "rm wal-truncated");
     remove_file(host, "wal-truncated").await;
     assert_eq!(count_points(cluster).await, STATIC_POINT_COUNT);
     Workload::create_collection(cluster, "later", 1, 1).await;
@@ -49,27 +55,49 @@ async fn check_acceptance(cluster: &TestCluster, workload: &Workload, host: &Hos
     assert_eq!(shard.list_node_ids(), [host.get_node_id()]);
 }
 
+async fn lose_metadata_command(host: &Host, stop_host: impl FnOnce(&SimulatedNode)) {
+    let alias = Alias {
+        alias_name: MARKER.into(),
+        collection_name: NAME.into(),
+    };
+    let operations = vec![AliasOperation::Create(alias)];
+    let update = host.run_request(async |node| node.update_aliases(operations, false).await);
+    update.await.unwrap();
+    sleep(GUARANTEE_TIMEOUT / 20).await;
+    stop_host(&host.machine);
+    damage_marked_batch(host);
+    host.machine.restart_process();
+    remove_file(host, "wal-summary").await;
+    host.restart_process();
+    wait_until(RECOVERY_TIMEOUT, || host.load_map().is_some()).await;
+}
+
+#[test]
+fn forced_removal_replaces_the_outdated_log_of_a_sole_voter() {
+    run_seeds(async |simulation| {
+        let (cluster, _, host) = start_cluster(&simulation, 2).await;
+        let dead = cluster.get_host(1);
+        let dead_id = dead.get_node_id();
+        lose_metadata_command(&host, |machine| {
+            machine.cut_power();
+            dead.machine.cut_power();
+        })
+        .await;
+        sleep(GUARANTEE_TIMEOUT).await;
+        let removal = host.run_request(async move |node| node.remove_node(dead_id, true).await);
+        assert_error_contains(removal.await, "may still take effect");
+        accept_truncation(&host).await;
+        assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
+    });
+}
+
 #[test]
 fn sole_metadata_voter_continues_from_its_cached_map() {
     for host_count in [1, 2] {
         for stop_host in [SimulatedNode::kill_process, SimulatedNode::cut_power] {
             run_seeds(async |simulation| {
                 let (cluster, workload, host) = start_cluster(&simulation, host_count).await;
-                let alias = Alias {
-                    alias_name: MARKER.into(),
-                    collection_name: NAME.into(),
-                };
-                let operations = vec![AliasOperation::Create(alias)];
-                let update =
-                    host.run_request(async |node| node.update_aliases(operations, false).await);
-                update.await.unwrap();
-                sleep(GUARANTEE_TIMEOUT / 20).await;
-                stop_host(&host.machine);
-                damage_marked_batch(&host);
-                host.machine.restart_process();
-                remove_file(&host, "wal-summary").await;
-                host.restart_process();
-                wait_until(RECOVERY_TIMEOUT, || host.load_map().is_some()).await;
+                lose_metadata_command(&host, stop_host).await;
                 check_acceptance(&cluster, &workload, &host).await;
                 assert!(cluster.load_latest_map().aliases.contains_key(MARKER));
             });
@@ -159,7 +187,7 @@ fn only_replica_waits_for_the_cancellation_of_its_transfer() {
     });
 }
 
-async fn accept_truncation(host: &Host) {
+pub(super) async fn accept_truncation(host: &Host) {
     let disk = host.machine.get_disk();
     let has_marker = || disk.get_file_content("wal-truncated").is_some();
     wait_until(RECOVERY_TIMEOUT, has_marker).await;

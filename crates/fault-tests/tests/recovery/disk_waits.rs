@@ -1,18 +1,18 @@
 //! The overview names the nodes for which restarted replicas wait, and a remedy (G8).
 
 use liveshard_fault_tests::GUARANTEE_TIMEOUT;
-use liveshard_model::{DiskWait, OperatorService, Service};
+use liveshard_model::{ClusterVersion, DiskWait, Error, OperatorService, Service};
 use tokio::time::sleep;
 
 use super::*;
 
-async fn fetch_waits(host: &Host) -> Vec<DiskWait> {
+pub(super) async fn fetch_waits(host: &Host) -> Vec<DiskWait> {
     let overview = host.run_request(async |node| node.get_overview().await);
     overview.await.unwrap().disk_waits
 }
 
 /// Cuts the power of all hosts, and starts only `survivors`.
-async fn reboot_cluster(cluster: &TestCluster, survivors: &[Host]) {
+pub(super) async fn reboot_cluster(cluster: &TestCluster, survivors: &[Host]) {
     sleep(GUARANTEE_TIMEOUT).await;
     (cluster.list_hosts().iter()).for_each(|host| host.machine.cut_power());
     survivors.iter().for_each(Host::restart_process);
@@ -101,5 +101,88 @@ fn sole_metadata_voter_names_its_silent_join_address() {
         restart_with_current_disk(&hosts[0]);
         workload.finish_and_check().await;
         assert_eq!(fetch_waits(&hosts[1]).await, []);
+    });
+}
+
+/// Runs the proposed removals one after another, until no wait remains.
+async fn run_proposed_removals(host: &Host, max_count: usize) {
+    for _ in 0..max_count {
+        let Some(wait) = fetch_waits(host).await.pop() else {
+            break;
+        };
+        let node_id = wait.awaited_peer_id.unwrap();
+        let expected_command = format!("liveshard remove {node_id} --force");
+        assert_eq!(wait.remedy.unwrap().command, expected_command);
+        let removal = host.run_request(async move |node| node.remove_node(node_id, true).await);
+        let result = removal.await;
+        assert!(
+            matches!(result, Ok(()) | Err(Error::UnknownOutcome(_))),
+            "{result:?}"
+        );
+        sleep(5 * GUARANTEE_TIMEOUT).await;
+    }
+    assert_eq!(fetch_waits(host).await, []);
+}
+
+#[test]
+fn consecutive_removals_end_the_wait_for_two_voters() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        let (workload, hosts) = (load_collection(&cluster, 5).await, cluster.list_hosts());
+        reboot_cluster(&cluster, &hosts[..3]).await;
+        run_proposed_removals(&hosts[0], 2).await;
+        old_disk::write_key(&workload, &hosts[0]).await;
+        assert_eq!(hosts[0].load_map().unwrap().nodes.len(), 3);
+    });
+}
+
+#[test]
+fn peer_that_returns_during_the_wait_is_not_removed() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        let (workload, hosts) = (load_collection(&cluster, 5).await, cluster.list_hosts());
+        let node_id = hosts[3].get_node_id();
+        reboot_cluster(&cluster, &hosts[..3]).await;
+        let removal = hosts[0].run_request(async move |node| node.remove_node(node_id, true).await);
+        removal.await.unwrap_err();
+        for host in &hosts[3..] {
+            sleep(GUARANTEE_TIMEOUT).await;
+            host.restart_process();
+        }
+        workload.finish_and_check().await;
+        assert!(cluster.load_latest_map().is_staying(node_id));
+    });
+}
+
+#[test]
+fn removal_ends_the_wait_for_half_of_the_peers() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 4).await;
+        let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        sleep(GUARANTEE_TIMEOUT).await;
+        majority_loss::stop_hosts(&hosts[2..]).await;
+        hosts[1].restart_process();
+        sleep(5 * GUARANTEE_TIMEOUT).await;
+        assert_eq!(fetch_waits(&hosts[0]).await.len(), 2);
+        run_proposed_removals(&hosts[0], 1).await;
+        old_disk::write_key(&workload, &hosts[0]).await;
+    });
+}
+
+#[test]
+fn removal_in_a_stamp_verdict_ends_the_wait_in_cluster_version_1() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start_with_options(&simulation, 3, |options| {
+            options.cluster.max_cluster_version = ClusterVersion::V1;
+        })
+        .await;
+        let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        reboot_cluster(&cluster, &hosts[..2]).await;
+        let _legacy_mode =
+            (hosts[0].machine.get_failpoints()).hold_failpoint("cluster.announce_removal");
+        restart_with_current_disk(&hosts[0]);
+        sleep(GUARANTEE_TIMEOUT).await;
+        run_proposed_removals(&hosts[0], 1).await;
+        old_disk::write_key(&workload, &hosts[0]).await;
     });
 }

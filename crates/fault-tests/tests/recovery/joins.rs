@@ -271,6 +271,15 @@ async fn check_interrupted_completion(simulation: &Simulation, is_disk_first: bo
         map.resolve_name("later").is_some(),
         "an acknowledged collection is lost"
     );
+    // The returned disk proves the rollback, which the operator must accept for an only replica.
+    if (old.machine.get_disk().get_file_content("wal-truncated")).is_some() {
+        accepted_truncation::accept_truncation(&old).await;
+    }
+    wait_until(RECOVERY_TIMEOUT, || {
+        intact.is_ready() && intact.load_map() == lagging.load_map()
+    })
+    .await;
+    assert!(intact.load_map().unwrap().resolve_name("later").is_some());
 }
 
 #[test]
@@ -278,9 +287,7 @@ fn restarted_voter_completes_the_join_on_which_it_has_relied() {
     run_seeds(async |simulation| check_interrupted_completion(&simulation, false).await);
 }
 
-/// A known issue; see `journal/abandoned-join-forks-map.md`.
 #[test]
-#[should_panic(expected = "an acknowledged collection is lost")]
 fn disk_that_returns_before_the_completion_forks_no_map() {
     for seed in 0..10 {
         run_simulation(seed, async |simulation| {

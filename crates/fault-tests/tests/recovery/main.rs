@@ -4,6 +4,7 @@ mod accepted_truncation;
 mod confined_damage;
 mod corrupt_wal;
 mod corruption;
+mod damaged_metadata;
 mod damaged_wal;
 mod disk_waits;
 mod divergent_survivors;

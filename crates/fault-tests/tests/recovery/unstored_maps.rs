@@ -205,3 +205,27 @@ fn replica_that_the_recovered_map_lacks_is_quarantined_with_its_log() {
         assert_eq!(disk.list_files("orphaned"), paths);
     });
 }
+
+#[test]
+fn metadata_recovery_replays_an_acknowledged_deletion_and_later_commands() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        load_collection(&cluster, 3).await;
+        Workload::create_collection(&cluster, "deleted", 1, 3).await;
+        let survivor = cluster.choose_host();
+        sleep(GUARANTEE_TIMEOUT).await;
+        let cache_writes = hold_cache_writes(&survivor);
+        let deletion =
+            survivor.run_request(async |node| node.delete_collection("deleted", false).await);
+        deletion.await.unwrap();
+        cluster.set_replication_factor(NAME, 4).await;
+        sleep(GUARANTEE_TIMEOUT).await;
+        stop_hosts(&cluster.list_hosts()).await;
+        drop(cache_writes);
+        survivor.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        recover_metadata(&survivor, true).await.unwrap();
+        assert!(!cluster.has_collection("deleted"));
+        assert_eq!(cluster.get_collection(NAME).config.replication_factor, 4);
+    });
+}

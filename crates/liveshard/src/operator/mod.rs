@@ -132,7 +132,9 @@ async fn init_cluster(session: &Session, _: NoArguments) -> Result<()> {
 async fn show_status(session: &Session, _: NoArguments) -> Result<()> {
     let mut overview = session.fetch_overview().await?;
     let remedies = (overview.disk_waits.iter_mut()).filter_map(|wait| wait.remedy.as_mut());
-    for remedy in remedies.filter(|remedy| !remedy.command.starts_with("liveshard serve")) {
+    for remedy in remedies.filter(|remedy| {
+        remedy.command.starts_with("liveshard") && !remedy.command.starts_with("liveshard serve")
+    }) {
         remedy.command += &format!(" --url {}", session.client.get_origin());
     }
     let status = tables::ClusterStatus::from_overview(overview);

@@ -186,10 +186,17 @@ impl fmt::Display for ClusterStatus {
 }
 
 fn write_disk_wait(formatter: &mut fmt::Formatter<'_>, wait: &DiskWait) -> fmt::Result {
+    let peer_ids = wait.waiting_peer_ids.iter().join(", ");
+    if wait.awaited_peer_id.is_none() && wait.awaited_address.is_none() {
+        write!(
+            formatter,
+            "\nWaiting:    peers [{peer_ids}] have a damaged log"
+        )?;
+        return write_advice(formatter, &wait.advice, wait.remedy.as_ref());
+    }
     write!(
         formatter,
-        "\nWaiting:    peers [{}] need {} at {} to confirm that their disks are current",
-        wait.waiting_peer_ids.iter().join(", "),
+        "\nWaiting:    peers [{peer_ids}] need {} at {} to confirm that their disks are current",
         (wait.awaited_peer_id).map_or("the node".to_owned(), |id| format!("peer {id}")),
         escape_text(
             wait.awaited_address

@@ -120,6 +120,7 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
             expected_version,
             fences,
         } => fences::set_fences(map, *node_id, *expected_version, fences),
+        Command::RecordCommittedVersion(_) => Ok(()),
         Command::RemoveLostNodes(node_ids) => recovery::remove_lost_nodes(map, node_ids),
         Command::RecoverShard {
             expected_shard,

@@ -1,0 +1,60 @@
+//! Reports the lost or unreadable logs for which a running node needs an operator.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::future::join_all;
+use liveshard_model::NodeId;
+use liveshard_transport::{Rpc, TrafficClass};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::Cluster;
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum LogDamage {
+    /// The operator has not accepted the loss of the last WAL records.
+    TruncatedWal,
+    UnreadableMetadataCheckpoint,
+    /// As the metadata leader, the node has found that the log lacks a committed version.
+    OutdatedMetadataLog,
+}
+
+#[derive(Serialize, Deserialize)]
+struct FetchLogDamage;
+
+impl Rpc for FetchLogDamage {
+    const NAME: &'static str = "cluster.fetch_log_damage";
+    const CLASS: TrafficClass = TrafficClass::Control;
+    type Response = Vec<LogDamage>;
+}
+
+impl Cluster {
+    pub(crate) fn register_log_damage_handler(&self) {
+        let cluster = self.clone();
+        (self.membership.transport).register_handler(move |_, FetchLogDamage| {
+            let mut damages = Vec::from_iter(*cluster.membership.metadata_damage.borrow());
+            if cluster.client.replication.needs_truncation_acceptance() {
+                damages.push(LogDamage::TruncatedWal);
+            }
+            std::future::ready(damages)
+        });
+    }
+
+    /// Returns the nodes that report each kind of damage.
+    pub(crate) async fn collect_log_damage(&self) -> BTreeMap<LogDamage, Vec<NodeId>> {
+        let calls =
+            (self.membership.list_reachable_v3_nodes().into_iter()).map(|node_id| async move {
+                let call = self.membership.transport.call(node_id, &FetchLogDamage);
+                Some((node_id, timeout(FETCH_TIMEOUT, call).await.ok()?.ok()?))
+            });
+        let mut node_ids = BTreeMap::<_, Vec<_>>::new();
+        for (node_id, damages) in join_all(calls).await.into_iter().flatten() {
+            for damage in damages {
+                node_ids.entry(damage).or_default().push(node_id);
+            }
+        }
+        node_ids
+    }
+}

@@ -1,0 +1,118 @@
+//! Keeps the map of a node from spreading after the metadata group may have continued without that
+//! node (G8). See `journal/abandoned-join-forks-map.md`.
+//!
+//! Before a metadata replica relies on an announced removal, all reachable nodes durably stop
+//! fetching maps from that node. The record is an empty file that is named after the node id.
+
+use std::{
+    collections::BTreeSet,
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::future::try_join_all;
+use liveshard_model::{MapVersion, NodeId, Result};
+use liveshard_runtime::Runtime;
+use liveshard_transport::{Rpc, TrafficClass, Transport};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Cluster,
+    distribution::fetch_update,
+    map_store::{MapStore, MapUpdate},
+    removal_markers::create_marker,
+};
+
+const DIRECTORY: &str = "metadata/ignored-peers";
+/// After it, a node with a slow or hung disk answers with only the record in its memory.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+const CALL_TIMEOUT: Duration = WRITE_TIMEOUT.saturating_mul(2);
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Serialize, Deserialize)]
+struct IgnoreMaps(NodeId);
+
+impl Rpc for IgnoreMaps {
+    const NAME: &'static str = "cluster.ignore_maps";
+    const CLASS: TrafficClass = TrafficClass::Control;
+    type Response = ();
+}
+
+fn get_marker_path(node_id: NodeId) -> PathBuf {
+    Path::new(DIRECTORY).join(node_id.to_string())
+}
+
+pub(crate) async fn read_ignored_peers(runtime: &Runtime) -> BTreeSet<NodeId> {
+    let listing = (runtime.get_disk().list_directory(Path::new(DIRECTORY))).await;
+    if let Err(error) = &listing
+        && error.kind() != io::ErrorKind::NotFound
+    {
+        tracing::warn!(%error, "cannot list {DIRECTORY}");
+    }
+    (listing.into_iter().flatten())
+        .filter_map(|entry| entry.name.parse().map(NodeId).ok())
+        .collect()
+}
+
+pub(crate) fn register_handler(runtime: &Runtime, transport: &Transport, store: &Arc<MapStore>) {
+    let (runtime, store) = (runtime.clone(), store.clone());
+    transport.register_handler(move |_, IgnoreMaps(node_id)| {
+        store.ignored_peer_ids.lock().insert(node_id);
+        let (runtime, path) = (runtime.clone(), get_marker_path(node_id));
+        async move { _ = timeout(WRITE_TIMEOUT, create_marker(&runtime, &path)).await }
+    });
+}
+
+impl Cluster {
+    /// Returns whether every reachable node whose release can do so ignores the maps of `node_id`.
+    pub(crate) async fn ignore_maps_everywhere(&self, node_id: NodeId) -> bool {
+        let (membership, request) = (&self.membership, IgnoreMaps(node_id));
+        let calls = (membership.list_reachable_v3_nodes().into_iter())
+            .map(|recipient_id| membership.transport.call(recipient_id, &request));
+        matches!(timeout(CALL_TIMEOUT, try_join_all(calls)).await, Ok(Ok(_)))
+    }
+
+    pub(crate) async fn verify_ignored_peers(self) {
+        let ignored_ids = &self.membership.store.ignored_peer_ids;
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let node_ids = ignored_ids.lock().clone();
+            for node_id in node_ids {
+                match self.verify_ignored_peer(node_id).await {
+                    Ok(true) => {
+                        ignored_ids.lock().remove(&node_id);
+                        self.remove_marker(&get_marker_path(node_id)).await;
+                    }
+                    Ok(false) => {}
+                    Err(error) => tracing::warn!(%node_id, %error, "cannot verify the peer's map"),
+                }
+            }
+        }
+    }
+
+    /// Returns whether `node_id` is removed or has the current map. Replaces it if it has a version
+    /// that the metadata group has lost.
+    async fn verify_ignored_peer(&self, node_id: NodeId) -> Result<bool> {
+        if self.load_map().is_node_removed(node_id) {
+            self.wait_until_map_is_cached().await;
+            return Ok(true);
+        }
+        if self.is_node_reachable(node_id)
+            && let Some(MapUpdate::Snapshot(peer_map)) =
+                fetch_update(&self.membership.transport, node_id, MapVersion(0)).await
+        {
+            let map = self.read_linearizable_map().await?;
+            if peer_map == map {
+                return Ok(true);
+            }
+            if peer_map.version >= map.version {
+                tracing::error!(%node_id, %peer_map.version, "replacing a peer with a forked map");
+                self.resume_removal(node_id, false).await?;
+            }
+        }
+        Ok(false)
+    }
+}
