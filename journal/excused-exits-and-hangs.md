@@ -7,8 +7,8 @@
 **Cause.** One flag, set by any disk error or full disk, excused every exit of every host. A request was dropped after 15 s and
 recorded as an unknown outcome.
 
-**Fix.** An exit needs an injected error in that process. A full disk excuses only a node that has no WAL yet. A request that
+**Fix.** An exit needs an injected error in that process. A full disk excuses none. A request that
 exceeds 15 s keeps running, and must end after the faults have.
 
-**Test.** Every seed of the random simulation. The stricter rule failed seed 1116, in which a new node exits because its first WAL
-file does not fit. That is the one exception above.
+**Test.** Every seed of the random simulation. The stricter rule failed seed 1116, which had found
+[a bug](new-node-on-a-full-disk.md).

@@ -1,5 +1,6 @@
 //! Starts the components of a node, in the order of their dependencies.
 
+use std::io::ErrorKind;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use liveshard_cluster::{
 };
 use liveshard_model::{Error, Result};
 use liveshard_replication::{Replication, ReplicationOptions};
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Backoff, Runtime};
 use liveshard_storage::{StorageContext, StorageOptions};
 use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
@@ -65,6 +66,22 @@ impl NodeOptions {
     }
 }
 
+/// Waits for disk space. A new node has no reserve file to release, and is already a member.
+async fn open_wal(runtime: &Runtime, options: &WalOptions) -> Result<Wal, WalError> {
+    runtime.pass_failpoint("node.open_wal").await;
+    let is_disk_full = |error: &WalError| {
+        let is_full =
+            matches!(error, WalError::Io(cause) if cause.kind() == ErrorKind::StorageFull);
+        if is_full {
+            tracing::warn!(%error, "waiting for free disk space to open the WAL");
+        }
+        is_full
+    };
+    Backoff::for_bulk_io()
+        .retry_operation(|| Wal::open(runtime, options.clone()), is_disk_full)
+        .await
+}
+
 /// Returns `None` if the node must restart as a new incarnation.
 pub(crate) async fn start_components(
     runtime: Runtime,
@@ -84,7 +101,7 @@ pub(crate) async fn start_components(
     let space_monitor = SpaceMonitor::prepare_startup(&runtime, &options.wal).await?;
     let membership = join_cluster(&options.cluster, &runtime, &transport, init_receiver).await?;
     let disk_watchdog = DiskWatchdog::start(&runtime, &transport);
-    let wal = match Wal::open(&runtime, options.wal).await {
+    let wal = match open_wal(&runtime, &options.wal).await {
         Err(WalError::Corrupt(cause)) => {
             membership
                 .abandon_corrupt_wal(&cause, options.rejoins_if_wal_is_corrupt)

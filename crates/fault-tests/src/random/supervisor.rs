@@ -1,6 +1,6 @@
 //! Restarts the processes that end by themselves, and panics if one had no reason to.
 
-use std::{convert::Infallible, io::ErrorKind, time::Duration};
+use std::{convert::Infallible, time::Duration};
 
 use liveshard_node::Exit;
 use liveshard_simulator::wait_until;
@@ -37,13 +37,6 @@ impl Run {
                 );
                 host.machine.get_disk().wipe_content();
             }
-            // A new node has no reserve file yet, so it cannot create its WAL on a full disk.
-            (Some(Err(error)), None)
-                if error
-                    .to_string()
-                    .ends_with(&ErrorKind::StorageFull.to_string())
-                    && (host.machine.get_disk().list_files("wal").iter())
-                        .all(|path| path.extension() != Some("log".as_ref())) => {}
             reason => assert!(
                 host.machine.get_disk().has_injected_failure(),
                 "host{} stopped without a disk error: {reason:?}",

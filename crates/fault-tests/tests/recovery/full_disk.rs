@@ -298,3 +298,22 @@ fn outdated_replica_takes_the_space_of_the_reserve_file() {
         workload.finish_and_check().await;
     });
 }
+
+/// A new node has no reserve file to release yet.
+#[test]
+fn new_node_waits_for_the_space_of_its_first_log_file() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::new(&simulation, 3);
+        let host = cluster.get_host(2);
+        let wal_creation = (host.machine.get_failpoints()).hold_failpoint("node.open_wal");
+        cluster.list_hosts().iter().for_each(Host::restart_process);
+        wal_creation.wait_for_hits(1).await;
+        fill_disk(&host);
+        drop(wal_creation);
+        sleep(Duration::from_secs(10)).await;
+        assert!(host.get_exit().is_none(), "{:?}", host.get_exit());
+        host.machine.get_disk().set_capacity(None);
+        cluster.wait_for_convergence().await;
+        finish_without_errors(&load_collection(&cluster, 3).await).await;
+    });
+}
