@@ -1,6 +1,9 @@
 //! Rebuilds the in-memory state from the log files.
 
-use std::path::{Path, PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
 use bytes::Bytes;
 use liveshard_runtime::{BLOCK_BYTES, IoPriority, OpenMode, Runtime};
@@ -31,6 +34,7 @@ pub(crate) struct RecoveredLog {
     unreadable_batch: Option<String>,
     /// Describes the first damaged file header. An intact one must confirm the format version.
     header_damage: Option<String>,
+    damaged_header_numbers: Vec<u64>,
     has_intact_header: bool,
 }
 
@@ -53,6 +57,7 @@ pub(crate) async fn recover_log(runtime: &Runtime) -> Result<RecoveredLog, WalEr
         damage: None,
         unreadable_batch: None,
         header_damage: None,
+        damaged_header_numbers: Vec::new(),
         has_intact_header: false,
     };
     for entry in disk.list_directory(directory).await? {
@@ -91,7 +96,20 @@ pub(crate) async fn recover_log(runtime: &Runtime) -> Result<RecoveredLog, WalEr
         let handle = file.commit_handle.as_ref();
         handle.expect("the active file is open").sync_data().await?;
     }
+    for file_number in &log.damaged_header_numbers {
+        if let Err(error) = rewrite_header(runtime, log.state.files[file_number].header).await {
+            tracing::warn!(file_number, %error, "cannot rewrite the header of a WAL file");
+        }
+    }
     Ok(log)
+}
+
+/// The next recovery needs an intact header, and the files that have one may be released before it.
+/// The header has its own block, so an interrupted write damages no batch.
+async fn rewrite_header(runtime: &Runtime, header: FileHeader) -> io::Result<()> {
+    let path = format_log_path(header.file_number);
+    let file = open_direct_file(runtime, &path, OpenMode::Write, IoPriority::Foreground).await?;
+    file.write_durably(0, header.to_block()).await
 }
 
 impl RecoveredLog {
@@ -118,6 +136,7 @@ impl RecoveredLog {
         }
         tracing::warn!(file_number, %error, "the header of a WAL file is damaged");
         self.state.damaged_file_number = Some(file_number);
+        self.damaged_header_numbers.push(file_number);
         (self.header_damage)
             .get_or_insert_with(|| format!("{}: {error}", format_log_path(file_number).display()));
         Ok(FileHeader {

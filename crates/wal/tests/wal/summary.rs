@@ -155,3 +155,26 @@ fn unreadable_block_or_damaged_file_header_is_an_error_only_if_an_entry_may_be_l
         }
     });
 }
+
+#[test]
+fn file_with_a_damaged_header_opens_after_the_release_of_all_other_files() {
+    run_scenario(async |node, wal| {
+        enable_summary(&node);
+        commit_entries(&wal, 1..=1).await;
+        wal.write_summary().await;
+        node.kill_process();
+        let spare_path = list_log_files(&node).pop().unwrap();
+        node.get_disk().flip_bit(&spare_path, 0);
+        let wal = open_wal(&node).await.unwrap();
+        let _preparation = node.get_failpoints().hold_failpoint("wal.prepare_file");
+        wal.wait_until_durable(wal.purge_prefix(GROUP, 1)).await;
+        commit_entries(&wal, 2..=2).await;
+        assert_eq!(list_log_files(&node), [spare_path]);
+        node.cut_power();
+        let wal = open_wal(&node).await.unwrap();
+        assert_eq!(
+            wal.read_entries(GROUP, 2..3, usize::MAX).await.unwrap(),
+            [create_entry(2, 100)]
+        );
+    });
+}
