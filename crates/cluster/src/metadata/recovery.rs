@@ -309,6 +309,11 @@ impl Cluster {
         Ok(survivors)
     }
 
+    /// Returns the members that `node_id` reaches.
+    pub(crate) async fn fetch_reachable_ids(&self, node_id: NodeId) -> Result<BTreeSet<NodeId>> {
+        Ok((self.call_survivor(node_id, &InspectSurvivor).await?).reachable_ids)
+    }
+
     async fn summarize_metadata_logs(
         &self,
         map: &ShardMap,

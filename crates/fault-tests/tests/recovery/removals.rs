@@ -1,9 +1,9 @@
 //! A removal takes no copy that a shard needs, whichever command commits first.
 
 use futures::future::join_all;
-use liveshard_fault_tests::{GUARANTEE_TIMEOUT, create_collection_request};
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, LinkFailure, create_collection_request};
 use liveshard_model::{NodeId, Result, Service, ShardId, ShardOperation};
-use liveshard_shard_map::{Command, TransferEvent};
+use liveshard_shard_map::{Command, JoinNode, JoinToken, TransferEvent};
 use tokio::time::sleep;
 
 use super::*;
@@ -115,6 +115,58 @@ fn move_does_not_complete_to_a_removed_target() {
         let results = submissions.await.unwrap();
         assert!(results[0].is_ok() && results[1].is_err(), "{results:?}");
         sleep(GUARANTEE_TIMEOUT).await;
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn concurrent_joins_do_not_replace_a_majority_of_the_metadata_voters() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 4).await;
+        let map = cluster.load_latest_map();
+        let voter_ids = Vec::from_iter(map.metadata_group.voters.iter().map(|voter| voter.node_id));
+        // Each join was checked while the other's predecessor was running.
+        let joins = [1, 2].map(|index| {
+            Command::JoinNode(JoinNode {
+                join_token: JoinToken(index as _),
+                location: map.nodes[&voter_ids[index]].location.clone(),
+                predecessor_id: None,
+                observed_version: map.version,
+            })
+        });
+        let coordinator = cluster.find_host(voter_ids[0]).unwrap();
+        let submissions = coordinator.run_request(async |node| {
+            let cluster = node.get_cluster().unwrap();
+            Ok(join_all(joins.map(|join| cluster.submit_command(join))).await)
+        });
+        let mut results = submissions.await.unwrap();
+        results.retain(Result::is_err);
+        let [refusal] = results.try_into().unwrap();
+        assert_error_contains(refusal, "the metadata group would lose its majority");
+        load_collection(&cluster, 3).await.finish_and_check().await;
+    });
+}
+
+#[test]
+fn forced_removal_through_a_node_with_a_failed_link_keeps_the_last_copy() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 4).await;
+        let workload = load_collection(&cluster, 1).await;
+        // The holder has no metadata vote, so the coordinator reaches the metadata leader.
+        let (coordinator, holder) = (cluster.get_host(1), cluster.get_host(3));
+        let source = cluster.list_first_shard_hosts(NAME).remove(0);
+        request_move(&source, &holder).await;
+        cluster.wait_for_convergence().await;
+        let _relay_checks =
+            Vec::from_iter((cluster.list_hosts().iter()).map(|host| {
+                (host.machine.get_failpoints()).hold_failpoint("transport.check_link")
+            }));
+        let removal = async {
+            sleep(2 * GUARANTEE_TIMEOUT).await;
+            let result = remove_node(&coordinator, holder.get_node_id(), true).await;
+            assert_error_contains(result, "would lose its majority");
+        };
+        (cluster.fail_link(&coordinator, &holder, LinkFailure::RefusedBothWays, removal)).await;
         workload.finish_and_check().await;
     });
 }

@@ -7,7 +7,10 @@ use itertools::Itertools;
 use liveshard_model::{Error, NodeId, ReplicaId, Result, ShardKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, NodeState, Replica, Shard, ShardMap, SnapshotCommand, TransferCause};
+use crate::{
+    Command, NodeState, Replica, Shard, ShardMap, SnapshotCommand, TransferCause, TransferStage,
+    VoterChange,
+};
 
 /// The shard replicas that worked when a removal was planned.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +114,23 @@ fn check_removal(map: &ShardMap, node_id: NodeId, working: &WorkingReplicas) -> 
         return Err(Error::InvalidInput(format!(
             "Cannot remove peer {node_id}: {shard} would lose its majority. Start its other peers, \
              or drain this peer first"
+        )));
+    }
+    // A leaving node still votes, whereas a replaced one has left at once.
+    let loses_majority = |voters: &Vec<Replica>| {
+        let member_count = (voters.iter())
+            .filter(|voter| map.nodes.contains_key(&voter.node_id))
+            .count();
+        voters.iter().any(|voter| voter.node_id == node_id) && 2 * member_count <= voters.len()
+    };
+    let group = &map.metadata_group;
+    let new_voters = (group.change.as_ref())
+        .filter(|change| change.stage == TransferStage::Running)
+        .map(VoterChange::compute_new_voters);
+    if loses_majority(&group.voters) || new_voters.iter().any(loses_majority) {
+        return Err(Error::InvalidInput(format!(
+            "Cannot remove peer {node_id}: the metadata group would lose its majority. Wait until \
+             it has replaced its removed voters"
         )));
     }
     let needs_node = |founders: &Vec<Replica>| {
