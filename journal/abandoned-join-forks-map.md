@@ -36,8 +36,8 @@ A's newer map before it decided to rejoin. Test: `disk_that_returns_before_the_c
 Every leader now refuses commands if its log lacks a version that it has received, and `status` proposes `recover metadata`.
 Test: `group_that_has_lost_versions_acknowledges_no_command`.
 
-**Still open.** By reading, a further node that is down during the announcement, or runs an older release, can pass the lost
-versions on. Two other repairs were considered and not built:
+**Other nodes.** A node of an older release can still pass the lost versions on. For one that is down during the announcement, see
+`down-node-forks-map.md`. Two other repairs were considered and not built:
 
 - A node that finds its map different from the leader's gives up its id. Nodes fetch a higher version from any peer, so all
   of them can have the other map before the first difference shows, and all would leave.

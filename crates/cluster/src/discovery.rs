@@ -307,18 +307,21 @@ impl Discovery {
                 .lock()
                 .learned_addresses
                 .extend(changed_addresses);
-            match map_update.filter(|_| !self.store.is_peer_ignored(announcement.node_id)) {
+            let is_ignored = self.store.is_peer_ignored(announcement.node_id);
+            match map_update {
                 // The others may have continued from an earlier version than this removed node has.
+                // The removal by an ignored peer may be a lost version, unless it follows a recovery.
                 Some(MapUpdate::Snapshot(mut snapshot))
                     if snapshot.is_node_removed(self.node_id)
+                        && (!is_ignored || snapshot.has_recovery_after(map.version))
                         && !map.is_node_removed(self.node_id) =>
                 {
                     let version = snapshot.version.max(MapVersion(map.version.0 + 1));
                     Arc::make_mut(&mut snapshot).version = version;
                     self.store.receive_snapshot(snapshot);
                 }
-                Some(update) => self.store.receive_update(update),
-                None => {}
+                Some(update) if !is_ignored => self.store.receive_update(update),
+                _ => {}
             }
         }
     }

@@ -2,7 +2,8 @@
 //! node (G8). See `journal/abandoned-join-forks-map.md`.
 //!
 //! Before a metadata replica relies on an announced removal, all reachable nodes durably stop
-//! fetching maps from that node. The record is an empty file that is named after the node id.
+//! fetching maps from that node. The record is an empty file that is named after the node id. An
+//! unreachable node may have the same versions, so the leader then skips them.
 
 use std::{
     collections::BTreeSet,
@@ -13,14 +14,15 @@ use std::{
 };
 
 use futures::future::try_join_all;
-use liveshard_model::{MapVersion, NodeId, Result};
+use liveshard_model::{ClusterVersion, MapVersion, NodeId, Result};
 use liveshard_runtime::Runtime;
+use liveshard_shard_map::spans_recovery;
 use liveshard_transport::{Rpc, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Cluster,
+    Cluster, Membership,
     distribution::fetch_update,
     map_store::{MapStore, MapUpdate},
     removal_markers::create_marker,
@@ -60,10 +62,28 @@ pub(crate) async fn read_ignored_peers(runtime: &Runtime) -> BTreeSet<NodeId> {
 pub(crate) fn register_handler(runtime: &Runtime, transport: &Transport, store: &Arc<MapStore>) {
     let (runtime, store) = (runtime.clone(), store.clone());
     transport.register_handler(move |_, IgnoreMaps(node_id)| {
-        store.ignored_peer_ids.lock().insert(node_id);
+        let version = store.get_received_version();
+        store.ignored_peers.lock().entry(node_id).or_insert(version);
         let (runtime, path) = (runtime.clone(), get_marker_path(node_id));
         async move { _ = timeout(WRITE_TIMEOUT, create_marker(&runtime, &path)).await }
     });
+}
+
+impl Membership {
+    /// Whether the metadata group may have lost versions after `applied_version`, and a peer that is not
+    /// ignored may have them.
+    pub(crate) fn needs_version_skip(&self, applied_version: MapVersion) -> bool {
+        let ignored_peers = self.store.ignored_peers.lock().clone();
+        let map = self.store.load_received_map();
+        let may_have_lost_versions = |node_id| {
+            let status = self.transport.get_peer_status(node_id);
+            !status.is_reachable || status.gauges.map_version > map.version
+        };
+        map.cluster_version >= ClusterVersion::V3
+            && (ignored_peers.values()).any(|&version| !spans_recovery(version, applied_version))
+            && (map.nodes.keys())
+                .any(|id| !ignored_peers.contains_key(id) && may_have_lost_versions(*id))
+    }
 }
 
 impl Cluster {
@@ -76,14 +96,14 @@ impl Cluster {
     }
 
     pub(crate) async fn verify_ignored_peers(self) {
-        let ignored_ids = &self.membership.store.ignored_peer_ids;
+        let ignored_peers = &self.membership.store.ignored_peers;
         loop {
             sleep(CHECK_INTERVAL).await;
-            let node_ids = ignored_ids.lock().clone();
+            let node_ids = Vec::from_iter(ignored_peers.lock().keys().copied());
             for node_id in node_ids {
                 match self.verify_ignored_peer(node_id).await {
                     Ok(true) => {
-                        ignored_ids.lock().remove(&node_id);
+                        ignored_peers.lock().remove(&node_id);
                         self.remove_marker(&get_marker_path(node_id)).await;
                     }
                     Ok(false) => {}

@@ -1,7 +1,7 @@
 //! A node's copy of the shard map: the newest known version, its publication and its cache file.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     io,
     path::Path,
     sync::{
@@ -58,8 +58,9 @@ pub(crate) struct MapStore {
     publications: watch::Sender<Arc<ShardMap>>,
     cache_progress: watch::Sender<CacheProgress>,
     cache_write_requested: Notify,
-    /// The peers from which no map may be fetched; see `map_forks`.
-    pub ignored_peer_ids: Mutex<BTreeSet<NodeId>>,
+    /// The peers from which no map may be fetched, each with the version that this process had when it
+    /// began to ignore them; see `map_forks`.
+    pub ignored_peers: Mutex<BTreeMap<NodeId, MapVersion>>,
     /// Makes the metadata replica rewrite its checkpoint.
     pub is_checkpoint_corrupt: AtomicBool,
 }
@@ -98,7 +99,11 @@ impl MapStore {
                 map.cluster_id == initial_map.cluster_id && map.version > initial_map.version
             })
             .unwrap_or(initial_map);
-        let ignored_peer_ids = read_ignored_peers(runtime).await;
+        let ignored_ids = read_ignored_peers(runtime).await;
+        let ignored_peers = ignored_ids
+            .into_iter()
+            .map(|id| (id, map.version))
+            .collect();
         runtime.raise_cluster_version(map.cluster_version);
         Self {
             runtime: runtime.clone(),
@@ -109,7 +114,7 @@ impl MapStore {
             publications: watch::Sender::new(map),
             cache_progress: watch::Sender::default(),
             cache_write_requested: Notify::new(),
-            ignored_peer_ids: Mutex::new(ignored_peer_ids),
+            ignored_peers: Mutex::new(ignored_peers),
             is_checkpoint_corrupt: AtomicBool::new(false),
         }
     }
@@ -161,7 +166,7 @@ impl MapStore {
     }
 
     pub fn is_peer_ignored(&self, node_id: NodeId) -> bool {
-        self.ignored_peer_ids.lock().contains(&node_id)
+        self.ignored_peers.lock().contains_key(&node_id)
     }
 
     pub fn receive_snapshot(&self, map: Arc<ShardMap>) {

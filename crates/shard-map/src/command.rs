@@ -152,6 +152,9 @@ pub enum Command {
     /// Changes nothing. It proves to a metadata recovery that the preceding log is committed through
     /// this version, so only the leader that has applied it may propose it. Requires cluster version 3.
     RecordCommittedVersion(MapVersion),
+    /// Raises the version and all ids as a recovery does, above those that the metadata group may have
+    /// lost. Fails unless the map has this version. Requires cluster version 3.
+    SkipVersions(MapVersion),
 }
 
 /// The variant order is part of the stored format: append new variants.

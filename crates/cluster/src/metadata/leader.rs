@@ -169,6 +169,20 @@ impl Voter {
         {
             return Err(ProposeError::NotLeader { leader: None });
         }
+        while let version = MapVersion(self.applied_version.load(Ordering::SeqCst))
+            && self.membership.needs_version_skip(version)
+        {
+            let skip = self
+                .commit_entry(None, &Command::SkipVersions(version))
+                .await;
+            if skip
+                .map_err(|_| ProposeError::NotLeader { leader: None })?
+                .result
+                .is_ok()
+            {
+                tracing::warn!(%version, "skipped the map versions that only unreachable peers may have");
+            }
+        }
         let outcome = self.commit_entry(request_id, command).await?;
         // A recovery replays a deletion, and so the later commands, only with this record.
         let version = MapVersion(self.unrecorded_deletion_version.load(Ordering::SeqCst));

@@ -189,13 +189,18 @@ impl StateMachine for MapStateMachine {
             {
                 deletion_version.store(0, Ordering::SeqCst);
             }
-            self.store.receive_update(MapUpdate::Commands {
-                base_version: self.map.version,
-                commands: vec![Arc::new(command)],
+            let next_map = Arc::new(next_map);
+            self.store.receive_update(match command {
+                // The store may have lost versions, and its history has one command per version.
+                Command::SkipVersions(_) => MapUpdate::Snapshot(next_map.clone()),
+                command => MapUpdate::Commands {
+                    base_version: self.map.version,
+                    commands: vec![Arc::new(command)],
+                },
             });
             self.applied_version
                 .store(next_map.version.0, Ordering::SeqCst);
-            self.map = Arc::new(next_map);
+            self.map = next_map;
         });
         let outcome = CommandOutcome {
             version: self.map.version,

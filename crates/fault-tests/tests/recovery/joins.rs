@@ -3,7 +3,7 @@
 use liveshard_fault_tests::{
     GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT, create_collection_request,
 };
-use liveshard_model::Service;
+use liveshard_model::{ClusterVersion, Service};
 use liveshard_simulator::{DiskImage, wait_until};
 use tokio::time::sleep;
 
@@ -292,6 +292,109 @@ fn disk_that_returns_before_the_completion_forks_no_map() {
     for seed in 0..10 {
         run_simulation(seed, async |simulation| {
             check_interrupted_completion(&simulation, true).await
+        });
+    }
+}
+
+/// A node without a vote has stored map versions that the metadata group then loses, and is down
+/// while the group continues.
+async fn check_return_with_lost_versions(simulation: &Simulation, lost_version_count: usize) {
+    let cluster = TestCluster::start(simulation, 4).await;
+    let [intact, old, lagging, observer] = [0, 1, 2, 3].map(|index| cluster.get_host(index));
+    let metadata_group = cluster.load_latest_map().metadata_group.clone();
+    assert_eq!(metadata_group.find_member(observer.get_node_id()), None);
+    sleep(GUARANTEE_TIMEOUT).await;
+    lagging.machine.kill_process();
+    sleep(GUARANTEE_TIMEOUT).await;
+    let image = old.machine.get_disk().save_image();
+    Workload::create_collection(&cluster, "forgotten", 1, 3).await;
+    for _ in 0..lost_version_count {
+        cluster.set_replication_factor("forgotten", 3).await;
+    }
+    sleep(GUARANTEE_TIMEOUT / 4).await;
+    observer.machine.cut_power();
+    intact.machine.cut_power();
+    reboot_from_image(&old, &image);
+    lagging.restart_process();
+    intact.restart_with_empty_disk();
+    wait_until(RECOVERY_TIMEOUT, || old.is_ready() && intact.is_ready()).await;
+
+    let creation = lagging.run_request(async |node| {
+        let request = create_collection_request(1, 3);
+        node.create_collection(NAME, request).await
+    });
+    creation.await.unwrap();
+    let collection_id = lagging.load_map().unwrap().collection_names[NAME];
+    observer.restart_process();
+    sleep(4 * REBUILD_DELAY).await;
+    for host in cluster.list_hosts() {
+        let map = host.load_map().unwrap();
+        assert_eq!(map.collection_names.get(NAME), Some(&collection_id));
+        assert_eq!(map, lagging.load_map().unwrap());
+    }
+    cluster.wait_for_convergence().await;
+}
+
+#[test]
+fn node_that_was_down_during_the_announcement_forks_no_map() {
+    for lost_version_count in [0, 50] {
+        run_seeds(async |simulation| {
+            check_return_with_lost_versions(&simulation, lost_version_count).await
+        });
+    }
+}
+
+#[test]
+fn node_learns_of_a_metadata_recovery_from_an_ignored_peer() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        let hosts = cluster.list_hosts();
+        let (removed, survivor) = (&hosts[0], &hosts[3]);
+        disk_waits::reboot_cluster(&cluster, &hosts[..3]).await;
+        // The removal is announced, but it needs that of the other dead voter too.
+        let node_id = survivor.get_node_id();
+        let removal = removed.run_request(async move |node| node.remove_node(node_id, true).await);
+        removal.await.unwrap_err();
+        hosts[..3].iter().for_each(|host| host.machine.cut_power());
+        survivor.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        let recovery = survivor.run_request(async |node| node.recover_metadata(true).await);
+        recovery.await.unwrap();
+        removed.restart_process();
+        wait_until(RECOVERY_TIMEOUT, || removed.get_exit().is_some()).await;
+        let exit = format!("{:?}", removed.get_exit());
+        assert!(exit.contains("has been removed from its cluster"), "{exit}");
+    });
+}
+
+#[test]
+fn ignored_peer_with_an_intact_map_keeps_its_id() {
+    for version in [ClusterVersion::V1, ClusterVersion::V2, ClusterVersion::V3] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start_with_options(&simulation, 5, |options| {
+                options.cluster.max_cluster_version = version;
+            })
+            .await;
+            let (workload, hosts) = (load_collection(&cluster, 5).await, cluster.list_hosts());
+            let node_id = hosts[3].get_node_id();
+            let list_markers =
+                || (hosts[0].machine.get_disk()).list_files("metadata/ignored-peers");
+            disk_waits::reboot_cluster(&cluster, &hosts[..3]).await;
+            let removal =
+                hosts[0].run_request(async move |node| node.remove_node(node_id, true).await);
+            removal.await.unwrap_err();
+            assert_eq!(list_markers().len(), 1);
+            for host in &hosts[3..] {
+                sleep(GUARANTEE_TIMEOUT).await;
+                host.restart_process();
+            }
+            // The map changes during the comparisons.
+            for _ in 0..200 {
+                cluster.set_replication_factor(NAME, 5).await;
+            }
+            wait_until(RECOVERY_TIMEOUT, || list_markers().is_empty()).await;
+            workload.finish_and_check().await;
+            assert!(cluster.load_latest_map().is_staying(node_id));
         });
     }
 }

@@ -121,6 +121,7 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
             fences,
         } => fences::set_fences(map, *node_id, *expected_version, fences),
         Command::RecordCommittedVersion(_) => Ok(()),
+        Command::SkipVersions(expected_version) => recovery::skip_versions(map, *expected_version),
         Command::RemoveLostNodes(node_ids) => recovery::remove_lost_nodes(map, node_ids),
         Command::RecoverShard {
             expected_shard,

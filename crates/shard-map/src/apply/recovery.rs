@@ -20,7 +20,7 @@ impl ShardMap {
     }
 }
 
-/// Whether a recovery of the metadata group lies between `version` and `later_version`.
+/// Whether a recovery of the metadata group, or a `Command::SkipVersions`, lies between `version` and `later_version`.
 pub fn spans_recovery(version: MapVersion, later_version: MapVersion) -> bool {
     later_version.0 / RECOVERY_ID_GAP > version.0 / RECOVERY_ID_GAP
 }
@@ -38,16 +38,7 @@ pub fn create_recovered_map(
     let mut map = map.clone();
     remove_lost_nodes(&mut map, lost_node_ids)?;
     map.require_node(founder_id)?;
-    let ids = &mut map.last_ids;
-    for counter in [
-        &mut map.version.0,
-        &mut ids.node,
-        &mut ids.collection,
-        &mut ids.replica,
-        &mut ids.transfer,
-    ] {
-        *counter += RECOVERY_ID_GAP;
-    }
+    add_id_gap(&mut map);
     for node_id in map.nodes.clone().keys() {
         let node = Arc::make_mut(&mut map.nodes[node_id]);
         node.is_counted_in_majority = true;
@@ -69,6 +60,30 @@ pub fn create_recovered_map(
     }
     check_invariants(&map).expect("a recovery preserves the invariants");
     Ok(map)
+}
+
+fn add_id_gap(map: &mut ShardMap) {
+    let ids = &mut map.last_ids;
+    for counter in [
+        &mut map.version.0,
+        &mut ids.node,
+        &mut ids.collection,
+        &mut ids.replica,
+        &mut ids.transfer,
+    ] {
+        *counter += RECOVERY_ID_GAP;
+    }
+}
+
+pub(super) fn skip_versions(map: &mut ShardMap, expected_version: MapVersion) -> Result<()> {
+    let previous_version = MapVersion(map.version.0 - 1);
+    if previous_version != expected_version {
+        return Err(Error::Unavailable(format!(
+            "The map version is {previous_version}, expected {expected_version}"
+        )));
+    }
+    add_id_gap(map);
+    Ok(())
 }
 
 /// Replaces the shard's transfer with one that has decided `voters`, which lets them act without any
