@@ -15,9 +15,7 @@ Excusing every audit while a connection carries much data was simpler. Under a s
 
 **Tests.** `large_entry_on_a_slow_link_commits_and_delays_no_other_group`, `stream_keeps_its_order_and_follows_earlier_messages`.
 
-The first draft of the writer let a fragment overtake an earlier small frame of its group; reading found that. The first draft of
-the test made its link slow with a latency of 60 ms, and failed with the fix too. A round trip above 50 ms makes a read barrier
-suspect the leader, whatever the load, and two followers that did so together replaced it. That limit remains, and the test uses
-20 ms and a larger entry. An expected failure with 60 ms was tried, but it depended on the schedule, and passed on later code.
+The first draft of the writer let a fragment overtake an earlier small frame of its group; reading found that. The test failed with
+the fix too, and its latency was then cut from 60 ms to 20 ms. That hid [two more bugs](failovers-on-distant-links.md), and is undone.
 
 **Cost.** Frames above 64 KiB are copied once more on each side. Clusters before version 3 keep the bug.

@@ -15,11 +15,16 @@ pub(crate) struct ShardBackoff(Backoff);
 
 impl Default for ShardBackoff {
     fn default() -> Self {
-        Self(Backoff::for_foreground().with_timeout(RETRY_TIMEOUT))
+        Self::with_extra_time(Duration::ZERO)
     }
 }
 
 impl ShardBackoff {
+    /// For a request whose attempts can take `extra_time` although nothing has failed.
+    pub(crate) fn with_extra_time(extra_time: Duration) -> Self {
+        Self(Backoff::for_foreground().with_timeout(RETRY_TIMEOUT + extra_time))
+    }
+
     /// Waits before the next attempt on `shard`, or returns false if there must be none.
     pub(crate) async fn wait_for_retry(&mut self, transport: &Transport, shard: &Shard) -> bool {
         let elapsed = self.0.get_outage_duration();

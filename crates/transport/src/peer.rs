@@ -37,6 +37,8 @@ pub struct PeerStatus {
     /// When this node sent the latest heartbeat that the peer answered. A response that waited in
     /// a socket buffer while this node was paused therefore does not count as recent.
     pub last_heard: Option<Instant>,
+    /// The duration of that heartbeat. Zero before the first one.
+    pub round_trip_time: Duration,
     /// Increases whenever messages to the peer may have been lost and can be sent again.
     pub connection_generation: u64,
     /// The latest values that the peer reported.
@@ -277,6 +279,7 @@ impl Peer {
             is_reachable: true,
             is_down: false,
             last_heard: Some(send_time),
+            round_trip_time: send_time.elapsed(),
             connection_generation: state.status.connection_generation + u64::from(!was_reachable),
             gauges,
             ..state.status

@@ -35,7 +35,7 @@ fn large_entry_on_a_slow_link_commits_and_delays_no_other_group() {
             Workload::create_collection(&cluster, "other", 3, 3).await;
             cluster.wait_for_convergence().await;
             // A connection delivers one window of 256 KiB per latency.
-            simulation.get_network().set_latency_ms(20..=20);
+            simulation.get_network().set_latency_ms(60..=60);
             let (hosts, start_time) = (cluster.list_hosts(), Instant::now());
             let other_writes = join_all(hosts.iter().map(async |host| {
                 loop {
@@ -48,12 +48,81 @@ fn large_entry_on_a_slow_link_commits_and_delays_no_other_group() {
             }));
             tokio::select! {
                 biased;
-                result = upsert_points(&hosts[coordinator_index], NAME, 60, 1 << 20) => drop(result.unwrap()),
+                result = upsert_points(&hosts[coordinator_index], NAME, 30, 1 << 20) => drop(result.unwrap()),
                 _ = other_writes => {}
             }
-            assert!(start_time.elapsed() > Duration::from_secs(4));
+            assert!(start_time.elapsed() > Duration::from_secs(5));
         });
     }
+}
+
+#[test]
+fn reads_on_a_distant_link_replace_no_leader() {
+    for latency_ms in [30, 60, 120] {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation, 3).await;
+            Workload::create_collection(&cluster, NAME, 1, 3).await;
+            cluster.wait_for_convergence().await;
+            let (hosts, network) = (
+                cluster.list_first_shard_hosts(NAME),
+                simulation.get_network(),
+            );
+            for follower in &hosts[1..] {
+                network.set_link_latency_ms(
+                    &hosts[0].machine,
+                    &follower.machine,
+                    latency_ms..=latency_ms,
+                );
+            }
+            sleep(Duration::from_secs(1)).await;
+            let replica = hosts[0].find_replica(cluster.get_collection(NAME).shards[0].key);
+            let get_term = || replica.as_ref().unwrap().get_group().get_status().term;
+            let initial_term = get_term();
+            for _ in 0..20 {
+                for result in join_all(hosts.iter().map(read_payloads)).await {
+                    assert_eq!(result, Ok(0));
+                }
+                sleep(Duration::from_secs(1)).await;
+            }
+            assert_eq!(get_term(), initial_term, "latency of {latency_ms} ms");
+        });
+    }
+}
+
+#[test]
+fn large_write_on_a_slow_link_follows_several_redirects() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 4).await;
+        Workload::create_collection(&cluster, NAME, 1, 3).await;
+        cluster.wait_for_convergence().await;
+        simulation.get_network().set_latency_ms(60..=60);
+        let (hosts, key) = (
+            cluster.list_hosts(),
+            cluster.get_collection(NAME).shards[0].key,
+        );
+        let coordinator = hosts.iter().find(|host| host.find_replica(key).is_none());
+        // Each attempt takes over 7 s, and its receiver hands the leadership over meanwhile.
+        let hand_over_leadership = async {
+            sleep(Duration::from_secs(3)).await;
+            for _ in 0..4 {
+                let mut replicas = hosts.iter().filter_map(|host| host.find_replica(key));
+                let leader = replicas.find(|replica| replica.get_group().get_status().is_leader);
+                let group = leader.unwrap().get_group().clone();
+                let (result, ()) = tokio::join!(
+                    group.transfer_leadership(None),
+                    sleep(Duration::from_millis(7500))
+                );
+                result.unwrap();
+            }
+        };
+        let write = async {
+            let start_time = Instant::now();
+            let result = upsert_points(coordinator.unwrap(), NAME, 30, 1 << 20).await;
+            result.map(|_| start_time.elapsed())
+        };
+        let (duration, ()) = tokio::join!(write, hand_over_leadership);
+        assert!(duration.unwrap() > Duration::from_secs(35));
+    });
 }
 
 /// Returns the hosts, whose payloads are only on their disks.

@@ -18,6 +18,8 @@ use crate::{
 
 /// A failed leader ends an attempt much sooner. This allows for a large write on a slow disk.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Extends the timeouts of a large command, which each attempt sends again.
+const TRANSMISSION_TIME_PER_MIB: Duration = Duration::from_secs(1);
 
 /// The node that last accepted a proposal for each shard.
 pub(crate) type LeaderHints = Mutex<BTreeMap<ShardKey, NodeId>>;
@@ -42,8 +44,12 @@ pub(crate) async fn propose_to_shard(
     };
     drop(command);
     let cached_hint = context.leader_hints.lock().get(&shard_key).copied();
-    let (mut hint, mut backoff, mut may_take_effect) =
-        (cached_hint, ShardBackoff::default(), false);
+    let extra_time = TRANSMISSION_TIME_PER_MIB * (proposal.command.len() >> 20) as u32;
+    let (mut hint, mut backoff, mut may_take_effect) = (
+        cached_hint,
+        ShardBackoff::with_extra_time(extra_time),
+        false,
+    );
     let mut attempt_count = 0;
     let failure = loop {
         let shard = match context.get_placement(target) {
@@ -59,7 +65,7 @@ pub(crate) async fn propose_to_shard(
             Err(error) => return Err(error),
         };
         let node_id = choose_node(context, &shard, hint, attempt_count);
-        let failure = match send_proposal(context, node_id, &proposal).await {
+        let failure = match send_proposal(context, node_id, &proposal, extra_time).await {
             Ok((index, response)) => {
                 if cached_hint != Some(node_id) {
                     store_leader_hint(context, shard_key, node_id);
@@ -134,7 +140,12 @@ fn choose_node(
     live_id.unwrap_or(shard.replicas[0].node_id)
 }
 
-async fn send_proposal(context: &Context, node_id: NodeId, proposal: &Proposal) -> ProposalResult {
+async fn send_proposal(
+    context: &Context,
+    node_id: NodeId,
+    proposal: &Proposal,
+    extra_time: Duration,
+) -> ProposalResult {
     let attempt = async {
         if node_id == context.cluster.get_node_id() {
             propose_locally(context, proposal).await
@@ -142,7 +153,7 @@ async fn send_proposal(context: &Context, node_id: NodeId, proposal: &Proposal) 
             context.transport.call(node_id, proposal).await?
         }
     };
-    timeout(ATTEMPT_TIMEOUT, attempt)
+    timeout(ATTEMPT_TIMEOUT + extra_time, attempt)
         .await
         .map_err(|_| ProposalFailure::Timeout)?
 }

@@ -107,7 +107,8 @@ impl ReadBarrier {
 
     /// Returns the local replicas whose leader has stopped answering barrier requests.
     pub fn take_replicas_with_silent_leader(&self) -> Vec<ReplicaId> {
-        (self.0.table.lock()).take_replicas_with_silent_leader(Instant::now())
+        let get_round_trip_time = |id| self.0.transport.get_peer_status(id).round_trip_time;
+        (self.0.table.lock()).take_replicas_with_silent_leader(Instant::now(), get_round_trip_time)
     }
 
     /// Returns, for each local replica, an index that covers every write acknowledged so far.

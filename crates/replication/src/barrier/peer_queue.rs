@@ -11,8 +11,11 @@ use super::{MIN_RETRY_DELAY, Query, Ticket};
 /// a read that arrives this long after the previous request starts another.
 const PIPELINE_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_IN_FLIGHT_COUNT: usize = 64;
-/// A peer is silent if it has a request and sends no response for this long.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(50);
+/// A peer is silent if it has a request, and sends no response for this long plus
+/// `SILENCE_ROUND_TRIP_COUNT` round trips.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(50);
+/// The first request on a connection also waits for the handshakes of TCP, TLS and the transport.
+const SILENCE_ROUND_TRIP_COUNT: u32 = 5;
 
 /// Each request that a read needs holds a clone. Dropping the last one wakes the reader, once.
 pub(super) type Latch = Arc<oneshot::Sender<Infallible>>;
@@ -26,7 +29,7 @@ pub(super) struct PeerQueue {
     pub latches: Vec<Latch>,
     in_flight: VecDeque<InFlightRequest>,
     /// Set by the first request after a response or after `take_silence`.
-    silence_deadline: Option<Instant>,
+    silence_start_time: Option<Instant>,
 }
 
 pub(super) struct OutgoingRequest {
@@ -62,8 +65,16 @@ impl PeerQueue {
             .is_some_and(|request| now >= request.overdue_time)
     }
 
-    pub fn take_silence(&mut self, now: Instant) -> bool {
-        (self.silence_deadline.take_if(|deadline| now >= *deadline)).is_some()
+    pub fn take_silence(
+        &mut self,
+        now: Instant,
+        get_round_trip_time: impl Fn() -> Duration,
+    ) -> bool {
+        let get_timeout = || MIN_SILENCE_TIMEOUT + SILENCE_ROUND_TRIP_COUNT * get_round_trip_time();
+        (self
+            .silence_start_time
+            .take_if(|time| now >= *time + get_timeout()))
+        .is_some()
     }
 
     /// Returns the queued queries under the new `ticket`, if they should be sent now.
@@ -85,7 +96,7 @@ impl PeerQueue {
             latches: std::mem::take(&mut self.latches),
         });
         self.last_ticket = ticket;
-        self.silence_deadline.get_or_insert(now + SILENCE_TIMEOUT);
+        self.silence_start_time.get_or_insert(now);
         let next_queries = Vec::with_capacity(self.queries.len());
         Some(OutgoingRequest {
             node_id: self.node_id,
@@ -96,7 +107,7 @@ impl PeerQueue {
 
     /// Returns the latches of the request with `ticket` and of earlier, lost requests.
     pub fn take_latches(&mut self, ticket: Ticket) -> Vec<Latch> {
-        self.silence_deadline = None;
+        self.silence_start_time = None;
         let mut latches = Vec::new();
         while let Some(mut request) = self
             .in_flight

@@ -1,7 +1,10 @@
 //! The barrier's view of all local groups. One lock covers it, so a read over many groups costs one
 //! acquisition and touches no group's own state.
 
-use std::collections::{BTreeMap, hash_map::Entry};
+use std::{
+    collections::{BTreeMap, hash_map::Entry},
+    time::Duration,
+};
 
 use liveshard_model::{NodeId, ReplicaId};
 use liveshard_raft::{Answer, Member, ReadQuorum, Ticket};
@@ -109,10 +112,14 @@ impl Table {
             .map_or(Answer::ABSENT, |slot| slot.quorum.get_answer())
     }
 
-    pub fn take_replicas_with_silent_leader(&mut self, now: Instant) -> Vec<ReplicaId> {
+    pub fn take_replicas_with_silent_leader(
+        &mut self,
+        now: Instant,
+        get_round_trip_time: impl Fn(NodeId) -> Duration,
+    ) -> Vec<ReplicaId> {
         let mut replica_ids = Vec::new();
         for (&node_id, &peer_index) in &self.peer_indexes {
-            if self.peers[peer_index].take_silence(now) {
+            if self.peers[peer_index].take_silence(now, || get_round_trip_time(node_id)) {
                 let followers = self.slots.values().filter(|slot| {
                     (slot.quorum.get_state().leader).is_some_and(|leader| leader.node_id == node_id)
                 });
