@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, Result, ShardKey};
 use liveshard_replication::Replication;
+use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Command, ShardMap, WorkingReplicas, check_size_limits};
 use tokio::{
     sync::watch,
@@ -16,6 +17,7 @@ use crate::{
     forgotten_voters::CurrentMap,
     identity::Predecessor,
     lost_nodes::RemovalRequests,
+    majority_probes::run_majority_probes,
     map_store::wait_for_map,
     metadata::{Client, METADATA_TIMEOUT, ReplicaHost},
     reports,
@@ -62,6 +64,9 @@ impl Cluster {
             .spawn_task(ReplicaHost::new(client.clone()).run_replicas())
             .detach();
         runtime.spawn_task(client.serve_read_batches()).detach();
+        runtime
+            .spawn_task(run_majority_probes(membership.clone()))
+            .detach();
         runtime
             .spawn_task(cluster.clone().free_space_for_rebuilds())
             .detach();
@@ -141,7 +146,7 @@ impl Cluster {
     /// Commits `command` at most once, across retries and failovers, and returns its version. On
     /// success, and if `apply_command` rejects it, `load_map` is at least that recent afterwards.
     ///
-    /// Except for membership commands, it requires `has_node_majority`.
+    /// Except for membership commands, it calls `require_node_majority`.
     pub async fn submit_command(&self, command: Command) -> Result<MapVersion> {
         // An operator has given these nodes up, whichever shard needs them.
         let is_unconditional = matches!(
@@ -209,12 +214,17 @@ impl Cluster {
         self.membership.has_node_majority()
     }
 
-    /// Fails with `Error::Unavailable` unless `has_node_majority` holds. A node that has just
-    /// started or resumed gets a few heartbeat intervals to establish it.
+    /// Fails with `Error::Unavailable` unless the node majority answers heartbeats that are sent after
+    /// this call (G7). Retries while `has_node_majority` holds. A node that has just started or
+    /// resumed gets a few heartbeat intervals to establish that.
     pub async fn require_node_majority(&self) -> Result<()> {
         const GRACE_PERIOD: Duration = Duration::from_millis(400);
-        if poll_until(GRACE_PERIOD, || self.has_node_majority()).await {
-            return Ok(());
+        let mut backoff = Backoff::for_foreground().with_timeout(METADATA_TIMEOUT);
+        while !backoff.is_expired() && poll_until(GRACE_PERIOD, || self.has_node_majority()).await {
+            if self.membership.majority_probes.confirm_majority().await {
+                return Ok(());
+            }
+            backoff.wait_for_retry().await;
         }
         Err(Error::Unavailable(format!(
             "Peer {} refuses writes: it cannot reach a majority of the cluster's peers",

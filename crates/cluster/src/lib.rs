@@ -27,6 +27,7 @@ mod join;
 mod legacy_removals;
 mod log_damage;
 mod lost_nodes;
+mod majority_probes;
 mod map_forks;
 mod map_store;
 mod membership;

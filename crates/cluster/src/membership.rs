@@ -22,12 +22,13 @@ use crate::{
     identity::Identity,
     join::Joiner,
     log_damage::LogDamage,
+    majority_probes::MajorityProbes,
     map_forks,
     map_store::MapStore,
     outdated_data,
 };
 
-/// How long a heartbeat counts toward the node majority. G7 allows 2 s.
+/// How long a heartbeat counts toward `has_node_majority`.
 const MAJORITY_WINDOW: Duration = Duration::from_millis(1900);
 
 /// The result of `join_cluster`, which `Cluster::start` consumes.
@@ -44,6 +45,7 @@ pub struct Membership {
     pub(crate) knows_all_members: AtomicBool,
     /// Why the current metadata replica of this node cannot serve.
     pub(crate) metadata_damage: watch::Sender<Option<LogDamage>>,
+    pub(crate) majority_probes: MajorityProbes,
     majority_expiry_time: Mutex<Instant>,
 }
 
@@ -112,6 +114,7 @@ pub async fn join_cluster(
         has_read_current_map: AtomicBool::new(false),
         knows_all_members: AtomicBool::new(is_new_member),
         metadata_damage: watch::Sender::new(None),
+        majority_probes: MajorityProbes::default(),
         majority_expiry_time: Mutex::new(Instant::now()),
     };
     responders

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::{Host, logging::initialize_logging};
 
 pub const REBUILD_DELAY: Duration = Duration::from_secs(5);
-/// The bound of G4 and G7.
+/// The bound of G4, and the time after which a minority's heartbeats have expired.
 pub const GUARANTEE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The virtual time within which a cluster without faults must recover.
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);

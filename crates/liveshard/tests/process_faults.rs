@@ -26,7 +26,6 @@ async fn check_faults(faults: Vec<Fault>, disk_speed: Option<DiskSpeed>) -> Resu
         directory: directory.path().into(),
         faults,
         disk_speed,
-        checks_minority_deadline: disk_speed.is_some(),
         workload: WorkloadOptions {
             shard_count: 4,
             initial_point_count: if disk_speed.is_some() { 30_000 } else { 2_000 },

@@ -17,15 +17,15 @@ use liveshard_testkit::{
     NodeConfig,
 };
 use rand::{random_range, seq::SliceRandom};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{Report, Workload, WorkloadOptions, proxy::PeerProxies, retry::retry_until_success};
+use crate::{Report, Workload, WorkloadOptions, proxy::PeerProxies};
 
 const SERVER_COUNT: usize = 5;
 const MINORITY_SERVER_COUNT: usize = 2;
 /// A fault lasts up to twice as long, so about half of them start rebuilds.
 const REBUILD_DELAY: Duration = Duration::from_secs(2);
-const G7_TIMEOUT: Duration = Duration::from_secs(2);
+const HEARTBEAT_EXPIRY_DELAY: Duration = Duration::from_secs(2);
 const MINORITY_WRITES_PER_NODE: usize = 12;
 const DISK_OPTIONS: DiskOptions = DiskOptions {
     capacity_bytes: 4 << 30,
@@ -74,9 +74,6 @@ pub struct FaultOptions {
     pub faults: Vec<Fault>,
     /// Gives each node a throttled disk, which requires root.
     pub disk_speed: Option<DiskSpeed>,
-    /// Whether a minority must refuse writes after exactly 2 s, which requires that its processes
-    /// get CPU time. Otherwise the partition lasts until it does.
-    pub checks_minority_deadline: bool,
     pub workload: WorkloadOptions,
 }
 
@@ -252,7 +249,6 @@ impl Injector {
 
     async fn check_minority_refuses_writes(&self, minority: &[usize]) -> Result<()> {
         let (workload, start_time) = (&self.workload, Instant::now());
-        sleep(G7_TIMEOUT).await;
         let check_writes = || async {
             let delay = start_time.elapsed();
             let writes = iproduct!(minority, 0..MINORITY_WRITES_PER_NODE)
@@ -265,10 +261,9 @@ impl Injector {
             }
             Ok(())
         };
-        match self.options.checks_minority_deadline {
-            true => check_writes().await,
-            false => retry_until_success(check_writes).await,
-        }
+        check_writes().await?;
+        sleep_until(start_time + HEARTBEAT_EXPIRY_DELAY).await;
+        check_writes().await
     }
 
     fn get_node(&mut self, index: usize) -> &mut LocalNode {

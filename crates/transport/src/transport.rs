@@ -21,7 +21,7 @@ use crate::{
     },
     handlers::{Handlers, erase_request_handler},
     handshake::{Hello, Identity, open_connection},
-    heartbeat::{Heartbeat, HeartbeatV2, monitor_peer},
+    heartbeat::{Heartbeat, HeartbeatV2, monitor_peer, send_heartbeat},
     inbound::Acceptor,
     outbound::OutboundConnection,
     peer::Peer,
@@ -311,6 +311,14 @@ impl Transport {
         decode_response(split_frame(
             &Bytes::from(response.await).slice(size_of::<u32>()..),
         )?)
+    }
+
+    /// Returns whether `node_id` answers a heartbeat that is sent after this call.
+    pub async fn probe_node(&self, node_id: NodeId) -> bool {
+        match self.get_connection(node_id, TrafficClass::Control) {
+            Ok(connection) => send_heartbeat(&self.0, &connection).await.is_ok(),
+            Err(_) => node_id == self.get_node_id(),
+        }
     }
 
     /// Calls a join handler on a new connection. The caller sets the deadline.

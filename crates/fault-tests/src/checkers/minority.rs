@@ -15,7 +15,8 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_millis(600);
 const KEY_COUNT: usize = 8;
 
 /// Panics if one of `hosts` acknowledges a write while they are a minority of the cluster. They
-/// must be cut off from all other hosts from the call until the return.
+/// must be cut off from all other hosts from the call until the return. Sends writes at once, and
+/// again after their heartbeats have expired.
 pub async fn check_minority_refuses_writes(
     cluster: &TestCluster,
     workload: &Workload,
@@ -34,7 +35,6 @@ pub async fn check_minority_refuses_writes(
         };
         2 * members.iter().filter(|node| is_included(node.id)).count() < members.len()
     };
-    sleep(GUARANTEE_TIMEOUT).await;
     let check_write = |(host, key): (&Host, _)| {
         let (workload, host) = (workload.clone(), host.clone());
         let (index, was_minority) = (
@@ -56,10 +56,10 @@ pub async fn check_minority_refuses_writes(
             }
         }
     };
-    let checks = hosts
-        .iter()
-        .cartesian_product(MUTABLE_KEYS.take(KEY_COUNT))
-        .map(check_write)
-        .collect_vec();
-    join_all(checks).await;
+    let check_writes = || {
+        let writes = hosts.iter().cartesian_product(MUTABLE_KEYS.take(KEY_COUNT));
+        join_all(writes.map(check_write))
+    };
+    tokio::join!(check_writes(), sleep(GUARANTEE_TIMEOUT));
+    check_writes().await;
 }

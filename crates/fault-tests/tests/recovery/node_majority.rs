@@ -1,10 +1,14 @@
 //! Nodes without data, and one rack with half of the nodes, do not take the node majority (G7).
 
-use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
+use std::time::Duration;
+
+use futures::future::join_all;
+use itertools::iproduct;
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT, create_collection_request};
 use liveshard_history::Write;
 use liveshard_model::{ClusterOperation, CreateCollection, OperatorService, Result, Service};
 use liveshard_simulator::wait_until;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{transfer_progress::run_operation, *};
 
@@ -138,5 +142,79 @@ fn nodes_of_a_new_collection_count_once_its_creation_is_acknowledged() {
                 .values()
                 .all(|node| node.is_counted_in_majority)
         );
+    });
+}
+
+#[test]
+fn minority_with_a_shard_quorum_refuses_writes_from_the_start_of_a_split() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        let workload = load_collection(&cluster, 3).await;
+        let minority = &cluster.list_first_shard_hosts(NAME)[..2];
+        let replica = minority[0].find_replica(get_shard_key(&cluster)).unwrap();
+        let last_index = replica.get_group().get_progress().last_index;
+        (simulation.get_network()).isolate_nodes(minority.iter().map(|host| &host.machine));
+        let writes = iproduct!(minority, [0, 1, 100, 1000]).map(async |(host, delay_ms)| {
+            sleep(Duration::from_millis(delay_ms)).await;
+            let write = Write::Upsert(workload.allocate_write_id());
+            assert_error_contains(workload.write_keys(host, &[100], write).await, "majority");
+        });
+        join_all(writes).await;
+        assert!(replica.get_group().get_status().is_leader);
+        assert_eq!(replica.get_group().get_progress().last_index, last_index);
+    });
+}
+
+#[test]
+fn minority_with_the_metadata_quorum_refuses_changes_from_the_start_of_a_split() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 11).await;
+        Workload::create_collection(&cluster, NAME, 11, 3).await;
+        cluster.wait_for_convergence().await;
+        let voters = cluster.load_latest_map().metadata_group.voters.clone();
+        let minority = Vec::from_iter(
+            voters
+                .iter()
+                .filter_map(|voter| cluster.find_host(voter.node_id)),
+        );
+        (simulation.get_network()).isolate_nodes(minority.iter().map(|host| &host.machine));
+        let request = create_collection_request(1, 1);
+        let creation =
+            minority[0].run_request(async |node| node.create_collection("new", request).await);
+        assert_error_contains(creation.await, "majority");
+        assert!(!cluster.has_collection("new"));
+    });
+}
+
+#[test]
+fn write_outlasts_a_brief_split_and_waits_for_no_paused_node() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 5).await;
+        let workload = load_collection(&cluster, 3).await;
+        let (hosts, network) = (
+            cluster.list_first_shard_hosts(NAME),
+            simulation.get_network(),
+        );
+        let write_key = async || {
+            let write = Write::Upsert(workload.allocate_write_id());
+            workload.write_keys(&hosts[0], &[100], write).await.unwrap();
+        };
+        network.isolate_nodes(hosts[..2].iter().map(|host| &host.machine));
+        tokio::join!(write_key(), async {
+            sleep(Duration::from_secs(1)).await;
+            network.heal_partitions();
+        });
+        for host in cluster
+            .list_hosts()
+            .iter()
+            .filter(|host| host.index != hosts[0].index)
+        {
+            cluster.wait_for_convergence().await;
+            host.machine.pause_process();
+            timeout(Duration::from_millis(100), write_key())
+                .await
+                .unwrap();
+            host.machine.resume_process();
+        }
     });
 }

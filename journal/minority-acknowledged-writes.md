@@ -1,0 +1,36 @@
+# A minority acknowledged writes for two seconds
+
+**Found by** a model-run comparison of the documents with the brief, which says that the minority side of a split refuses writes.
+
+**How it showed.** Two of five nodes held a shard's quorum. Writes that began up to 1.9 s after their isolation got 200. They were
+durable. A minority with a metadata quorum likewise created collections.
+
+**Cause.** The node majority was a lease: heartbeats of the last 1.9 s.
+
+**Fix.** Before it proposes anything, a coordinator waits until the node majority has answered heartbeats that were sent after the
+request arrived. Concurrent requests share a round. A round asks the bare majority with the shortest round trips, and the other
+nodes after 5 ms. Failed rounds are repeated while the lease holds, so a brief stall still fails no write. The heartbeat is that of
+every release, so the fix needs no cluster version.
+
+**Options.**
+
+| Option | Result |
+| --- | --- |
+| A shorter lease | Any lease leaves a window. |
+| Confirm in parallel with the commit | No added latency, but the write is applied, so the answer would be 504 and no refusal. |
+| Confirm on each shard's leader | One round per leader instead of one per request. A minority's leader hears only that side's coordinators anyway. |
+| Skip the round if the shard's quorum is a node majority | Helps only the smallest clusters, where an isolated leader would again answer 504. |
+| One node runs the rounds for all | Linear instead of quadratic traffic, but a new message and a failover of its own. Not built. |
+
+**Not fixable.** A write that arrived before the split can be acknowledged after it. The split can begin between the last message
+that the coordinator receives and its response, and that run is indistinguishable from one without a split.
+
+A side with fewer than half of the processes also writes if the other side's nodes hold no data. It cannot tell that split from the
+stop of those nodes, which [must not end its writes](empty-nodes-took-the-node-majority.md).
+
+**Tests.** `minority_with_a_shard_quorum_refuses_writes_from_the_start_of_a_split` and
+`minority_with_the_metadata_quorum_refuses_changes_from_the_start_of_a_split` fail without the fix. The checkers of the random
+simulation and of the process harness now also write at the instant of the split.
+
+**Cost.** One round trip per write. Rounds are paced to 3,000 heartbeats per second and node, or fewer, from six nodes on. With 120
+nodes, that is one round per 20 ms by calculation, so a busy coordinator adds 10 ms on average.
