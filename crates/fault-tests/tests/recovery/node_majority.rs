@@ -146,6 +146,32 @@ fn nodes_of_a_new_collection_count_once_its_creation_is_acknowledged() {
 }
 
 #[test]
+fn writes_continue_after_a_smaller_rack_fails_beside_returned_nodes() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 9).await;
+        add_hosts(&cluster, &[0, 0]).await;
+        let workload = Workload::create_collection(&cluster, NAME, 10, 3).await;
+        for host in [7, 8].map(|index| cluster.get_host(index)) {
+            let node_id = host.get_node_id();
+            host.machine.kill_process();
+            wait_until(RECOVERY_TIMEOUT, || {
+                !cluster.load_latest_map().is_node_counted(node_id)
+            })
+            .await;
+            host.restart_process();
+            cluster.wait_for_convergence().await;
+        }
+        sleep(GUARANTEE_TIMEOUT).await;
+        for index in [0, 3, 6, 9, 10] {
+            cluster.get_host(index).machine.cut_power();
+        }
+        write_after_timeout(&workload, &cluster.get_host(1))
+            .await
+            .unwrap();
+    });
+}
+
+#[test]
 fn minority_with_a_shard_quorum_refuses_writes_from_the_start_of_a_split() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 5).await;

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
 use liveshard_model::{ClusterVersion, NodeId};
 
-use crate::{Command, OperationCommand, Planner};
+use crate::{Command, NodeState, OperationCommand, Planner};
 
 impl Planner<'_> {
     pub(super) fn plan_counted_nodes(&self) -> Vec<Command> {
@@ -57,7 +58,31 @@ impl Planner<'_> {
             .map(|replica| replica.node_id)
             .collect();
         node_ids.retain(|&id| self.map.is_node_counted(id) || self.is_reachable(id));
-        node_ids
+        self.add_spare_nodes(&node_ids).unwrap_or(node_ids)
+    }
+
+    /// Returns `node_ids` and the fewest other active nodes with which any one rack can fail, if
+    /// `node_ids` remain a majority. The failure of all the added nodes therefore stops no write.
+    fn add_spare_nodes(&self, node_ids: &BTreeSet<NodeId>) -> Option<BTreeSet<NodeId>> {
+        let is_critical = |ids: &BTreeSet<NodeId>, rack| {
+            !(self.map).is_majority_of(ids.iter().copied(), |id| self.find_rack(id) != Some(rack))
+        };
+        let racks = BTreeSet::from_iter(node_ids.iter().filter_map(|&id| self.find_rack(id)));
+        let critical_rack = *racks.iter().find(|rack| is_critical(node_ids, rack))?;
+        let mut spare_ids = (self.map.nodes.values())
+            .filter(|node| node.state == NodeState::Active && self.is_reachable(node.id))
+            .filter(|node| {
+                !node_ids.contains(&node.id) && node.location.get_rack() != critical_rack
+            })
+            .sorted_by_key(|node| !node.is_counted_in_majority)
+            .map(|node| node.id);
+        let mut extended_ids = node_ids.clone();
+        while racks.iter().any(|rack| is_critical(&extended_ids, rack)) {
+            extended_ids.insert(spare_ids.next()?);
+        }
+        (self.map)
+            .is_majority_of(extended_ids.iter().copied(), |id| node_ids.contains(&id))
+            .then_some(extended_ids)
     }
 
     /// In cluster versions 1 and 2, only a dead node without replicas does not count.

@@ -174,3 +174,32 @@ fn only_a_rack_with_more_than_half_of_the_nodes_is_critical() {
         );
     }
 }
+
+#[test]
+fn spare_nodes_count_only_while_a_rack_would_be_critical() {
+    let mut fixture = Fixture::new(11, 3);
+    fixture.join_node(create_location(11, 0));
+    let mut fixture = fixture.with_collection(12, 3);
+    // The racks have 5, 4 and 3 nodes. Those with replicas will be 5, 2 and 2.
+    let spare_ids = [8, 9, 11].map(NodeId);
+    for node_id in spare_ids {
+        fixture.set_downtime(node_id, REBUILD_DELAY);
+        fixture.run_until_idle();
+    }
+    assert_eq!(fixture.map.list_critical_racks(), ["rack0"]);
+    fixture.observations.unreachable_durations.clear();
+    fixture.run_until_idle();
+    assert_eq!(list_counted_ids(&fixture), [1, 2, 3, 4, 5, 6, 7, 8, 10, 12]);
+    assert!(fixture.map.list_critical_racks().is_empty());
+    assert!(fixture.map.has_node_majority(|id| !spare_ids.contains(&id)));
+
+    fixture.set_downtime(NodeId(8), BRIEF_DOWNTIME);
+    fixture.run_until_idle();
+    assert_eq!(list_counted_ids(&fixture), [1, 2, 3, 4, 5, 6, 7, 9, 10, 12]);
+    fixture.observations.unreachable_durations.clear();
+    assert_eq!(fixture.run_controller(), 0);
+
+    fixture.set_downtime(NodeId(12), REBUILD_DELAY);
+    fixture.run_until_idle();
+    assert_eq!(list_counted_ids(&fixture), [1, 2, 3, 4, 5, 6, 7, 10]);
+}
