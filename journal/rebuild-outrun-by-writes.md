@@ -25,5 +25,5 @@ passed before the limit began. On large disks, each checkpoint takes up to 256 G
 **Cost.** A new message in cluster version 3, and the latency of the shard's upserts, which can exceed a client's
 timeout. Meanwhile, only the fixed limits on requests and memory protect a node from too many writes to that collection.
 
-**Limit.** A bounded delay cannot slow clients that send without waiting for responses. Only a refusal could. Moves
-delay no write.
+**Limit.** A bounded delay cannot slow clients that send without waiting for responses. Only a refusal could.
+[A later fix](moves-and-many-writers.md) covers moves and many concurrent writers.

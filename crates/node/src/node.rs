@@ -134,7 +134,7 @@ impl Node {
         Some(&self.context.get()?.reconciler)
     }
 
-    /// Whether a rebuild delays the writes of the collection `name`.
+    /// Whether a transfer delays the writes of the collection `name`.
     pub(crate) fn has_write_limit(&self, name: &str) -> bool {
         self.context.get().is_some_and(|context| {
             let limits = context.reconciler.get_write_limits();

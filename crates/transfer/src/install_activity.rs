@@ -9,8 +9,11 @@ use parking_lot::Mutex;
 
 use crate::write_limits::WriteLimit;
 
-/// Bounds `WriteLimit::max_delay` at 16 s, which is below the timeouts of a proposal and a shutdown.
-const MAX_HALVING_COUNT: u32 = 4;
+/// Bounds `WriteLimit::max_delay` at about 9 hours.
+const MAX_HALVING_COUNT: u32 = 8;
+/// A shard is not at risk during a move, so a move that needs more than these limits is aborted.
+const MAX_MOVE_HALVING_COUNT: u32 = 4;
+const MAX_MOVE_DELAY: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(crate) struct InstallActivity {
@@ -64,14 +67,24 @@ impl InstallActivity {
         }
     }
 
-    /// Returns `None` while the copy converges without a limit.
-    pub fn compute_write_limit(&self) -> Option<WriteLimit> {
+    /// Returns `None` while the copy converges without a limit. The delay grows faster than the rate
+    /// falls, because it alone limits the rate of many concurrent writers.
+    pub fn compute_write_limit(&self, is_move: bool) -> Option<WriteLimit> {
         let state = self.convergence.lock();
         let factor = 1 << state.halving_count;
+        let max_delay = Duration::from_secs(factor * factor / 2);
         (factor > 1).then(|| WriteLimit {
             bytes_per_second: state.bytes_per_second as u64 / factor,
-            max_delay: Duration::from_secs(factor),
+            max_delay: if is_move {
+                MAX_MOVE_DELAY.min(max_delay)
+            } else {
+                max_delay
+            },
         })
+    }
+
+    pub fn exceeds_move_limit(&self) -> bool {
+        self.convergence.lock().halving_count > MAX_MOVE_HALVING_COUNT
     }
 
     pub fn reset_convergence(&self) {

@@ -1,22 +1,23 @@
-//! Delays the upserts of a shard whose files change faster than one of its replicas is rebuilt (F14).
+//! Delays the upserts of a shard whose files change faster than one of its replicas is copied (F14).
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use arc_swap::ArcSwap;
 use liveshard_model::{ClusterVersion, CollectionId, ShardKey};
 use liveshard_runtime::RateLimiter;
-use liveshard_shard_map::{Replica, Shard, TransferCause};
+use liveshard_shard_map::{Replica, Shard, ShardMap, TransferCause};
 use liveshard_transport::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{conditions::get_replica_condition, context::Context};
+use crate::{conditions::get_replica_condition, context::Context, stalls::request_abort};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// A limit ends this long after its latest request, so it outlasts no failed target.
 const LIMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A target that has received no chunk and no entry for this long requests no limit.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const OUTPACED_REASON: &str = "The shard's writes outpace the copy, although they are delayed. Raise the throttle, or slow the writers";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct WriteLimit {
@@ -50,6 +51,11 @@ impl WriteLimits {
         (self.0.load().keys()).any(|key| key.collection_id == collection_id)
     }
 
+    /// Returns the longest time that `delay_write` currently takes.
+    pub fn get_max_delay(&self, shard_key: ShardKey) -> Duration {
+        (self.0.load().get(&shard_key)).map_or(Duration::ZERO, |limit| limit.max_delay)
+    }
+
     /// The shard's leader calls it before it proposes a command of `byte_count` bytes.
     pub async fn delay_write(&self, shard_key: ShardKey, byte_count: usize) {
         let limit = self.0.load().get(&shard_key).cloned();
@@ -61,7 +67,7 @@ impl WriteLimits {
     fn renew_limit(&self, LimitWrites(shard_key, limit): LimitWrites) {
         let limiter = (self.0.load().get(&shard_key)).map(|active| active.limiter.clone());
         if limiter.is_none() {
-            tracing::warn!(%shard_key, ?limit, "delaying upserts, because they outpace a rebuild");
+            tracing::warn!(%shard_key, ?limit, "delaying upserts, because they outpace a copy");
         }
         let active = ActiveLimit {
             limiter: limiter.unwrap_or_default(),
@@ -76,12 +82,20 @@ impl WriteLimits {
         });
     }
 
+    /// Also releases the writes that wait for those limits.
     fn remove_expired_limits(&self) {
-        self.0.rcu(|limits| {
+        let now = Instant::now();
+        let previous_limits = self.0.rcu(|limits| {
             let mut limits = BTreeMap::clone(limits);
-            limits.retain(|_, limit| Instant::now() < limit.expiry_time);
+            limits.retain(|_, limit| now < limit.expiry_time);
             limits
         });
+        for limit in previous_limits
+            .values()
+            .filter(|limit| now >= limit.expiry_time)
+        {
+            limit.limiter.reset_rate(None);
+        }
     }
 }
 
@@ -110,10 +124,14 @@ async fn maintain_limits(context: Arc<Context>) {
                 continue;
             };
             let activity = staging.get_activity();
-            if !is_rebuilding(&context, shard, member) {
+            if !is_installing(&context, &map, shard, member) {
                 activity.reset_convergence();
             }
-            let Some(limit) = activity.compute_write_limit() else {
+            let move_id = (shard.transfer.as_ref())
+                .filter(|transfer| transfer.is_running() && transfer.added == Some(member))
+                .filter(|transfer| transfer.cause != TransferCause::Rebuild)
+                .map(|transfer| transfer.id);
+            let Some(limit) = activity.compute_write_limit(move_id.is_some()) else {
                 continue;
             };
             let progress = (
@@ -126,6 +144,14 @@ async fn maintain_limits(context: Arc<Context>) {
             };
             change_times.insert(member, (progress, change_time));
             if change_time.elapsed() < IDLE_TIMEOUT && map.cluster_version >= ClusterVersion::V3 {
+                if let Some(transfer_id) = move_id.filter(|_| activity.exceeds_move_limit()) {
+                    let (runtime, context, key) = (&context.runtime, context.clone(), shard.key);
+                    let abort = async move {
+                        request_abort(&context, key, transfer_id, OUTPACED_REASON).await
+                    };
+                    runtime.spawn_task(abort).detach();
+                    continue;
+                }
                 let request = LimitWrites(shard.key, limit);
                 context.write_limits.renew_limit(request);
                 for node_id in context.transport.list_peers() {
@@ -136,12 +162,12 @@ async fn maintain_limits(context: Arc<Context>) {
     }
 }
 
-/// Whether `member` is the target of a rebuild, or a voter that may be replacing its files.
-fn is_rebuilding(context: &Context, shard: &Shard, member: Replica) -> bool {
+/// Whether `member` is the target of an active transfer, or a voter that may be replacing its files.
+fn is_installing(context: &Context, map: &ShardMap, shard: &Shard, member: Replica) -> bool {
     if shard.replicas.contains(&member) {
         return (context.find_replica(shard.key))
             .is_none_or(|replica| !get_replica_condition(context, &replica).is_working());
     }
     (shard.transfer.as_ref())
-        .is_some_and(|transfer| transfer.is_running() && transfer.cause == TransferCause::Rebuild)
+        .is_some_and(|transfer| transfer.is_running() && !map.is_transfer_suspended(transfer))
 }

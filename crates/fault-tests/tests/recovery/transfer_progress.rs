@@ -1,12 +1,12 @@
 //! Rebuilds and moves start and end under throttles, crash loops and heavy writes.
 
-use std::{num::NonZeroU64, time::Duration};
+use std::{cell::Cell, num::NonZeroU64, time::Duration};
 
 use itertools::Itertools;
-use liveshard_fault_tests::{REBUILD_DELAY, RECOVERY_TIMEOUT};
+use liveshard_fault_tests::{REBUILD_DELAY, RECOVERY_TIMEOUT, create_point};
 use liveshard_history::Write;
 use liveshard_model::{
-    ClusterOperation, NodeId, OperatorService, Service, ShardId, ShardOperation,
+    ClusterOperation, NodeId, OperatorService, Service, ShardId, ShardOperation, WriteRequest,
 };
 use liveshard_simulator::wait_until;
 use tokio::time::{Instant, sleep};
@@ -252,4 +252,93 @@ fn rebuild_that_is_slower_than_the_writes_ends_and_no_write_fails() {
         );
         finish_without_errors(&workload).await;
     });
+}
+
+/// Starts a cluster in which a copy at the throttle overruns the retained log.
+async fn start_throttled_cluster(simulation: &Simulation) -> (TestCluster, Workload) {
+    let cluster = TestCluster::start_with_options(simulation, 4, |options| {
+        options.replication.transfer_retention_bytes = 256 << 10;
+    })
+    .await;
+    let workload = load_collection(&cluster, 3).await;
+    set_throttle(&cluster.get_host(0), 5000).await;
+    (cluster, workload)
+}
+
+/// Overwrites 800 points per second until `is_finished`. Each writer waits for its responses.
+async fn run_writers(
+    workload: &Workload,
+    host: &Host,
+    writer_count: u64,
+    is_finished: impl Fn() -> bool,
+) {
+    const BATCH_POINT_COUNT: u64 = 100;
+    let deadline = Instant::now() + Duration::from_secs(1800);
+    let writers = (0..writer_count).map(async |index| {
+        let first_key = 2 * FIRST_STATIC_KEY + index * BATCH_POINT_COUNT;
+        let keys = (first_key..first_key + BATCH_POINT_COUNT).collect_vec();
+        while !is_finished() {
+            assert!(Instant::now() < deadline, "the transfer has not ended");
+            let points = keys
+                .iter()
+                .map(|&key| create_point(key, workload.allocate_write_id()));
+            let request = WriteRequest::Upsert(points.collect());
+            let write = host.run_request(async |node| node.write_points(NAME, request).await);
+            write.await.unwrap();
+            sleep(Duration::from_millis(125 * writer_count)).await;
+        }
+    });
+    futures::future::join_all(writers).await;
+}
+
+#[test]
+fn rebuild_beside_many_writers_ends_and_no_write_fails() {
+    run_simulation(0, async |simulation| {
+        let (cluster, workload) = start_throttled_cluster(&simulation).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        let lost_id = hosts[2].get_node_id();
+        hosts[2].machine.kill_process();
+        run_writers(&workload, &hosts[1], 64, || {
+            !has_replica(&cluster, NAME, lost_id)
+        })
+        .await;
+    });
+}
+
+#[test]
+fn move_that_is_slower_than_the_writes_ends_and_no_write_fails() {
+    for (writer_count, is_completed) in [(8, true), (64, false)] {
+        run_simulation(0, async |simulation| {
+            let (cluster, workload) = start_throttled_cluster(&simulation).await;
+            let host = &cluster.list_first_shard_hosts(NAME)[1];
+            let mut node_ids = cluster
+                .list_hosts()
+                .into_iter()
+                .map(|host| host.get_node_id());
+            let to_node_id = node_ids
+                .find(|&id| !has_replica(&cluster, NAME, id))
+                .unwrap();
+            let operation = ShardOperation::Move {
+                from_node_id: host.get_node_id(),
+                to_node_id,
+            };
+            let has_transfer = || cluster.get_collection(NAME).shards[0].transfer.is_some();
+            let has_ended = Cell::new(false);
+            let move_replica = async {
+                sleep(Duration::from_secs(10)).await;
+                let request = host.run_request(async move |node| {
+                    node.change_shard(NAME, ShardId(0), operation).await
+                });
+                request.await.unwrap();
+                wait_until(RECOVERY_TIMEOUT, has_transfer).await;
+                wait_until(Duration::from_secs(1800), || !has_transfer()).await;
+                has_ended.set(true);
+            };
+            tokio::join!(
+                run_writers(&workload, host, writer_count, || has_ended.get()),
+                move_replica
+            );
+            assert_eq!(has_replica(&cluster, NAME, to_node_id), is_completed);
+        });
+    }
 }

@@ -44,7 +44,8 @@ pub(crate) async fn propose_to_shard(
     };
     drop(command);
     let cached_hint = context.leader_hints.lock().get(&shard_key).copied();
-    let extra_time = TRANSMISSION_TIME_PER_MIB * (proposal.command.len() >> 20) as u32;
+    let extra_time = TRANSMISSION_TIME_PER_MIB * (proposal.command.len() >> 20) as u32
+        + (context.reconciler.get_write_limits()).get_max_delay(shard_key);
     let (mut hint, mut backoff, mut may_take_effect) = (
         cached_hint,
         ShardBackoff::with_extra_time(extra_time),

@@ -76,11 +76,13 @@ pub(super) async fn propose_locally(context: &Context, proposal: &Proposal) -> P
         .get_local_replica(proposal.shard_key)
         .ok_or(ProposalFailure::NotOpen)?;
     let (limits, shard_key) = (context.reconciler.get_write_limits(), proposal.shard_key);
-    if proposal.is_growth
-        && limits.is_collection_limited(shard_key.collection_id)
-        && replica.get_group().get_status().is_leader
-    {
-        limits.delay_write(shard_key, proposal.command.len()).await;
+    if proposal.is_growth && limits.is_collection_limited(shard_key.collection_id) {
+        let mut statuses = replica.get_group().subscribe_status();
+        tokio::select! {
+            biased;
+            _ = statuses.wait_for(|status| !status.is_leader || status.is_stopped) => {}
+            () = limits.delay_write(shard_key, proposal.command.len()) => {}
+        }
     }
     let _admission = match proposal.is_growth {
         true => wait_for_admission(context, &replica, proposal.command.len()).await?,

@@ -1,0 +1,24 @@
+# Writes outpaced a move, or a rebuild beside many writers
+
+**Found by** reading [the first fix](rebuild-outrun-by-writes.md), and then shown in the simulator.
+
+**How it showed.** A copy at 5 kB/s ran beside 800 overwrites per second. Neither a move beside 8 writers nor a rebuild beside 64
+had ended after 1,800 s.
+
+**Cause.** Moves requested no write limit. A write waited for at most 16 s, so N writers still sent N batches in that time.
+
+**Fix.** Every transfer requests the limit. The longest delay quadruples with each halving of the rate, up to eight times, so any
+number of clients that wait for their responses are slowed. The coordinator extends its timeouts by that delay. A delayed write is
+released when the limit ends or its leader changes.
+
+A move protects no data, so it must not stop a shard's writes. It delays a write by at most 8 s, and is aborted if four halvings do
+not suffice. A drain or a rebalance then retries it after the usual backoff.
+
+**Tests.** `rebuild_beside_many_writers_ends_and_no_write_fails` and `move_that_is_slower_than_the_writes_ends_and_no_write_fails`,
+which both fail without the fix.
+
+**Cost.** A move can now delay the upserts of its shard. During a rebuild, a delay can exceed a client's timeout or a node's shutdown
+timeout, and delayed requests hold their memory and their permits.
+
+**Limit.** Clients that never wait for a response fill the node's limits on requests and memory, and then get 429. With finite
+memory and arrivals above the copy's rate, either a write is refused or the rebuild never ends.
