@@ -1,5 +1,6 @@
 //! Writes whose effect or whose filter is far larger than one log entry should be.
 
+use futures::future::{join, join_all};
 use liveshard_fault_tests::{Host, TestCluster, create_collection_request, create_point};
 use liveshard_model::*;
 use liveshard_simulator::{DiskOperation, Simulation, run_simulation};
@@ -131,6 +132,39 @@ fn leader_that_makes_progress_on_a_long_write_acknowledges_it() {
 async fn count_points(host: &Host, filter: Filter) -> Result<u64> {
     host.run_request(async |node| node.count_points(NAME, filter).await)
         .await
+}
+
+#[test]
+fn reads_outlast_a_long_write_on_all_replicas() {
+    for host_count in [1, 3] {
+        run_simulation(1, async |simulation| {
+            let hosts = start_cluster(&simulation, host_count).await.list_hosts();
+            let deletion = WriteRequest::Change {
+                selector: PointSelector::Ids((0..2_000).map(PointId::Integer).collect()),
+                change: PointChange::Delete,
+            };
+            let delay_steps = join_all(hosts.iter().map(async |host| {
+                loop {
+                    let _failpoint =
+                        (host.machine.get_failpoints()).hold_failpoint("storage.apply_step");
+                    sleep(Duration::from_millis(500)).await;
+                }
+            }));
+            let reads = join_all(hosts.iter().map(async |host| {
+                sleep(Duration::from_secs(1)).await;
+                count_points(host, Filter::default()).await
+            }));
+            let start_time = Instant::now();
+            let (result, counts) = tokio::select! {
+                biased;
+                _ = delay_steps => unreachable!(),
+                results = join(write_points(&hosts[0], deletion), reads) => results,
+            };
+            result.unwrap();
+            assert_eq!(counts, vec![Ok(POINT_COUNT - 2_000); host_count]);
+            assert!(start_time.elapsed() > Duration::from_secs(20));
+        });
+    }
 }
 
 fn create_text_point(key: u64, text: String) -> Point {

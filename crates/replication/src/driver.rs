@@ -30,6 +30,8 @@ use crate::{
 /// A replica is stalled when a write or a committed entry has waited this long. Counting ticks
 /// instead of time keeps a pause of the whole process from looking like a stall.
 const STALL_TICKS: u32 = 20;
+/// Exceeds the longest step of a command that reports no progress, such as indexing one payload.
+const APPLY_HANG_TICKS: u32 = 30 * STALL_TICKS;
 
 /// The state behind a group's lock.
 pub(crate) struct Driver {
@@ -160,6 +162,14 @@ impl Driver {
     pub fn lacks_space_for(&self, index: u64) -> bool {
         self.raft.get_condition().space_level == SpaceLevel::Exhausted
             && self.raft.get_log().get_last_index() < index
+    }
+
+    /// Whether the entry at `index` waits only for commands that make progress. False for a state
+    /// machine that reports none.
+    pub fn is_applying_through(&self, index: u64) -> bool {
+        index <= self.raft.get_log().get_commit_index()
+            && self.apply_progress.load(Relaxed) > 0
+            && self.apply_timer.tick_count < APPLY_HANG_TICKS
     }
 
     fn is_stalled(&self) -> bool {

@@ -28,6 +28,8 @@ pub(crate) const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a proposal waits for the end of this replica's campaign or handover.
 const TRANSITION_TIMEOUT: Duration = Duration::from_secs(1);
 
+const APPLY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// The local replica of one group. Clones share it.
 #[derive(Clone)]
 pub struct Group(pub(crate) Arc<SharedGroup>);
@@ -187,11 +189,12 @@ impl Group {
             .map_err(|_| HandoverError)
     }
 
-    /// Waits until the state machine has published the entry at the committed `index`.
+    /// Waits until the state machine has published the entry at the committed `index`. Exceeds
+    /// `deadline` while a long command makes progress, because it delays all replicas alike.
     pub(crate) async fn wait_until_applied(
         &self,
         index: u64,
-        deadline: Instant,
+        mut deadline: Instant,
     ) -> Result<(), BarrierError> {
         loop {
             let apply_progressed = self.0.apply_progressed.notified();
@@ -204,9 +207,12 @@ impl Group {
             if let Some(error) = self.0.driver.lock().get_read_error(self.0.member) {
                 return Err(error);
             }
-            timeout_at(deadline, apply_progressed)
-                .await
-                .map_err(|_| BarrierError::Timeout)?;
+            if timeout_at(deadline, apply_progressed).await.is_err() {
+                if !self.0.driver.lock().is_applying_through(index) {
+                    return Err(BarrierError::Timeout);
+                }
+                deadline = Instant::now() + APPLY_CHECK_INTERVAL;
+            }
         }
     }
 
