@@ -15,9 +15,16 @@ An added node stops counting once it is unreachable, draining or unneeded. Each 
 outage, and does not help a cluster with few shards.
 
 **Tests.** `writes_continue_after_a_smaller_rack_fails_beside_returned_nodes` fails without the fix.
-`spare_nodes_count_only_while_a_rack_would_be_critical` checks the planner.
+`spare_nodes_count_only_to_prevent_a_critical_rack_or_a_tie` checks the planner.
 
 **Cost.** Two map versions when an added node fails or returns. In a split, the larger rack alone now refuses writes.
 
-**A related observation.** Four of nine nodes were once seen to acknowledge writes 2 to 3 s after a split, and no script was kept.
-Two causes are possible: [the lease](minority-acknowledged-writes.md), which no longer admits a write, or at least one empty node on the other side.
+## Four of nine nodes had the majority
+
+Four of nine nodes were once seen to acknowledge writes 2 to 3 s after a split. The first fix left that open. Once
+[the lease](minority-acknowledged-writes.md) was gone, `reads_writes_and_failover_continue_without_a_metadata_quorum` failed and showed
+a cause: one node was empty, so eight counted, and four with three metadata voters won the tie against five running nodes.
+
+One more empty node now counts if the count is even, unless it makes a rack critical. Its failure matters only together with half of
+the other nodes, and the rest is then a minority of the cluster. With two or more uncounted nodes, fewer than half of the processes can still
+be the node majority. Otherwise empty nodes could take it.

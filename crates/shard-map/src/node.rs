@@ -37,7 +37,7 @@ pub struct Node {
     pub location_version: MapVersion,
     pub state: NodeState,
     /// From cluster version 3, true while the node has been reached and holds a replica or a vote, or
-    /// keeps a rack from having the node majority (G7).
+    /// prevents a tie or a critical rack (G7).
     /// Before, false only from the time a dead node's replicas are rebuilt until the node returns.
     pub is_counted_in_majority: bool,
     /// The node joined a cluster with collections, and the controller has yet to complete its share.

@@ -58,31 +58,54 @@ impl Planner<'_> {
             .map(|replica| replica.node_id)
             .collect();
         node_ids.retain(|&id| self.map.is_node_counted(id) || self.is_reachable(id));
-        self.add_spare_nodes(&node_ids).unwrap_or(node_ids)
+        self.add_spare_nodes(&node_ids)
     }
 
-    /// Returns `node_ids` and the fewest other active nodes with which any one rack can fail, if
-    /// `node_ids` remain a majority. The failure of all the added nodes therefore stops no write.
-    fn add_spare_nodes(&self, node_ids: &BTreeSet<NodeId>) -> Option<BTreeSet<NodeId>> {
-        let is_critical = |ids: &BTreeSet<NodeId>, rack| {
-            !(self.map).is_majority_of(ids.iter().copied(), |id| self.find_rack(id) != Some(rack))
+    /// Returns `node_ids` and the fewest other active nodes with which no rack is critical and no split
+    /// is a tie. `node_ids` remain a majority, so the failure of all added nodes stops no write.
+    fn add_spare_nodes(&self, node_ids: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let spare_ids = (self.map.nodes.values())
+            .filter(|node| node.state == NodeState::Active && self.is_reachable(node.id))
+            .filter(|node| !node_ids.contains(&node.id))
+            .sorted_by_key(|node| !node.is_counted_in_majority)
+            .map(|node| node.id)
+            .collect_vec();
+        let mut counted_ids = node_ids.clone();
+        if spare_ids.is_empty() {
+            return counted_ids;
+        }
+        let is_majority = |ids: &BTreeSet<NodeId>, is_included: &dyn Fn(NodeId) -> bool| {
+            self.map.is_majority_of(ids.iter().copied(), is_included)
         };
         let racks = BTreeSet::from_iter(node_ids.iter().filter_map(|&id| self.find_rack(id)));
-        let critical_rack = *racks.iter().find(|rack| is_critical(node_ids, rack))?;
-        let mut spare_ids = (self.map.nodes.values())
-            .filter(|node| node.state == NodeState::Active && self.is_reachable(node.id))
-            .filter(|node| {
-                !node_ids.contains(&node.id) && node.location.get_rack() != critical_rack
-            })
-            .sorted_by_key(|node| !node.is_counted_in_majority)
-            .map(|node| node.id);
-        let mut extended_ids = node_ids.clone();
-        while racks.iter().any(|rack| is_critical(&extended_ids, rack)) {
-            extended_ids.insert(spare_ids.next()?);
+        let list_critical_racks = |ids: &BTreeSet<NodeId>| -> BTreeSet<&str> {
+            (racks.iter().copied())
+                .filter(|&rack| !is_majority(ids, &|id| self.find_rack(id) != Some(rack)))
+                .collect()
+        };
+        let has_data_majority = |ids: &_| is_majority(ids, &|id| node_ids.contains(&id));
+        let add_nodes = |ids: &BTreeSet<NodeId>, added_ids: &[NodeId]| -> BTreeSet<NodeId> {
+            ids.iter().chain(added_ids).copied().collect()
+        };
+        if let Some(&rack) = list_critical_racks(node_ids).first() {
+            let mut other_ids = spare_ids.clone();
+            other_ids.retain(|&id| self.find_rack(id) != Some(rack));
+            counted_ids = (1..=other_ids.len())
+                .map(|count| add_nodes(node_ids, &other_ids[..count]))
+                .take_while(has_data_majority)
+                .find(|ids| list_critical_racks(ids).is_empty())
+                .unwrap_or(counted_ids);
         }
-        (self.map)
-            .is_majority_of(extended_ids.iter().copied(), |id| node_ids.contains(&id))
-            .then_some(extended_ids)
+        if counted_ids.len().is_multiple_of(2) {
+            let critical_racks = list_critical_racks(&counted_ids);
+            counted_ids = (spare_ids.iter().filter(|id| !counted_ids.contains(id)))
+                .map(|&id| add_nodes(&counted_ids, &[id]))
+                .find(|ids| {
+                    has_data_majority(ids) && list_critical_racks(ids).is_subset(&critical_racks)
+                })
+                .unwrap_or(counted_ids);
+        }
+        counted_ids
     }
 
     /// In cluster versions 1 and 2, only a dead node without replicas does not count.

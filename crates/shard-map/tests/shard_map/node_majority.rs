@@ -176,7 +176,7 @@ fn only_a_rack_with_more_than_half_of_the_nodes_is_critical() {
 }
 
 #[test]
-fn spare_nodes_count_only_while_a_rack_would_be_critical() {
+fn spare_nodes_count_only_to_prevent_a_critical_rack_or_a_tie() {
     let mut fixture = Fixture::new(11, 3);
     fixture.join_node(create_location(11, 0));
     let mut fixture = fixture.with_collection(12, 3);
@@ -189,17 +189,23 @@ fn spare_nodes_count_only_while_a_rack_would_be_critical() {
     assert_eq!(fixture.map.list_critical_racks(), ["rack0"]);
     fixture.observations.unreachable_durations.clear();
     fixture.run_until_idle();
-    assert_eq!(list_counted_ids(&fixture), [1, 2, 3, 4, 5, 6, 7, 8, 10, 12]);
+    assert_eq!(
+        list_counted_ids(&fixture),
+        [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12]
+    );
     assert!(fixture.map.list_critical_racks().is_empty());
     assert!(fixture.map.has_node_majority(|id| !spare_ids.contains(&id)));
 
     fixture.set_downtime(NodeId(8), BRIEF_DOWNTIME);
     fixture.run_until_idle();
-    assert_eq!(list_counted_ids(&fixture), [1, 2, 3, 4, 5, 6, 7, 9, 10, 12]);
+    assert_eq!(
+        list_counted_ids(&fixture),
+        [1, 2, 3, 4, 5, 6, 7, 9, 10, 11, 12]
+    );
     fixture.observations.unreachable_durations.clear();
     assert_eq!(fixture.run_controller(), 0);
 
     fixture.set_downtime(NodeId(12), REBUILD_DELAY);
     fixture.run_until_idle();
-    assert_eq!(list_counted_ids(&fixture), [1, 2, 3, 4, 5, 6, 7, 10]);
+    assert_eq!(list_counted_ids(&fixture), [1, 2, 3, 4, 5, 6, 7, 9, 10]);
 }
