@@ -32,5 +32,8 @@ stop of those nodes, which [must not end its writes](empty-nodes-took-the-node-m
 `minority_with_the_metadata_quorum_refuses_changes_from_the_start_of_a_split` fail without the fix. The checkers of the random
 simulation and of the process harness now also write at the instant of the split.
 
-**Cost.** One round trip per write. Rounds are paced to 3,000 heartbeats per second and node, or fewer, from six nodes on. With 120
+Three tests of recoveries used the lease to write on a minority. Their writes now arrive before the split, and wait on the failpoint
+`node.propose` until the same instant as before. A fourth had passed only because of the lease, and showed [another bug](returned-nodes-made-a-rack-critical.md).
+
+**Cost.** One round trip per write. From six nodes on, rounds are paced to 3,000 to 5,000 heartbeats per second and node. With 120
 nodes, that is one round per 20 ms by calculation, so a busy coordinator adds 10 ms on average.

@@ -1,6 +1,6 @@
 //! A shard is recovered from two survivors whose logs diverge as in figure 8 of the Raft paper.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use liveshard_fault_tests::GUARANTEE_TIMEOUT;
 use liveshard_model::{Service, ShardId};
@@ -47,6 +47,17 @@ async fn create_divergent_survivors(
     let mut hosts = cluster.list_hosts();
     let first_leader = remove_leader(&mut hosts).await;
     let follower = hosts.pop().unwrap();
+    // The next leader will reach no majority, so its writes must have been admitted before.
+    let mut later_writes = BTreeMap::new();
+    for host in hosts.iter().filter(|_| has_later_write) {
+        let proposals = host.machine.get_failpoints().hold_failpoint("node.propose");
+        let writes = [2, 3].map(|key| {
+            let host = host.clone();
+            cluster.spawn_task(async move { write_unrecorded_point(&host, key).await })
+        });
+        proposals.wait_for_hits(2).await;
+        later_writes.insert(host.index, (proposals, writes));
+    }
     let replica_id = get_group(&first_leader).get_member().replica_id;
     let stalls = Vec::from_iter(hosts.iter().map(|host| {
         let name = format!("replication.send.{replica_id}.{}", host.get_node_id());
@@ -61,8 +72,8 @@ async fn create_divergent_survivors(
 
     let second_leader = remove_leader(&mut hosts).await;
     apply_fault(&hosts, SimulatedNode::pause_process);
-    if has_later_write {
-        let writes = [2, 3].map(|key| write_unrecorded_point(&second_leader, key));
+    if let Some((proposals, writes)) = later_writes.remove(&second_leader.index) {
+        drop(proposals);
         timeout(WRITE_TIMEOUT, futures::future::join_all(writes))
             .await
             .unwrap_err();

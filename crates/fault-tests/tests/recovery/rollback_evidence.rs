@@ -17,6 +17,22 @@ async fn assert_write_fails(workload: &Workload, host: &Host) {
     workload.write_keys(host, &[0], write).await.unwrap_err();
 }
 
+/// Returns once `host` has confirmed the node majority for a write. The future completes that write.
+async fn admit_write(
+    cluster: &TestCluster,
+    workload: &Workload,
+    host: &Host,
+) -> impl Future<Output = ()> + use<> {
+    let proposal = host.machine.get_failpoints().hold_failpoint("node.propose");
+    let (workload, host) = (workload.clone(), host.clone());
+    let write = cluster.spawn_task(async move { write_key(&workload, &host).await });
+    proposal.wait_for_hits(1).await;
+    async move {
+        drop(proposal);
+        write.await;
+    }
+}
+
 async fn assert_status_names_wait(waiting: &Host, awaited: &Host) {
     let overview = waiting.run_request(async |node| node.get_overview().await);
     let waits = overview.await.unwrap().disk_waits;
@@ -42,10 +58,11 @@ fn peers_learn_the_log_position_that_they_missed_in_a_partition() {
         let (founder, isolated, old) = (&hosts[0], &hosts[1..3], &hosts[3]);
         request_move(&cluster.list_first_shard_hosts(NAME)[0], old).await;
         cluster.wait_for_convergence().await;
+        let write = admit_write(&cluster, &workload, old).await;
         network.isolate_nodes(isolated.iter().map(|host| &host.machine));
         sleep(GUARANTEE_TIMEOUT / 2).await;
         let image = old.machine.get_disk().save_image();
-        write_key(&workload, old).await;
+        write.await;
         sleep(12 * REBUILD_DELAY).await;
         network.heal_partitions();
         sleep(REBUILD_DELAY).await;
@@ -69,11 +86,12 @@ fn sole_voter_waits_for_the_target_of_its_aborted_transfer() {
             request_move(&source, &target).await;
             joint.wait_for_hits(1).await;
             sleep(GUARANTEE_TIMEOUT).await;
+            let write = admit_write(&cluster, &workload, &source).await;
             network.isolate_nodes([&source.machine, &target.machine]);
             let mut image = source.machine.get_disk().save_image();
             drop(joint);
             sleep(GUARANTEE_TIMEOUT / 4).await;
-            write_key(&workload, &source).await;
+            write.await;
             sleep(2 * REBUILD_DELAY).await;
 
             source.machine.cut_power();

@@ -31,6 +31,7 @@ pub(crate) async fn propose_to_shard(
     shard_id: ShardId,
     command: ShardCommand,
 ) -> TargetResult<(u64, Vec<PointId>)> {
+    context.runtime.pass_failpoint("node.propose").await;
     let request_lease = context.replication.allocate_request_id();
     let shard_key = ShardKey {
         collection_id: target.collection.id,
