@@ -2,8 +2,16 @@
 groups:
   - name: liveshard
     rules:
+      # A node without the node majority reaches itself and misses the others. Alerts ignore its view
+      # while another scraped node has that majority.
+      - record: liveshard:minority_view
+        expr: >-
+          liveshard_cluster_has_node_majority == 0
+          and on () max(liveshard_cluster_has_node_majority) == 1
       - alert: LiveshardShardsUnavailable
-        expr: max(liveshard_cluster_shards{health="unavailable"}) > 0
+        expr: >-
+          max(liveshard_cluster_shards{health="unavailable"}
+            unless on (instance) liveshard:minority_view) > 0
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -40,31 +48,40 @@ groups:
       - alert: LiveshardNodeUnreachable
         expr: >-
           max by (peer_id, rack) (
-            liveshard_cluster_node_reachable + liveshard_cluster_node_maintenance) == 0
+            liveshard_cluster_node_reachable + liveshard_cluster_node_maintenance
+            unless on (instance) liveshard:minority_view) == 0
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: Peer {{ $labels.peer_id }} is unreachable and not in maintenance.
       - alert: LiveshardLinkFailed
-        expr: max by (peer_id, rack) (liveshard_cluster_node_relayed) == 1
+        expr: >-
+          max by (peer_id, rack) (liveshard_cluster_node_relayed
+            unless on (instance) liveshard:minority_view) == 1
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: Peer {{ $labels.peer_id }} is reached through a relay. Run `liveshard nodes` on it.
       - alert: LiveshardDiskHung
-        expr: max by (peer_id, rack) (liveshard_cluster_node_disk_hung) == 1
+        expr: >-
+          max by (peer_id, rack) (liveshard_cluster_node_disk_hung
+            unless on (instance) liveshard:minority_view) == 1
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: The disk of peer {{ $labels.peer_id }} does not respond.
       - alert: LiveshardShardsDegraded
-        expr: max(liveshard_cluster_shards{health="degraded"}) > 0
+        expr: >-
+          max(liveshard_cluster_shards{health="degraded"}
+            unless on (instance) liveshard:minority_view) > 0
         for: 1h
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} shards lack a replica. Run `liveshard transfers`."
       - alert: LiveshardPlacementImpossible
-        expr: max(liveshard_cluster_placement_problems) > 0
+        expr: >-
+          max(liveshard_cluster_placement_problems
+            unless on (instance) liveshard:minority_view) > 0
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -29,3 +29,44 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: No scraped node reports a metadata leader. Rebuilds cannot start without one.
+  # Peer 2 is isolated. From minute 11, peer 1 has no node majority either.
+  - interval: 1m
+    input_series:
+      - series: 'liveshard_cluster_has_node_majority{instance="node1"}'
+        values: 1+0x10 0+0x5
+      - series: 'liveshard_cluster_has_node_majority{instance="node2"}'
+        values: 0+0x16
+      - series: 'liveshard_cluster_shards{instance="node1",health="unavailable"}'
+        values: 0+0x10 6+0x5
+      - series: 'liveshard_cluster_shards{instance="node2",health="unavailable"}'
+        values: 6+0x16
+      - series: 'liveshard_cluster_node_reachable{instance="node1",peer_id="1",rack="a"}'
+        values: 1+0x16
+      - series: 'liveshard_cluster_node_maintenance{instance="node1",peer_id="1",rack="a"}'
+        values: 0+0x16
+      - series: 'liveshard_cluster_node_reachable{instance="node1",peer_id="2",rack="a"}'
+        values: 0+0x16
+      - series: 'liveshard_cluster_node_maintenance{instance="node1",peer_id="2",rack="a"}'
+        values: 0+0x16
+      - series: 'liveshard_cluster_node_reachable{instance="node2",peer_id="1",rack="a"}'
+        values: 0+0x16
+      - series: 'liveshard_cluster_node_maintenance{instance="node2",peer_id="1",rack="a"}'
+        values: 0+0x16
+      - series: 'liveshard_cluster_node_reachable{instance="node2",peer_id="2",rack="a"}'
+        values: 1+0x16
+      - series: 'liveshard_cluster_node_maintenance{instance="node2",peer_id="2",rack="a"}'
+        values: 0+0x16
+    alert_rule_test:
+      - alertname: LiveshardNodeUnreachable
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: warning, peer_id: "2", rack: a }
+            exp_annotations: { summary: Peer 2 is unreachable and not in maintenance. }
+      - { alertname: LiveshardShardsUnavailable, eval_time: 10m, exp_alerts: [] }
+      - alertname: LiveshardShardsUnavailable
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: 6 shards have no working majority. Run `liveshard shards`.
+              description: See "A reboot beside a dead node" and "A lost majority" in recovery.md.
