@@ -7,6 +7,7 @@ mod fixture;
 mod holders;
 mod invalid_content;
 mod replica_faults;
+mod restore_captures;
 mod restore_indexes;
 mod restore_memory;
 mod restore_outcomes;

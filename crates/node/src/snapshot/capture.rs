@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 use futures::{StreamExt, TryStreamExt, stream};
 use liveshard_backup::{SnapshotIndex, SnapshotReader};
 use liveshard_model::{Error, NodeId, Result, ShardId, ShardKey, SnapshotId, SpaceLevel};
-use liveshard_shard_map::{Collection, FileLocation, SnapshotContents};
+use liveshard_shard_map::{Collection, FileLocation, ShardMap, SnapshotContents};
 use liveshard_storage::{FileDescriptor, Manifest};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,31 @@ pub(super) struct Capture {
     pub manifests: BTreeMap<ShardId, Manifest>,
 }
 
+/// Fails if `shard_id`, or else any shard, is being restored in `map`, or was restored after
+/// `collection` was read. The former group of such a shard is empty.
+pub(super) fn check_restores(
+    map: &ShardMap,
+    collection: &Collection,
+    shard_id: Option<ShardId>,
+) -> Result<()> {
+    let is_captured = |id: &ShardId| shard_id.is_none_or(|shard_id| shard_id == *id);
+    let is_running = (map.restores.values()).any(|restore| {
+        restore.collection_id == collection.id && restore.replicas.keys().any(is_captured)
+    });
+    let is_replaced = collection.shards.iter().any(|shard| {
+        is_captured(&shard.key.shard_id)
+            && (map.get_shard(shard.key))
+                .is_some_and(|current| current.restored_version > shard.restored_version)
+    });
+    match is_running || is_replaced {
+        true => Err(Error::Unavailable(format!(
+            "Collection `{}` cannot be captured while it is being restored. Retry after the end of the restore",
+            collection.name
+        ))),
+        false => Ok(()),
+    }
+}
+
 /// Captures `shard_id`, or else all shards, each on its node of `preferred_ids` if possible.
 pub(super) async fn capture_shards(
     context: &Arc<Context>,
@@ -59,6 +84,7 @@ pub(super) async fn capture_shards(
         manifests: BTreeMap::new(),
     };
     let lease = SnapshotLease::begin_snapshot(context).await?;
+    check_restores(&context.cluster.load_map(), collection, shard_id)?;
     let snapshot_id = lease.id;
     let mut shard_keys: Vec<_> = collection.shards.iter().map(|shard| shard.key).collect();
     shard_keys.retain(|key| shard_id.is_none_or(|shard_id| key.shard_id == shard_id));
@@ -84,6 +110,9 @@ pub(super) async fn capture_shards(
         holder_ids.insert(shard_id, holder_id);
         index.manifests.insert(shard_id, file);
     }
+    let map = context.cluster.read_linearizable_map().await?;
+    check_restores(&map, collection, shard_id)?;
+    drop(map);
 
     let location = FileLocation::Snapshot {
         id: snapshot_id,

@@ -9,7 +9,7 @@ use liveshard_model::*;
 use liveshard_runtime::Executor;
 use liveshard_shard_map::SnapshotCommand;
 
-use super::{backup, catalog, restore, restore_driver, restore_progress};
+use super::{backup, capture, catalog, restore, restore_driver, restore_progress};
 use crate::{Node, context::Context};
 
 impl Node {
@@ -39,8 +39,11 @@ impl SnapshotService for Node {
         is_asynchronous: bool,
     ) -> Result<Option<SnapshotInfo>> {
         self.run_bulk_request(|context| async move {
-            let collection =
-                catalog::resolve_scope(&*context.cluster.read_linearizable_map().await?, &scope)?;
+            let map = context.cluster.read_linearizable_map().await?;
+            let collection = catalog::resolve_scope(&map, &scope)?;
+            // An asynchronous request could not report this later.
+            capture::check_restores(&map, &collection, scope.shard_id)?;
+            drop(map);
             let creation = catalog::create_snapshot(context.clone(), collection, scope.shard_id);
             if !is_asynchronous {
                 return creation.await.map(Some);
