@@ -264,3 +264,13 @@ pub fn assert_invalid_input<T: std::fmt::Debug>(result: Result<T>, expected_text
         "got {result:?}, expected InvalidInput with {expected_text:?}"
     );
 }
+
+/// Counts the points of `TARGET` whose field `tenant` matches `value`.
+pub async fn count_tenant(host: &Host, value: String) -> u64 {
+    let filter = Filter::from(Condition::Field {
+        key: "tenant".parse().unwrap(),
+        predicate: Predicate::MatchAny([MatchValue::Keyword(value)].into()),
+    });
+    let count = host.run_request(async |node| node.count_points(TARGET, filter).await);
+    count.await.unwrap()
+}

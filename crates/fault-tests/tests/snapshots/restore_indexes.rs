@@ -1,6 +1,6 @@
 //! The payload indexes and the metadata of a restore's target.
 
-use liveshard_fault_tests::{Host, Workload};
+use liveshard_fault_tests::{Host, Workload, create_point};
 use liveshard_model::*;
 use liveshard_simulator::{Simulation, run_simulation};
 use serde_json::json;
@@ -286,6 +286,48 @@ fn restore_below_version_3_does_not_depend_on_its_driver_for_indexes() {
             let deletion =
                 host.run_request(async |node| node.delete_collection(TARGET, false).await);
             deletion.await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn own_backup_conflicts_with_a_later_index_unless_one_shard_is_restored() {
+    run_simulation(12, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 20).await;
+        let (cluster, host) = (&fixture.cluster, fixture.cluster.get_host(0));
+        let workload = Workload::create_collection(cluster, TARGET, 1, 1).await;
+        let lost_host = cluster.list_first_shard_hosts(TARGET).remove(0);
+        let tenant = "550E8400-E29B-41D4-A716-446655440000";
+        let point = Point {
+            payload: Payload::from_object(json!({"tenant": tenant}).as_object().unwrap()),
+            ..create_point(1, 0)
+        };
+        set_index(&host, TARGET, FieldType::Uuid).await;
+        let request = WriteRequest::Upsert(vec![point]);
+        let upsert = host.run_request(async |node| node.write_points(TARGET, request).await);
+        upsert.await.unwrap();
+        let backup = host.run_request(async |node| node.create_backup(TARGET, false, false).await);
+        let name = backup.await.unwrap().name;
+        set_index(&host, TARGET, FieldType::Keyword).await;
+
+        let host = cluster.get_host((lost_host.index + 1) % 3);
+        lost_host.machine.kill_process();
+        tokio::time::sleep(std::time::Duration::from_secs(20)).await;
+        cluster
+            .retry_request(|node| async move {
+                node.recover_shard(TARGET, ShardId(0), None, true).await
+            })
+            .await;
+        let restore_backup = |shard_id| {
+            let input = RestoreInput::Backup { name: name.clone() };
+            let scope = create_scope(TARGET, shard_id);
+            restore_scope(&host, scope, input, RestoreOptions::default())
+        };
+        assert_invalid_input(restore_backup(None).await, "payload index of `tenant`");
+        restore_backup(Some(0)).await.unwrap();
+        assert_eq!(workload.count_keys(&host, None).await, Ok(1));
+        for (value, expected_count) in [(tenant.to_owned(), 1), (tenant.to_lowercase(), 0)] {
+            assert_eq!(count_tenant(&host, value).await, expected_count);
         }
     });
 }

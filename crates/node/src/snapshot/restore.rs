@@ -15,7 +15,9 @@ use super::{
     catalog::resolve_scope,
     lease::SnapshotLease,
     location::{ResolvedInput, resolve_input},
-    restore_config::{add_config_after_completion, check_indexes, has_atomic_config},
+    restore_config::{
+        add_config_after_completion, check_indexes, has_atomic_config, select_restored_indexes,
+    },
     restore_driver::wait_for_seals,
     restore_progress::wait_for_restore,
     seeding::seed_local_replica,
@@ -200,11 +202,7 @@ async fn plan_destination(
         ));
     }
     check_emptiness(context, scope, &collection, &shard_ids).await?;
-    // The collection's own index changes since the snapshot remain in effect.
-    let required_indexes = match is_own_snapshot {
-        true => PayloadSchema::new(),
-        false => actual.payload_schema.clone(),
-    };
+    let required_indexes = select_restored_indexes(&map, collection.id, scope, index);
     check_indexes(context, scope, &collection, &required_indexes).await?;
     let placement = shard_ids
         .into_iter()

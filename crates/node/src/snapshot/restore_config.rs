@@ -45,7 +45,7 @@ pub(super) fn build_completion(
             false => Payload::from_object(&get_metadata(&index.config)),
         },
         codebooks: index.codebooks.clone(),
-        payload_schema: select_restored_indexes(map, restore, index),
+        payload_schema: select_restored_indexes(map, restore.collection_id, &restore.scope, &index),
     }
 }
 
@@ -56,16 +56,16 @@ pub(super) fn has_atomic_config(map: &ShardMap, id: RestoreId) -> bool {
 }
 
 /// A shard snapshot of the target itself changes no index.
-fn select_restored_indexes(
+pub(super) fn select_restored_indexes(
     map: &ShardMap,
-    restore: &Restore,
-    index: SnapshotIndex,
+    target_id: CollectionId,
+    scope: &SnapshotScope,
+    index: &SnapshotIndex,
 ) -> PayloadSchema {
-    let is_own_snapshot =
-        (index.cluster_id, index.collection_id) == (map.cluster_id, restore.collection_id);
-    match is_own_snapshot && restore.scope.shard_id.is_some() {
+    let is_own_snapshot = (index.cluster_id, index.collection_id) == (map.cluster_id, target_id);
+    match is_own_snapshot && scope.shard_id.is_some() {
         true => PayloadSchema::new(),
-        false => index.config.payload_schema,
+        false => index.config.payload_schema.clone(),
     }
 }
 
@@ -128,8 +128,10 @@ pub(crate) fn find_restore_of_index(
 ) -> Option<RestoreId> {
     let restore = (map.restores.values()).find(|restore| {
         restore.collection_id == collection_id
-            && SnapshotIndex::from_bytes(&restore.contents.index)
-                .is_ok_and(|index| select_restored_indexes(map, restore, index).contains_key(key))
+            && SnapshotIndex::from_bytes(&restore.contents.index).is_ok_and(|index| {
+                select_restored_indexes(map, collection_id, &restore.scope, &index)
+                    .contains_key(key)
+            })
     })?;
     Some(restore.id)
 }
