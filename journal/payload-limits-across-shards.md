@@ -12,7 +12,8 @@ near a limit, or all if the key has `[]`. A write by filter first checks its cur
 
 Only the first step of each shard is checked. A later one runs after a write by filter, or selects by filter after other
 writes, so the current view could reject a valid batch. Such a batch, and a write that races with another, gets 422 with
-the message that other parts may have been applied. Preventing that needs a transaction across shards.
+the message that other parts may have been applied. [A dry run](mixed-batch-statuses.md) later covered the batch. The race needs a
+transaction across shards.
 
 **Cost.** A `set_payload` with ids in several shards takes one more read per shard, 16 at a time, or one at a time if the
 key has `[]`. A `set_payload` by filter resolves its filter twice. Upserts and deletions are unchanged. The time was not measured.

@@ -67,8 +67,9 @@ def test_payload_limit(client: QdrantClient, name: str, point_count: int, shard_
         models.SetPayloadOperation(set_payload={"payload": {"price": 1}, "filter": {}}),
         models.SetPayloadOperation(set_payload={"points": ids, **update}),
     ]
-    with expect_error(422, "Other parts of the request may have been applied"):
+    with expect_error(422, "the number of values in a payload"):
         client.batch_update_points(name, operations)
+    assert [point.payload for point in client.retrieve(name, ids)] == payloads
     operations[0] = models.ClearPayloadOperation(clear_payload={"points": ids[-1:]})
     client.batch_update_points(name, operations)
 

@@ -13,20 +13,28 @@ impl PayloadUpdate {
     /// Fails with `Error::OutOfRange` if the updated payload could exceed its size limit. Merges
     /// accumulate, and a key with `[]` copies the new values into every element of an array.
     pub fn check_result_size(&self, stored: &Payload) -> Result<()> {
-        let Self::Merge { payload, key } = self else {
+        let Self::Merge { key, .. } = self else {
             return Ok(());
         };
-        let mut added_byte_count = payload.as_bytes().len();
-        if let Some(key) = key {
-            // Each key step can add `,"key":{}`, and JSON escapes a byte as at most 6.
-            added_byte_count += 6 * (key.to_string().len() + key.steps.len());
-            if self.is_repeated_per_element() {
-                let mut value_counts = vec![0; key.steps.len()];
-                count_values(stored.as_str(), &key.steps, &mut value_counts);
-                added_byte_count *= value_counts.into_iter().fold(1, usize::max);
-            }
+        let mut added_byte_count = self.count_added_bytes();
+        if let Some(key) = key
+            && self.is_repeated_per_element()
+        {
+            let mut value_counts = vec![0; key.steps.len()];
+            count_values(stored.as_str(), &key.steps, &mut value_counts);
+            added_byte_count *= value_counts.into_iter().fold(1, usize::max);
         }
         limits::MERGED_PAYLOAD_BYTE_COUNT.check_value(stored.as_bytes().len() + added_byte_count)
+    }
+
+    /// Returns the most that the update adds to a payload, or to each element if its key has `[]`.
+    pub fn count_added_bytes(&self) -> usize {
+        let key_bytes = match self {
+            // Each key step can add `,"key":{}`, and JSON escapes a byte as at most 6.
+            Self::Merge { key: Some(key), .. } => 6 * (key.to_string().len() + key.steps.len()),
+            _ => 0,
+        };
+        self.get_value_bytes() + key_bytes
     }
 
     /// Whether a path of the update has `[]`.

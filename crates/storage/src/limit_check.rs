@@ -1,13 +1,18 @@
-//! Tests a write against the limits that depend on stored points, without applying it.
+//! Tests a write against the limits and the requirements that depend on stored points, without applying it.
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use liveshard_model::{
-    Payload, PayloadUpdate, PointChange, Result, estimate_json_tree_bytes, limits,
+    Payload, PayloadUpdate, PointChange, PointId, Result, estimate_json_tree_bytes, limits,
 };
+use liveshard_rows::Row;
 use liveshard_runtime::{Pool, Runtime, request_scope::reserve_temporary_memory};
 
-use crate::{ShardWrite, View, WriteOutcome, transaction::Transaction};
+use crate::{
+    ShardWrite, View, WriteOutcome,
+    transaction::{Item, PointProgress, Transaction},
+};
 
 /// The most that `PayloadUpdate::check_result_size` counts for a key without `[]`.
 const MAX_KEY_BYTES: usize = 6 * (limits::PATH_BYTE_COUNT.max + limits::PATH_STEP_COUNT.max);
@@ -22,6 +27,19 @@ impl ShardWrite {
     /// Whether the write sets values in every element of an array.
     pub fn has_repeated_merge(&self) -> bool {
         self.has_merge(PayloadUpdate::is_repeated_per_element)
+    }
+
+    /// Whether the request fails if an id of one of the write's operations is unknown.
+    pub fn requires_point(&self) -> bool {
+        match self {
+            Self::UpdateVectors { .. } => true,
+            Self::Change { filter, change, .. } => {
+                filter.is_none() && *change != PointChange::Delete
+            }
+            Self::Batch(writes) => writes.iter().any(Self::requires_point),
+            Self::WithValueLimit(write) => write.requires_point(),
+            Self::Upsert(_) | Self::ConditionalUpsert { .. } | Self::ChangeVersions { .. } => false,
+        }
     }
 
     fn has_merge(&self, is_match: fn(&PayloadUpdate) -> bool) -> bool {
@@ -44,41 +62,90 @@ impl ShardWrite {
     }
 }
 
-/// Fails if `write` would have the outcome `WriteOutcome::Rejected` on `view`. Reads only the points
-/// that can cause this.
+/// The operations of a transaction that stand for writes by filter.
+#[derive(Default)]
+struct FilteredOperations {
+    indexes: Vec<usize>,
+    /// The most that they add to a payload together, unless a key has `[]`.
+    added_bytes: usize,
+    has_deletion: bool,
+}
+
+impl FilteredOperations {
+    fn new(transaction: &Transaction) -> Self {
+        let mut operations = Self::default();
+        for (index, write) in transaction.iterate_operations().enumerate() {
+            if let ShardWrite::Change {
+                filter: Some(_),
+                change,
+                ..
+            } = write
+            {
+                operations.indexes.push(index);
+                operations.has_deletion |= *change == PointChange::Delete;
+                if let PointChange::UpdatePayload(update) = change {
+                    operations.added_bytes += update.count_added_bytes();
+                }
+            }
+        }
+        operations
+    }
+
+    /// Adds a mention in each of the operations to the `items` of one point.
+    fn extend_items(&self, items: &[Item]) -> Vec<Item> {
+        let create_item = |&index| Item {
+            position: (index, 0),
+            ..items[0]
+        };
+        let filtered_items = self.indexes.iter().map(create_item);
+        items.iter().copied().merge(filtered_items).collect()
+    }
+}
+
+/// Fails if `write` would exceed a limit on `view`, and returns a missing id that one of its updates
+/// names. Reads only the points that can cause either.
+///
+/// A `ShardWrite::Change` with a filter stands for a write by filter: it is evaluated for every
+/// point that `write` names anywhere.
 pub async fn check_write_limits(
     runtime: &Runtime,
     view: &Arc<View>,
     write: ShardWrite,
-) -> Result<()> {
+) -> Result<Option<PointId>> {
     let columns = view.iterate_vector_columns();
     let total_dimension = columns.map(|column| column.get_params().dimension).sum();
-    let stages_all_points =
-        write.has_repeated_merge() || write.may_exceed_vector_limit(total_dimension);
+    let has_repeated_merge = write.has_repeated_merge();
+    let may_exceed_vector_limit = write.may_exceed_vector_limit(total_dimension);
     let job_view = view.clone();
     let job = move || {
         let write = ShardWrite::WithValueLimit(write.into());
-        Arc::new(Transaction::new(
-            &job_view,
-            job_view.get_log_index() + 1,
-            write,
-        ))
+        let transaction = Transaction::new(&job_view, job_view.get_log_index() + 1, write);
+        (FilteredOperations::new(&transaction), Arc::new(transaction))
     };
-    let transaction = runtime.run_blocking(Pool::Query, job).await;
+    let (filtered, transaction) = runtime.run_blocking(Pool::Query, job).await;
+    // That limit applies to each entry, and a write by filter separates entries.
+    let counts_vectors = may_exceed_vector_limit && filtered.indexes.is_empty();
     let (mut item_index, mut rewritten_bytes) = (0, 0);
     loop {
         tokio::task::coop::consume_budget().await;
         let Some(items) = transaction.iterate_points(item_index).next() else {
-            return limits::REWRITTEN_VECTOR_BYTE_COUNT.check_value(rewritten_bytes);
+            limits::REWRITTEN_VECTOR_BYTE_COUNT.check_value(rewritten_bytes)?;
+            return Ok(None);
         };
         item_index += items.len();
-        let row = transaction.find_input_row(view, items);
+        let id = items[0].id;
+        let stored_row = view.find_row(id);
+        let may_be_missing = (stored_row.is_none() || filtered.has_deletion)
+            && (items.iter()).any(|&item| transaction.get_operation(item).requires_point());
+        let key_bytes = items.len() * MAX_KEY_BYTES + filtered.added_bytes;
+        let items = filtered.extend_items(items);
+        let row = transaction.find_input_row(view, &items);
         let stored_bytes = row.map_or(0, |row| view.get_payload_len(row));
-        let result_bytes = (transaction.estimate_point(items, stored_bytes)).max_payload_bytes;
+        let result_bytes = (transaction.estimate_point(&items, stored_bytes)).max_payload_bytes;
         // A payload has fewer values than bytes.
-        if !stages_all_points
-            && result_bytes + items.len() * MAX_KEY_BYTES <= limits::MERGED_PAYLOAD_VALUE_COUNT.max
-        {
+        let may_exceed_payload_limit =
+            has_repeated_merge || result_bytes + key_bytes > limits::MERGED_PAYLOAD_VALUE_COUNT.max;
+        if !(may_be_missing || may_exceed_payload_limit || counts_vectors) {
             continue;
         }
         let _payload_memory = reserve_temporary_memory(stored_bytes + result_bytes).await?;
@@ -88,12 +155,36 @@ pub async fn check_write_limits(
             .map(Payload::as_bytes)
             .map_or(0, estimate_json_tree_bytes);
         let _parsing_memory = reserve_temporary_memory(tree_bytes).await?;
-        let (transaction, view, items) = (transaction.clone(), view.clone(), items.to_vec());
-        let job = move || transaction.stage_point(&view, &items, row.zip(payload));
-        match runtime.run_blocking(Pool::Query, job).await {
-            Ok(Some(staged)) => rewritten_bytes += staged.missing_bytes,
-            Err((_, WriteOutcome::Rejected(error))) => return Err(error),
-            Ok(None) | Err(_) => {}
+        let (transaction, view) = (transaction.clone(), view.clone());
+        let job = move || check_point(&transaction, &view, &items, row.zip(payload));
+        match runtime.run_blocking(Pool::Query, job).await? {
+            None => return Ok(Some(id)),
+            Some(byte_count) if counts_vectors => rewritten_bytes += byte_count,
+            Some(_) => {}
         }
     }
+}
+
+/// Evaluates the `items` of one point, and returns the size of the vectors that they rewrite, or
+/// `None` if an update finds no point.
+fn check_point(
+    transaction: &Transaction,
+    view: &View,
+    items: &[Item],
+    stored: Option<(Row, Payload)>,
+) -> Result<Option<usize>> {
+    let (id, mut progress) = (items[0].id, PointProgress::new(stored));
+    while progress.item_count < items.len() {
+        let (items, _) = transaction.plan_operation(items, &progress);
+        if transaction.get_operation(items[0]).requires_point() && !progress.has_point() {
+            return Ok(None);
+        }
+        if let Err((_, WriteOutcome::Rejected(error))) =
+            transaction.advance_point(view, items, &mut progress)
+        {
+            return Err(error);
+        }
+    }
+    let staged = progress.into_mutation(view, id);
+    Ok(Some(staged.map_or(0, |staged| staged.missing_bytes)))
 }

@@ -79,7 +79,7 @@ pub(crate) struct Transaction {
     pub skipped_ids: Vec<PointId>,
 }
 
-/// What is known of `Transaction::stage_point` before the stored payload is read.
+/// What is known of the effect on a point before the stored payload is read.
 pub(crate) struct PointEstimate {
     pub cost_ns: usize,
     pub max_payload_bytes: usize,
@@ -110,6 +110,10 @@ impl PointProgress {
             is_changed: false,
             item_count: 0,
         }
+    }
+
+    pub fn has_point(&self) -> bool {
+        self.point.is_some()
     }
 
     pub fn into_mutation(self, view: &View, id: PointId) -> Option<StagedMutation> {
@@ -187,6 +191,15 @@ impl Transaction {
         self.has_filter |= filter.is_some();
         let pass_count = 1 + filter.as_ref().map_or(0, Filter::count_terms);
         self.operations.push(Operation { write, pass_count });
+    }
+
+    /// Returns the operations in order. A `ShardWrite::Change` has no ids.
+    pub fn iterate_operations(&self) -> impl Iterator<Item = &ShardWrite> {
+        self.operations.iter().map(|operation| &operation.write)
+    }
+
+    pub fn get_operation(&self, item: Item) -> &ShardWrite {
+        &self.operations[item.position.0].write
     }
 
     pub fn get_item_count(&self) -> usize {
@@ -286,21 +299,6 @@ impl Transaction {
         progress.is_changed |= (self.stage_operation(view, items, &mut progress.point))
             .map_err(|outcome| (items[0], outcome))?;
         Ok(())
-    }
-
-    /// Returns the effect of one point's `items`, if they have any. `stored` is the row from
-    /// `find_input_row`, with its payload.
-    pub fn stage_point(
-        &self,
-        view: &View,
-        items: &[Item],
-        stored: Option<(Row, Payload)>,
-    ) -> Result<Option<StagedMutation>, Failure> {
-        let mut progress = PointProgress::new(stored);
-        for items in items.chunk_by(|left, right| left.position.0 == right.position.0) {
-            self.advance_point(view, items, &mut progress)?;
-        }
-        Ok(progress.into_mutation(view, items[0].id))
     }
 
     /// `items` are the mentions of `point` in one operation. Returns whether it applies to the point.

@@ -58,6 +58,19 @@ impl ShardWrite {
         }
     }
 
+    /// Lists a point once per mention.
+    pub fn list_ids(&self) -> Vec<PointId> {
+        match self {
+            Self::Upsert(points)
+            | Self::ConditionalUpsert { points, .. }
+            | Self::UpdateVectors { points, .. } => points.iter().map(|point| point.id).collect(),
+            Self::Change { ids, .. } => ids.clone(),
+            Self::ChangeVersions { points, .. } => points.iter().map(|&(id, _)| id).collect(),
+            Self::Batch(writes) => writes.iter().flat_map(Self::list_ids).collect(),
+            Self::WithValueLimit(write) => write.list_ids(),
+        }
+    }
+
     /// Whether the write only deletes points, and so stores no new records.
     pub fn is_deletion(&self) -> bool {
         match self {

@@ -2,11 +2,11 @@
 
 use std::{collections::VecDeque, ops::Bound, sync::Arc, time::Duration};
 
-use liveshard_model::{ClusterVersion, Filter, PointChange, PointId, ShardId};
+use liveshard_model::{ClusterVersion, Condition, Filter, PointChange, PointId, ShardId};
 use liveshard_storage::ShardWrite;
 use tokio::time::Instant;
 
-use super::{limit_check::CheckLimits, requests::ShardWriter};
+use super::requests::ShardWriter;
 use crate::{
     context::Context,
     read::{FindIds, FindVersions, read_shards},
@@ -84,23 +84,49 @@ impl FilteredWrite {
         }
     }
 
-    /// Fails if the change of a current match would exceed a limit.
-    pub async fn check_limits(
-        &self,
+    /// Returns a cursor for `read_ids` over the points that match the filter of any of `writes`,
+    /// which must not be empty.
+    pub fn unite_filters(writes: &[&Self]) -> Self {
+        if let [write] = writes {
+            return Self::new(write.request.clone());
+        }
+        let requests = writes.iter().map(|write| &write.request);
+        let conditions =
+            (requests.clone()).map(|request| Condition::Filter(request.filter.clone()));
+        Self::new(Arc::new(FilteredChange {
+            filter: Filter {
+                should: conditions.collect(),
+                ..Filter::default()
+            },
+            filter_bytes: requests.map(|request| request.filter_bytes).sum(),
+            change: writes[0].request.change.clone(),
+        }))
+    }
+
+    /// Returns the next matches without changing them, or `None` after the last.
+    pub async fn read_ids(
+        &mut self,
         context: &Context,
         target: &Target,
         shard_id: ShardId,
-    ) -> TargetResult<()> {
-        let mut cursor = Self::new(self.request.clone());
-        while let Some(start) = cursor.start {
-            (cursor.find_matches(context, target, shard_id, start)).await?;
-            let ids = Vec::from_iter(cursor.matches.iter().map(|&(id, _)| id));
-            if !ids.is_empty() {
-                let operation = CheckLimits(self.build_unfiltered_write(ids));
-                read_shards(context, target, &[shard_id], operation).await?;
-            }
+    ) -> TargetResult<Option<Vec<PointId>>> {
+        let Some(start) = self.start else {
+            return Ok(None);
+        };
+        self.find_matches(context, target, shard_id, start).await?;
+        Ok(Some(self.matches.drain(..).map(|(id, _)| id).collect()))
+    }
+
+    pub fn is_deletion(&self) -> bool {
+        self.request.change == PointChange::Delete
+    }
+
+    pub fn build_filtered_write(&self, ids: Vec<PointId>) -> ShardWrite {
+        ShardWrite::Change {
+            ids,
+            filter: Some(self.request.filter.clone()),
+            change: self.request.change.clone(),
         }
-        Ok(())
     }
 
     pub fn build_unfiltered_write(&self, ids: Vec<PointId>) -> ShardWrite {
@@ -147,18 +173,13 @@ impl FilteredWrite {
         max_point_count: usize,
     ) -> TargetResult<()> {
         let batch = self.matches.iter().take(max_point_count);
-        let change = self.request.change.clone();
         let write = match self.matches[0] {
             (_, Some((_, read_index))) => ShardWrite::ChangeVersions {
                 points: batch.map_while(|&(id, read)| Some((id, read?.0))).collect(),
                 read_index,
-                change,
+                change: self.request.change.clone(),
             },
-            (_, None) => ShardWrite::Change {
-                ids: batch.map(|&(id, _)| id).collect(),
-                filter: Some(self.request.filter.clone()),
-                change,
-            },
+            (_, None) => self.build_filtered_write(batch.map(|&(id, _)| id).collect()),
         };
         let point_count = write.count_points();
         let skipped_ids = writer.propose_write(write).await?;

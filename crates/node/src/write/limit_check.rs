@@ -1,14 +1,19 @@
 //! Rejects a write of several entries before any applies, if one would exceed a limit that depends
-//! on the stored points.
+//! on the stored points, or update a point that an earlier one deletes.
+
+use std::{collections::BTreeSet, mem};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use liveshard_model::{ClusterVersion, Result, ShardId};
+use liveshard_model::{ClusterVersion, Error, PointId, Result, ShardId};
 use liveshard_query::GroupedViews;
 use liveshard_runtime::Runtime;
 use liveshard_storage::{ShardWrite, check_write_limits};
 use serde::{Deserialize, Serialize};
 
-use super::planning::{PendingWork, Step};
+use super::{
+    filtered::FilteredWrite,
+    planning::{PendingWork, Step},
+};
 use crate::{
     context::Context,
     read::{ReadOperation, read_shards},
@@ -17,6 +22,8 @@ use crate::{
 
 /// The checks of local shards reserve their memory in the scope of the one request.
 const MAX_CONCURRENT_SHARDS: usize = 16;
+/// A checked point is tested against every filter. With more filters, only the first step is checked.
+const MAX_FILTER_COUNT: usize = 100;
 
 /// Since cluster version 3. Addresses one shard.
 #[derive(Serialize, Deserialize)]
@@ -24,17 +31,19 @@ pub(super) struct CheckLimits(pub ShardWrite);
 
 impl ReadOperation for CheckLimits {
     const NAME: &'static str = "node.check_limits";
-    type Output = ();
+    /// A missing id that an update names.
+    type Output = Option<PointId>;
 
-    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<()> {
+    async fn read_views(&self, runtime: &Runtime, views: &GroupedViews) -> Result<Self::Output> {
+        let mut missing_id = None;
         for view in views.iter() {
-            check_write_limits(runtime, view, self.0.clone()).await?;
+            missing_id = missing_id.or(check_write_limits(runtime, view, self.0.clone()).await?);
         }
-        Ok(())
+        Ok(missing_id)
     }
 }
 
-/// Checks the first step of each shard. The later ones depend on the result of a write by filter.
+/// Evaluates the steps of each shard on its current points.
 pub(super) async fn check_limits(
     context: &Context,
     target: &Target,
@@ -45,31 +54,135 @@ pub(super) async fn check_limits(
     }
     let vectors = target.collection.config.vectors.values();
     let total_dimension = vectors.map(|params| params.dimension).sum();
-    let mut shard_ids = Vec::new();
+    let mut checks = Vec::new();
     let mut concurrent_shard_count = work.concurrent_shard_count.min(MAX_CONCURRENT_SHARDS);
     for (&shard_id, steps) in &work.steps {
-        let write = match &steps[0] {
-            Step::Write(write) => write,
-            Step::Filtered(write) => &write.build_unfiltered_write(Vec::new()),
-        };
-        if write.may_exceed_limits(total_dimension) {
-            shard_ids.push(shard_id);
+        let mut steps = Vec::from_iter(steps);
+        let filter_count = list_filtered_writes(&steps).len();
+        if filter_count > MAX_FILTER_COUNT {
+            steps.truncate(1);
         }
-        // The check of a small payload can then reserve the size of the largest possible result.
-        if write.has_repeated_merge() {
-            concurrent_shard_count = 1;
+        let (mut step_count, mut follows_deletion) = (0, false);
+        for (index, step) in steps.iter().enumerate() {
+            let (write, may_miss_point) = match step {
+                Step::Write(write) => (write, follows_deletion && write.requires_point()),
+                Step::Filtered(write) => {
+                    follows_deletion |= write.is_deletion();
+                    (&write.build_unfiltered_write(Vec::new()), false)
+                }
+            };
+            if may_miss_point || write.may_exceed_limits(total_dimension) {
+                step_count = index + 1;
+            }
+            // The check of a small payload can then reserve the size of the largest possible result.
+            if write.has_repeated_merge() {
+                concurrent_shard_count = 1;
+            }
+        }
+        steps.truncate(step_count);
+        if !steps.is_empty() {
+            // A check holds a copy of each of its filters.
+            let copy_count = list_filtered_writes(&steps).len().max(1);
+            concurrent_shard_count =
+                (work.concurrent_shard_count / copy_count).clamp(1, concurrent_shard_count);
+            checks.push(ShardCheck {
+                context,
+                target,
+                shard_id,
+                steps,
+                total_dimension,
+            });
         }
     }
-    let check_shard = |shard_id: ShardId| async move {
-        match &work.steps[&shard_id][0] {
-            Step::Write(write) => {
-                let operation = CheckLimits(write.clone());
-                (read_shards(context, target, &[shard_id], operation).await).map(drop)
-            }
-            Step::Filtered(write) => write.check_limits(context, target, shard_id).await,
-        }
-    };
-    (stream::iter(shard_ids).map(Ok))
-        .try_for_each_concurrent(concurrent_shard_count, check_shard)
+    (stream::iter(checks).map(Ok))
+        .try_for_each_concurrent(concurrent_shard_count, ShardCheck::check_steps)
         .await
+}
+
+/// Fails if `write` would exceed a limit, or name a missing point in an update.
+pub(super) async fn check_write(
+    context: &Context,
+    target: &Target,
+    shard_id: ShardId,
+    write: ShardWrite,
+) -> TargetResult<()> {
+    let outputs = read_shards(context, target, &[shard_id], CheckLimits(write)).await?;
+    match outputs.into_iter().flatten().next() {
+        Some(id) => Err(Error::from_unknown_point(id).into()),
+        None => Ok(()),
+    }
+}
+
+fn list_filtered_writes<'a>(steps: &[&'a Step]) -> Vec<&'a FilteredWrite> {
+    let get_write = |step: &&'a Step| match step {
+        Step::Filtered(write) => Some(write),
+        Step::Write(_) => None,
+    };
+    steps.iter().filter_map(get_write).collect()
+}
+
+struct ShardCheck<'a> {
+    context: &'a Context,
+    target: &'a Target,
+    shard_id: ShardId,
+    /// The steps up to the last that can fail.
+    steps: Vec<&'a Step>,
+    total_dimension: usize,
+}
+
+impl ShardCheck<'_> {
+    /// The effect on a point depends on no other point, and one that no step names changes only if
+    /// it matches a filter now.
+    async fn check_steps(self) -> TargetResult<()> {
+        // Only the check of a single entry covers the limit of rewritten vectors.
+        if let [Step::Write(write), _, ..] = self.steps[..]
+            && write.may_exceed_limits(self.total_dimension)
+        {
+            self.check_write(write.clone()).await?;
+        }
+        let build_write = |step: &&Step| match step {
+            Step::Write(write) => write.clone(),
+            Step::Filtered(write) => write.build_filtered_write(Vec::new()),
+        };
+        let batch = ShardWrite::Batch(self.steps.iter().map(build_write).collect());
+        let named_ids = BTreeSet::from_iter(batch.list_ids());
+        if !named_ids.is_empty() {
+            self.check_write(batch).await?;
+        }
+        self.check_matches(&named_ids).await
+    }
+
+    /// Checks the points that only the writes by filter change.
+    async fn check_matches(&self, named_ids: &BTreeSet<PointId>) -> TargetResult<()> {
+        let mut writes = list_filtered_writes(&self.steps);
+        writes.truncate(
+            (writes.iter())
+                .rposition(|write| {
+                    write
+                        .build_unfiltered_write(Vec::new())
+                        .may_exceed_limits(0)
+                })
+                .map_or(0, |index| index + 1),
+        );
+        if writes.is_empty() {
+            return Ok(());
+        }
+        let mut cursor = FilteredWrite::unite_filters(&writes);
+        while let Some(mut ids) =
+            (cursor.read_ids(self.context, self.target, self.shard_id)).await?
+        {
+            ids.retain(|id| !named_ids.contains(id));
+            if ids.is_empty() {
+                continue;
+            }
+            let batch =
+                (writes.iter()).map(|write| write.build_filtered_write(mem::take(&mut ids)));
+            self.check_write(ShardWrite::Batch(batch.collect())).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_write(&self, write: ShardWrite) -> TargetResult<()> {
+        check_write(self.context, self.target, self.shard_id, write).await
+    }
 }

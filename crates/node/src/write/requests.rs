@@ -12,6 +12,7 @@ use liveshard_runtime::request_scope::get_reserved_bytes;
 use liveshard_storage::ShardWrite;
 
 use super::{
+    limit_check::check_write,
     planning::{PendingWork, Step, plan_write, update_plan},
     propose_to_shard,
 };
@@ -133,6 +134,14 @@ fn mark_as_partial(error: Error) -> Error {
     }
 }
 
+fn has_conditional_update(write: &ShardWrite) -> bool {
+    match write {
+        ShardWrite::UpdateVectors { filter, .. } => filter.is_some(),
+        ShardWrite::Batch(writes) => writes.iter().any(has_conditional_update),
+        _ => false,
+    }
+}
+
 /// Proposes the entries of one request to one shard.
 pub(super) struct ShardWriter<'a> {
     pub context: &'a Context,
@@ -147,11 +156,28 @@ impl ShardWriter<'_> {
         while let Some(step) = steps.front_mut() {
             match step {
                 Step::Write(write) => drop(self.propose_write(write.clone()).await?),
-                Step::Filtered(write) => write.change_matches(self).await?,
+                Step::Filtered(write) => {
+                    write.change_matches(self).await?;
+                    self.check_next_step(steps.get(1)).await?;
+                }
             }
             steps.pop_front();
         }
         Ok(())
+    }
+
+    /// A write by filter may have deleted a point that a conditional vector update would skip.
+    async fn check_next_step(&self, step: Option<&Step>) -> TargetResult<()> {
+        match step {
+            Some(Step::Write(write))
+                if has_conditional_update(write)
+                    && self.context.runtime.get_cluster_version() >= ClusterVersion::V3 =>
+            {
+                let check = check_write(self.context, self.target, self.shard_id, write.clone());
+                Box::pin(check).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the points that `write` skipped.
