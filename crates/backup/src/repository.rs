@@ -13,10 +13,11 @@ use bytes::Bytes;
 use liveshard_cluster::Cluster;
 use liveshard_model::{
     CollectionId, ContentHash, Error, MapVersion, NodeId, Result, ShardId, ShardKey, SnapshotId,
+    VectorName,
 };
 use liveshard_runtime::{Backoff, Runtime};
-use liveshard_shard_map::{FileLocation, Shard, SnapshotContents};
-use liveshard_storage::{Checkpoint, FileDescriptor, ReplicaStore};
+use liveshard_shard_map::{FileLocation, SnapshotContents};
+use liveshard_storage::{Checkpoint, FileDescriptor};
 use liveshard_transfer::{ChunkSource, ShardSnapshot, SnapshotSources};
 use liveshard_transport::{Rpc, Transport};
 use parking_lot::Mutex;
@@ -381,17 +382,12 @@ impl SnapshotSources for Repository {
         })
     }
 
-    async fn validate_shard(
+    fn get_layout(
         &self,
         contents: &SnapshotContents,
-        shard_id: ShardId,
-        store: &ReplicaStore,
-    ) -> Result<()> {
+    ) -> Result<(BTreeMap<VectorName, ContentHash>, u32)> {
         let index = SnapshotIndex::from_bytes(&contents.index)?;
-        let id_hashes = Shard::compute_hash_range(shard_id, index.config.shard_count);
-        store
-            .validate_content(&index.get_codebook_hashes(), id_hashes)
-            .await
+        Ok((index.get_codebook_hashes(), index.config.shard_count))
     }
 
     fn get_collection_id(&self, contents: &SnapshotContents) -> Result<CollectionId> {

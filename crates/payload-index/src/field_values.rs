@@ -86,6 +86,11 @@ impl FieldValues {
         self.terms.len()
     }
 
+    /// Ignores `v1_keys`, which a loaded row lacks.
+    pub fn has_same_stored_form(&self, other: &Self) -> bool {
+        (&self.terms, self.flags) == (&other.terms, other.flags)
+    }
+
     /// Whether deserialized values have the properties that an index relies on.
     pub fn is_valid(&self) -> bool {
         self.terms.is_sorted_by(|left, right| left < right)

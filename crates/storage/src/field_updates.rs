@@ -66,12 +66,21 @@ pub(crate) fn apply_field_updates_with(
                 continue;
             }
             for (path, index) in indexes {
-                let values = text.map(|text| path.parse_values(text)).unwrap_or_default();
-                let values = encode_values(index.get_field_type(), &Vec::from_iter(&values));
+                let values = encode_value_text(path, index.get_field_type(), text);
                 set_row_values(index, update.row, &values);
             }
         }
     }
+}
+
+/// `text` is the JSON value of the first key of `path`, if the payload has that key.
+pub(crate) fn encode_value_text(
+    path: &JsonPath,
+    field_type: FieldType,
+    text: Option<&str>,
+) -> FieldValues {
+    let values = text.map(|text| path.parse_values(text)).unwrap_or_default();
+    encode_values(field_type, &Vec::from_iter(&values))
 }
 
 /// A text index can have one posting per byte.

@@ -8,8 +8,8 @@ use std::{sync::Arc, time::Duration};
 use liveshard_model::{Error, ReplicaId, Result, ShardId};
 use liveshard_replica::ShardReplica;
 use liveshard_runtime::{Backoff, Runtime, SpacePurpose};
-use liveshard_shard_map::{FileLocation, Restore, SnapshotCommand};
-use liveshard_storage::{Checkpoint, Manifest, ReplicaStore, StoredCodebook};
+use liveshard_shard_map::{FileLocation, Restore, Shard, SnapshotCommand};
+use liveshard_storage::{Checkpoint, Manifest, ReplicaStore, StoredCodebook, prepare_import};
 use tokio::time::Instant;
 
 use crate::{ShardSnapshot, codebooks::copy_codebooks, context::Context, staging::Staging};
@@ -103,10 +103,11 @@ impl RestoreInstaller {
             Err(Error::NotFound(_)) => {}
             result => return result,
         }
-        // Only the download is cancelled, so no rename can overlap the start of the supervisor.
+        // Only these two steps are cancelled, so no rename can overlap the start of the supervisor.
         let (manifest, _codebooks) = self
             .run_while_undecided(self.stage_files(is_source_unavailable))
             .await?;
+        let manifest = (self.run_while_undecided(self.validate_content(manifest))).await?;
         let continues_versions = self
             .context
             .cluster
@@ -143,19 +144,28 @@ impl RestoreInstaller {
         let store =
             ReplicaStore::open(&self.context.storage, self.staging.get_replica_directory()).await?;
         store.close_store().await;
-        // An upload is validated before its restore begins, and replicas have written a snapshot.
-        if matches!(self.restore.contents.location, FileLocation::Backup { .. }) {
-            self.run_while_undecided(self.validate_content(&store))
-                .await?;
-        }
         Ok(store.get_checkpoint())
     }
 
-    async fn validate_content(&self, store: &ReplicaStore) -> Result<()> {
-        let sources = &self.context.snapshot_sources;
-        sources
-            .validate_shard(&self.restore.contents, self.shard_id, store)
-            .await
+    /// Runs before the commit, because a restore can complete without the report of this replica.
+    async fn validate_content(&self, manifest: Manifest) -> Result<Manifest> {
+        let (context, contents) = (&self.context, &self.restore.contents);
+        // The cluster's own replicas have written a published snapshot.
+        if let FileLocation::Snapshot { id, .. } = &contents.location
+            && (context.cluster.load_map().snapshots.get(id))
+                .is_some_and(|snapshot| snapshot.publication.is_some())
+        {
+            return Ok(manifest);
+        }
+        let (codebook_hashes, shard_count) = context.snapshot_sources.get_layout(contents)?;
+        prepare_import(
+            &context.storage,
+            self.staging.get_directory(),
+            manifest,
+            &codebook_hashes,
+            Shard::compute_hash_range(self.shard_id, shard_count),
+        )
+        .await
     }
 
     async fn run_while_undecided<T>(&self, step: impl Future<Output = Result<T>>) -> Result<T> {

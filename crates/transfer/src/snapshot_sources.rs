@@ -1,12 +1,16 @@
 //! Files that come from a snapshot or a backup instead of a replica.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use liveshard_model::{CollectionId, ContentHash, Error, Result, ShardId, ShardKey};
+use liveshard_model::{CollectionId, ContentHash, Error, Result, ShardId, ShardKey, VectorName};
 use liveshard_shard_map::SnapshotContents;
-use liveshard_storage::{FileDescriptor, Manifest, ReplicaStore};
+use liveshard_storage::{FileDescriptor, Manifest};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -29,13 +33,12 @@ pub trait SnapshotSources: Send + Sync {
         shard_id: ShardId,
     ) -> Result<ShardSnapshot>;
 
-    /// Fails unless valid requests could have written `store`, the install of `shard_id` of `contents`.
-    async fn validate_shard(
+    /// Returns the hashes of the codebooks that were current when `contents` was taken, and the
+    /// number of its shards.
+    fn get_layout(
         &self,
         contents: &SnapshotContents,
-        shard_id: ShardId,
-        store: &ReplicaStore,
-    ) -> Result<()>;
+    ) -> Result<(BTreeMap<VectorName, ContentHash>, u32)>;
 
     /// Returns the collection that `contents` was taken from.
     fn get_collection_id(&self, contents: &SnapshotContents) -> Result<CollectionId>;

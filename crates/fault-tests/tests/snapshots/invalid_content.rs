@@ -4,17 +4,38 @@ use std::{collections::BTreeMap, io::Read};
 
 use bytes::Bytes;
 use liveshard_backup::{BackupPlan, SnapshotIndex, list_files};
-use liveshard_fault_tests::create_point;
+use liveshard_fault_tests::{RECOVERY_TIMEOUT, create_point};
 use liveshard_model::*;
 use liveshard_runtime::FileFormat;
-use liveshard_simulator::run_simulation;
-use liveshard_storage::{FileDescriptor, ReplicaStore, ShardWrite, StorageContext};
+use liveshard_simulator::{run_simulation, wait_until};
+use liveshard_storage::{
+    FileDescriptor, IndexTargets, Manifest, ReplicaStore, ShardWrite, StorageContext,
+};
 use object_store::ObjectStoreExt;
 
 use crate::fixture::*;
 
 /// Every shard of the archive has `point`, and a replication state that cannot be decoded.
 async fn build_archive(fixture: &Fixture, point: Point, shard_count: u32) -> Vec<u8> {
+    build_indexed_archive(fixture, point, shard_count, PayloadSchema::new()).await
+}
+
+/// Declares the index of the field `former` as that of `tenant`.
+fn rename_field(manifest: &Manifest) -> Manifest {
+    let mut bytes = postcard::to_stdvec(manifest).unwrap();
+    while let Some(offset) = bytes.windows(6).position(|window| window == b"former") {
+        bytes[offset..][..6].copy_from_slice(b"tenant");
+    }
+    postcard::from_bytes(&bytes).unwrap()
+}
+
+/// The archive has the indexes of `payload_schema`, after `rename_field`.
+async fn build_indexed_archive(
+    fixture: &Fixture,
+    point: Point,
+    shard_count: u32,
+    payload_schema: PayloadSchema,
+) -> Vec<u8> {
     let machine = fixture.cluster.simulation.add_node("writer");
     let collection = fixture.cluster.get_collection(SOURCE);
     let context = StorageContext::open(machine.get_runtime(), Default::default())
@@ -31,18 +52,27 @@ async fn build_archive(fixture: &Fixture, point: Point, shard_count: u32) -> Vec
         .apply_write(1, ShardWrite::Upsert(vec![point.into()]))
         .await
         .unwrap();
+    let mut config = collection.config.clone();
+    config.shard_count = shard_count;
+    config.payload_schema = (payload_schema.values())
+        .map(|schema| ("tenant".parse().unwrap(), schema.clone()))
+        .collect();
+    store.set_index_targets(IndexTargets {
+        payload_schema,
+        ..IndexTargets::default()
+    });
+    let is_indexed = || !store.load_view().get_statistics().is_indexing;
+    wait_until(RECOVERY_TIMEOUT, is_indexed).await;
     let checkpoint = store.start_checkpoint(1, "invalid".into()).await.unwrap();
 
-    let manifest_file = FileDescriptor::from_content(checkpoint.get_manifest_bytes(), 1 << 20);
+    let manifest_bytes = rename_field(checkpoint.get_manifest()).to_bytes();
+    let manifest_file = FileDescriptor::from_content(&manifest_bytes, 1 << 20);
     let index = SnapshotIndex {
         cluster_id: ClusterId(0),
         collection_id: collection.id,
         collection_name: SOURCE.into(),
         creation_time: Default::default(),
-        config: CollectionConfig {
-            shard_count,
-            ..collection.config.clone()
-        },
+        config,
         codebooks: BTreeMap::new(),
         manifests: (0..shard_count)
             .map(|id| (ShardId(id), manifest_file.clone()))
@@ -56,7 +86,7 @@ async fn build_archive(fixture: &Fixture, point: Point, shard_count: u32) -> Vec
     };
     append_entry("index", &index.to_bytes());
     for file in index.manifests.values() {
-        append_entry(&file.get_file_name(), checkpoint.get_manifest_bytes());
+        append_entry(&file.get_file_name(), &manifest_bytes);
     }
     for file in list_files(&[(ShardId(0), checkpoint.get_manifest().clone())].into()) {
         let path = checkpoint
@@ -224,7 +254,7 @@ fn damage_that_preserves_the_chunk_checksums_aborts_a_restore() {
         for object in fixture.list_objects("files").await {
             let original = fixture.objects.get(&object.location).await.unwrap();
             let mut content = original.bytes().await.unwrap().to_vec();
-            if liveshard_storage::Manifest::from_bytes(&content).is_err() {
+            if Manifest::from_bytes(&content).is_err() {
                 for (byte, mask) in content.iter_mut().zip(CRC_POLYNOMIAL.to_le_bytes()) {
                     *byte ^= mask;
                 }
@@ -258,4 +288,32 @@ fn upload_is_refused_without_the_memory_to_parse_a_payload() {
         let result = restore_target(fixture.cluster.get_host(0), create_upload(&archive)).await;
         assert!(matches!(result, Err(Error::Overloaded(_))), "{result:?}");
     });
+}
+
+#[test]
+fn forged_payload_index_hides_no_point() {
+    for is_backup in [false, true] {
+        run_simulation(0, async move |simulation| {
+            let fixture = Fixture::start(&simulation, 3, 10).await;
+            let point = Point {
+                payload: Payload::from_stored_bytes(r#"{"former":"a","tenant":"b"}"#.into()),
+                ..create_point(1, 0)
+            };
+            let schema = FieldSchema {
+                field_type: FieldType::Keyword,
+                tuning: Payload::default(),
+            };
+            let payload_schema = [("former".parse().unwrap(), schema)].into();
+            let archive = build_indexed_archive(&fixture, point, 1, payload_schema).await;
+            let input = match is_backup {
+                true => store_as_backup(&fixture, &archive).await,
+                false => create_upload(&archive),
+            };
+            (restore_target(fixture.cluster.get_host(0), input).await).unwrap();
+            for host in fixture.cluster.list_hosts() {
+                assert_eq!(count_tenant(&host, "b".into()).await, 1);
+                assert_eq!(count_tenant(&host, "a".into()).await, 0);
+            }
+        });
+    }
 }

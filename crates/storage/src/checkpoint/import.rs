@@ -11,11 +11,12 @@ use liveshard_runtime::BulkClass;
 use super::{
     Manifest,
     import_memory::{ImportMemory, reserve_replica_memory},
-    loader::{IndexErrorPolicy, load_checkpoint, reference_files},
+    index_check::remove_inconsistent_indexes,
+    loader::{IndexErrorPolicy, find_stored_codebooks, load_checkpoint, reference_files},
     validation::check_invariant,
 };
 use crate::{
-    ReplicaStore, StorageContext, StoredCodebook,
+    StorageContext, StoredCodebook,
     files::FileDirectory,
     records::{ReadPriority, RecordLog},
     replica::Replica,
@@ -78,24 +79,31 @@ pub async fn validate_import(
     Err(Error::InvalidInput(error.to_string()))
 }
 
-impl ReplicaStore {
-    /// Applies the checks of [`validate_import`] that opening the store has not.
-    pub async fn validate_content(
-        &self,
-        current_codebooks: &BTreeMap<VectorName, ContentHash>,
-        id_hashes: RangeInclusive<u64>,
-    ) -> Result<()> {
-        let checkpoint = self.get_checkpoint();
-        for path in checkpoint.manifest.indexed_fields.keys() {
-            path.validate()?;
-        }
-        validate_codebooks(
-            &checkpoint.manifest,
-            &checkpoint.codebooks,
-            current_codebooks,
-        )?;
-        validate_points(&self.replica, id_hashes).await
+/// Applies the checks of [`validate_import`] to the files of a new replica in `path`, whose codebooks
+/// are in the codebook store. Returns `manifest` without the indexes that differ from its points,
+/// which the replica then builds again. Changes no file.
+pub async fn prepare_import(
+    context: &Arc<StorageContext>,
+    path: &Path,
+    manifest: Manifest,
+    current_codebooks: &BTreeMap<VectorName, ContentHash>,
+    id_hashes: RangeInclusive<u64>,
+) -> Result<Manifest> {
+    for path in manifest.indexed_fields.keys() {
+        path.validate()?;
     }
+    let codebooks = find_stored_codebooks(context, &manifest);
+    validate_codebooks(&manifest, &codebooks, current_codebooks)?;
+    let directory = FileDirectory::new(&context.runtime, path, &context.options);
+    let checkpoint = reference_files(&directory, manifest, codebooks);
+    let policy = IndexErrorPolicy::Recompute;
+    let replica = load_checkpoint(context.clone(), directory, checkpoint, policy).await?;
+    let result = match validate_points(&replica, id_hashes).await {
+        Ok(()) => remove_inconsistent_indexes(&replica).await,
+        Err(error) => Err(error),
+    };
+    context.runtime.get_reclaimer().enqueue_drop(replica);
+    result
 }
 
 async fn load_codebooks(

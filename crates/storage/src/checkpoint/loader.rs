@@ -192,22 +192,24 @@ async fn read_checkpoint(
     let content = reader.read_at(0, reader.get_len() as usize).await?;
     let mut manifest = Manifest::from_bytes(&content)
         .map_err(|error| Error::Internal(format!("{}: {error}", path.display())))?;
-    let codebooks: BTreeMap<_, _> = manifest
-        .codebooks
-        .iter()
-        .filter_map(|descriptor| {
-            Some((
-                descriptor.hash,
-                context.get_codebook_store().get_codebook(descriptor.hash)?,
-            ))
-        })
-        .collect();
+    let codebooks = find_stored_codebooks(context, &manifest);
     // A transfer from this checkpoint must not ask for a codebook that this node lacks.
     manifest.codebooks = codebooks
         .values()
         .map(|codebook| codebook.get_file().get_descriptor().clone())
         .collect();
     Ok(reference_files(directory, manifest, codebooks))
+}
+
+/// Returns the codebooks of `manifest` that the node has.
+pub(super) fn find_stored_codebooks(
+    context: &StorageContext,
+    manifest: &Manifest,
+) -> BTreeMap<ContentHash, Arc<StoredCodebook>> {
+    let store = context.get_codebook_store();
+    (manifest.codebooks.iter())
+        .filter_map(|file| Some((file.hash, store.get_codebook(file.hash)?)))
+        .collect()
 }
 
 /// The result has no row tables yet.

@@ -1,6 +1,9 @@
 //! The file that names the state of a replica at one log index.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use liveshard_model::{ContentHash, Error, FieldType, JsonPath, Result, VectorSchema};
@@ -88,6 +91,18 @@ impl Manifest {
             replication_state,
             ..self
         }
+    }
+
+    /// Also removes the files that nothing else references. `keys` must not have `TableKey::Points`.
+    pub(super) fn remove_index_tables(&mut self, keys: &BTreeSet<TableKey>) {
+        self.row_tables.retain(|key, _| !keys.contains(key));
+        (self.indexed_fields).retain(|path, _| !keys.contains(&TableKey::Field(path.clone())));
+        let table_hashes = self.row_tables.values().flatten().map(|(hash, _)| hash);
+        let log_files = self.logs.iter().flat_map(|log| &log.files);
+        let hashes: BTreeSet<_> = table_hashes
+            .chain(log_files.map(|(hash, _)| hash))
+            .collect();
+        self.files.retain(|file| hashes.contains(&file.hash));
     }
 
     pub fn get_schema(&self) -> &VectorSchema {

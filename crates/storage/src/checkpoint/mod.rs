@@ -3,6 +3,7 @@
 mod field_file;
 mod import;
 mod import_memory;
+mod index_check;
 mod loader;
 mod manifest;
 mod queue;
@@ -13,7 +14,7 @@ mod writer;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-pub use import::validate_import;
+pub use import::{prepare_import, validate_import};
 pub use import_memory::{DECODED_SIZE_FACTOR, ImportMemory};
 use liveshard_model::ContentHash;
 pub(crate) use loader::load_replica;

@@ -14,6 +14,7 @@ use std::{sync::Arc, time::Duration};
 use itertools::izip;
 use liveshard_model::{Error, Result};
 use liveshard_runtime::{Backoff, Executor, Task};
+pub(crate) use vector_indexing::encode_rows;
 
 use crate::{checkpoint::save_checkpoint, replica::Replica, state::State};
 

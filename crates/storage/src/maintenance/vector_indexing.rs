@@ -131,7 +131,7 @@ async fn index_column(
     Ok(())
 }
 
-async fn encode_rows(
+pub(crate) async fn encode_rows(
     replica: &Replica,
     column: &VectorColumn,
     codebook: Arc<StoredCodebook>,

@@ -5,6 +5,7 @@ mod disk_usage;
 mod field_conversion;
 mod files;
 mod harness;
+mod imports;
 mod increments;
 mod large_writes;
 mod maintenance;

@@ -91,6 +91,10 @@ impl Staging {
         }
     }
 
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
     pub fn get_replica_directory(&self) -> &Path {
         &self.replica_directory
     }
