@@ -27,10 +27,30 @@ impl CompactionPlan {
     fn compute_priority(&self) -> u64 {
         sum_record_bytes(&self.files) * 100 / self.output_bytes.max(1)
     }
+
+    /// Returns the plan itself if no input is a suspect. Otherwise returns one for each run of intact
+    /// files that has several files or a dead record.
+    fn split_at_suspects(self) -> Vec<Self> {
+        let is_suspect = |file: &Arc<RecordFile>| file.stored_file.is_suspect();
+        if !self.files.iter().any(is_suspect) {
+            return vec![self];
+        }
+        let plans = self.files.split(is_suspect).filter_map(|files| {
+            let sequences = select_sequences(&self.sequences, files)?;
+            let is_due = files.len() > 1 || files[0].get_record_count() > sequences.len();
+            (is_due && !sequences.is_empty()).then(|| Self {
+                log_number: self.log_number,
+                files: files.to_vec(),
+                sequences: Arc::new(sequences),
+                output_bytes: self.output_bytes.min(sum_record_bytes(files)),
+            })
+        });
+        plans.collect()
+    }
 }
 
 /// Drops the files that have no live record, and returns the most effective compaction of all logs.
-/// One that exceeds `free_bytes`, or has a suspect input, stays due and delays no other.
+/// One that exceeds `free_bytes`, or needs a suspect input, stays due and delays no other.
 pub(super) fn plan_compaction(state: &mut State, free_bytes: u64) -> Option<CompactionPlan> {
     let view = Arc::make_mut(&mut state.view);
     let mut plans = Vec::new();
@@ -54,8 +74,8 @@ pub(super) fn plan_compaction(state: &mut State, free_bytes: u64) -> Option<Comp
     }
     state.is_compaction_due = !plans.is_empty();
     (plans.into_iter())
+        .flat_map(CompactionPlan::split_at_suspects)
         .filter(|plan| plan.output_bytes <= free_bytes)
-        .filter(|plan| !plan.files.iter().any(|file| file.stored_file.is_suspect()))
         .max_by_key(CompactionPlan::compute_priority)
 }
 
@@ -92,15 +112,24 @@ fn plan_tail_compaction(
         let sizes = files.iter().rev().map(|file| file.get_footer_offset());
         files = &files[files.len() - count_merge_inputs(sizes, 0, 1, u64::MAX).max(2)..];
     }
-    let mut sequences = usage.live_sequences.clone();
-    sequences.remove_range(..files.first()?.first_sequence);
-    sequences.remove_range(files.last()?.last_sequence + 1..);
+    let sequences = select_sequences(&usage.live_sequences, files)?;
     Some(CompactionPlan {
         log_number,
         files: files.to_vec(),
         sequences: Arc::new(sequences),
         output_bytes: usage.live_bytes.min(sum_record_bytes(files)),
     })
+}
+
+/// Returns those of `sequences` that lie in the range of `files`, or `None` without a file.
+fn select_sequences(
+    sequences: &RoaringTreemap,
+    files: &[Arc<RecordFile>],
+) -> Option<RoaringTreemap> {
+    let mut sequences = sequences.clone();
+    sequences.remove_range(..files.first()?.first_sequence);
+    sequences.remove_range(files.last()?.last_sequence + 1..);
+    Some(sequences)
 }
 
 /// Whether one of `sequences` lies in the range of `file`.

@@ -81,3 +81,31 @@ fn corrupt_live_record_stops_no_checkpoint_and_no_other_compaction() {
         replica.check_content().await;
     });
 }
+
+/// Each collection leaves so few records that their extent merges with that of the corrupt one.
+#[test]
+fn intact_files_in_the_extent_of_a_corrupt_record_are_compacted() {
+    run_simulation(4, async |simulation| {
+        let (mut replica, path, offset) = create_replica(&simulation).await;
+        replica.node.get_disk().flip_bit(path, offset);
+        let (mut workload, mut deleted_ids) = (Workload::new(4), Vec::new());
+        for first_id in (100..400).step_by(30) {
+            let ids = first_id..first_id + 30;
+            (replica.apply_write(workload.generate_padded_upsert(ids.clone(), 100))).await;
+            replica.take_final_checkpoint().await;
+            let ids = ids.filter(|id| id % 15 != 0);
+            replica.apply_write(create_deletion(ids.clone())).await;
+            deleted_ids.extend(ids);
+            wait_for_background_work().await;
+        }
+        replica.take_final_checkpoint().await;
+        wait_for_background_work().await;
+        let is_stored = |id: &u64| !replica.find_files(format_marker(*id).as_bytes()).is_empty();
+        let stored_count = deleted_ids.into_iter().filter(is_stored).count();
+        assert!(stored_count < 15, "{stored_count} dead records are stored");
+        replica.apply_write(create_deletion([CORRUPT_ID])).await;
+        replica.take_final_checkpoint().await;
+        replica.reopen_store().await;
+        replica.check_content().await;
+    });
+}
