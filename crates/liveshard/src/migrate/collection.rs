@@ -71,6 +71,22 @@ pub enum Consistency {
     All,
 }
 
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UpdateMode {
+    Upsert,
+    /// Skips the points that exist.
+    InsertOnly,
+    /// Skips the points that do not exist.
+    UpdateOnly,
+}
+
+#[derive(Serialize)]
+struct UpsertRequest<'a> {
+    points: &'a [Box<RawValue>],
+    update_mode: UpdateMode,
+}
+
 pub struct RemoteCollection {
     client: RestClient,
     name: String,
@@ -198,7 +214,11 @@ impl RemoteCollection {
             .await
     }
 
-    pub async fn upsert_points(&self, points: impl Iterator<Item = &Point>) -> Result<()> {
+    pub async fn upsert_points(
+        &self,
+        points: impl Iterator<Item = &Point>,
+        update_mode: UpdateMode,
+    ) -> Result<()> {
         let points: Vec<_> = points.map(to_raw_value).collect::<Result<_, _>>()?;
         let mut remaining_points = points.as_slice();
         while !remaining_points.is_empty() {
@@ -212,7 +232,10 @@ impl RemoteCollection {
             self.send_update(
                 Method::PUT,
                 &["points"],
-                &BTreeMap::from([("points", batch)]),
+                &UpsertRequest {
+                    points: batch,
+                    update_mode,
+                },
             )
             .await?;
         }

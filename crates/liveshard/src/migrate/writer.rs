@@ -12,7 +12,7 @@ use serde_json::Value;
 use tokio::sync::Mutex;
 
 use super::{
-    collection::{Consistency, PointId, RemoteCollection},
+    collection::{Consistency, PointId, RemoteCollection, UpdateMode},
     compatibility::report_incompatible_points,
     digest::{Digest, EMPTY_DIGEST, compute_digest, predict_digest},
     marker::Marker,
@@ -359,9 +359,20 @@ impl RangeWriter {
                 .await
                 .context(TARGET_FAILURE)?;
         }
-        self.target
-            .upsert_points(points.values())
-            .await
-            .context(TARGET_FAILURE)
+        // The modes keep a point that another client has created or deleted since the comparison.
+        for (is_present, mode) in [
+            (false, UpdateMode::InsertOnly),
+            (true, UpdateMode::UpdateOnly),
+        ] {
+            let points =
+                (points.values()).filter(|point| old_digests.contains_key(&point.id) == is_present);
+            let mode = if self.overwrites {
+                UpdateMode::Upsert
+            } else {
+                mode
+            };
+            (self.target.upsert_points(points, mode).await).context(TARGET_FAILURE)?;
+        }
+        Ok(())
     }
 }

@@ -7,9 +7,10 @@ use std::sync::{
 
 use axum::http::StatusCode;
 use serde_json::{Value, json};
+use tokio::{runtime::Handle, task::block_in_place};
 
 use super::{format_command, mock_qdrant::MockQdrant, run_pass, start_proxy};
-use crate::Harness;
+use crate::{API_KEY, Harness, create_client};
 
 const REFUSAL: &str = "has writes that this migration has not recorded";
 
@@ -375,4 +376,30 @@ async fn partly_copied_indexes_are_not_taken_for_foreign_writes() {
     set_index(&harness, "products", "title", None).await;
     harness.run_command(&command).await;
     harness.run_command(&format!("{command} --verify")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_keeps_a_point_that_is_written_between_its_read_and_its_write() {
+    let harness = Harness::start_cluster(1).await;
+    harness.create_products().await;
+    let url = format!("{}/collections/copy/points", harness.get_url());
+    let write_before_upsert = move |body: &mut Value| {
+        if body.pointer("/points/0/id") == Some(&json!(30)) {
+            let request = (create_client().put(&url).bearer_auth(API_KEY))
+                .json(&json!({"points": [{"id": 35, "vector": [7, 7]}]}));
+            let response = block_in_place(|| Handle::current().block_on(request.send()));
+            assert_eq!(response.unwrap().status(), StatusCode::OK);
+        }
+        true
+    };
+    let target_url = start_proxy(harness.get_url(), write_before_upsert).await;
+    let command = format_command(&harness.get_url());
+    harness
+        .run_command(&format!("{command} --url {target_url}"))
+        .await;
+    assert_eq!(
+        run_pass(&harness, &format!("{command} --dry-run")).await,
+        [99, 0, 1, 0]
+    );
+    assert_refusal(&harness, &format!("{command} --update"), REFUSAL).await;
 }
