@@ -57,7 +57,8 @@ impl Membership {
             return Err(Objection {
                 advice: format!(
                     "This peer has the only copy of {subject}, so it cannot be rebuilt from other \
-                     peers. Keep the data directory, start with an empty one, and restore a backup"
+                     peers. Start with --salvage-corrupt-wal to keep the writes that precede the \
+                     damage. Or keep the data directory, start with an empty one, and restore a backup"
                 ),
                 is_temporary: !is_map_current
                     && (map.nodes.len() > 1 || !self.options.join_addresses.is_empty()),
@@ -116,6 +117,11 @@ impl Membership {
                     && self.transport.get_peer_status(*id).gauges.map_version <= map.version
             })
             && other_ids.iter().any(|id| !peer_waits[id].is_empty())
+    }
+
+    /// Whether a rejoin would lose a shard or the shard map.
+    pub fn has_only_copy(&self) -> bool {
+        self.find_only_copy(&self.load_map()).is_some()
     }
 
     fn find_only_copy(&self, map: &ShardMap) -> Option<String> {

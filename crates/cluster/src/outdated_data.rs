@@ -19,12 +19,13 @@ use crate::{
 const DIRECTORY: &str = "outdated";
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The entries of the data directory that belong to one incarnation.
-const INCARNATION_PATHS: [&str; 8] = [
+const INCARNATION_PATHS: [&str; 9] = [
     "metadata",
     "replicas",
     "shard-map",
     "staging",
     "wal",
+    "wal-salvage",
     "wal-stamps",
     "wal-summary",
     "wal-truncated",

@@ -84,6 +84,10 @@ pub struct ServeOptions {
     /// no majority without this one
     #[arg(long)]
     rejoin_if_wal_corrupt: bool,
+    /// If the write-ahead log is corrupt and this peer has the only copy of a shard, continue with the
+    /// intact part of the log. The shard is served once you delete the file wal-truncated
+    #[arg(long)]
+    salvage_corrupt_wal: bool,
     /// After a reboot, do not wait for unreachable peers to confirm that --data-dir is current. A
     /// restored copy of it can then lose acknowledged writes
     #[arg(long)]
@@ -172,6 +176,7 @@ impl ServeOptions {
             scrub_interval: self.scrub_interval.into(),
             max_transfer_rate: self.max_transfer_rate,
             rejoins_if_wal_is_corrupt: self.rejoin_if_wal_corrupt,
+            salvages_corrupt_wal: self.salvage_corrupt_wal,
             ..defaults
         }
     }

@@ -10,7 +10,7 @@ use liveshard_cluster::{
     Cluster, ClusterOptions, InitReceiver, check_data_directory, join_cluster,
 };
 use liveshard_model::{Error, Result};
-use liveshard_replication::{Replication, ReplicationOptions};
+use liveshard_replication::{Replication, ReplicationOptions, write_truncation_marker};
 use liveshard_runtime::{Backoff, Runtime};
 use liveshard_storage::{StorageContext, StorageOptions};
 use liveshard_transfer::Reconciler;
@@ -40,6 +40,8 @@ pub struct NodeOptions {
     pub scrub_interval: Duration,
     /// Whether a node with a corrupt WAL rejoins even if a group has no majority without it.
     pub rejoins_if_wal_is_corrupt: bool,
+    /// Whether a node with a corrupt WAL and an only copy continues with the intact part of that WAL.
+    pub salvages_corrupt_wal: bool,
     pub backup: BackupOptions,
     /// The limit on transfer disk traffic in bytes per second, unless an operator sets a throttle.
     pub max_transfer_rate: Option<NonZeroU64>,
@@ -60,6 +62,7 @@ impl NodeOptions {
             wal: WalOptions::default(),
             scrub_interval: Self::DEFAULT_SCRUB_INTERVAL,
             rejoins_if_wal_is_corrupt: false,
+            salvages_corrupt_wal: false,
             backup: BackupOptions::default(),
             max_transfer_rate: None,
         }
@@ -80,6 +83,13 @@ async fn open_wal(runtime: &Runtime, options: &WalOptions) -> Result<Wal, WalErr
     Backoff::for_bulk_io()
         .retry_operation(|| Wal::open(runtime, options.clone()), is_disk_full)
         .await
+}
+
+/// The result lacks durable records, so its only replicas wait for an operator, as after a truncation.
+async fn salvage_wal(runtime: &Runtime, options: &WalOptions) -> Result<Wal, WalError> {
+    write_truncation_marker(runtime).await?;
+    Wal::request_salvage(runtime).await?;
+    open_wal(runtime, options).await
 }
 
 /// Returns `None` if the node must restart as a new incarnation.
@@ -103,13 +113,18 @@ pub(crate) async fn start_components(
     let disk_watchdog = DiskWatchdog::start(&runtime, &transport);
     let wal = match open_wal(&runtime, &options.wal).await {
         Err(WalError::Corrupt(cause)) => {
-            membership
-                .abandon_corrupt_wal(&cause, options.rejoins_if_wal_is_corrupt)
-                .await?;
-            return Ok(None);
+            let rejoin = membership.abandon_corrupt_wal(&cause, options.rejoins_if_wal_is_corrupt);
+            match rejoin.await {
+                Ok(()) => return Ok(None),
+                Err(_) if options.salvages_corrupt_wal && membership.has_only_copy() => {
+                    salvage_wal(&runtime, &options.wal).await
+                }
+                Err(error) => return Err(error),
+            }
         }
-        result => result.map_err(|error| Error::Internal(error.to_string()))?,
+        result => result,
     };
+    let wal = wal.map_err(|error| Error::Internal(error.to_string()))?;
     disk_watchdog.watch_wal(&wal);
     let storage = StorageContext::open(runtime.clone(), options.storage).await?;
     let replication = Replication::start(

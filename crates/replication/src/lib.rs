@@ -43,3 +43,4 @@ pub use liveshard_raft::{
 pub use replication::Replication;
 pub use state_machine::StateMachine;
 pub use status::{GroupProgress, GroupStatus};
+pub use truncation::write_truncation_marker;

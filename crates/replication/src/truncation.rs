@@ -38,6 +38,14 @@ impl Truncation {
     }
 }
 
+/// Durably keeps the sole voters of each later start passive, until an operator accepts the loss.
+pub async fn write_truncation_marker(runtime: &Runtime) -> io::Result<()> {
+    runtime
+        .pass_failpoint("replication.write_truncation_marker")
+        .await;
+    (MARKER_FORMAT.write_file(runtime, Path::new(MARKER_PATH), &())).await
+}
+
 /// Returns whether this or an earlier process has found that records of a sole voter are missing.
 /// Clears `options.assumes_current_disk` if any record is missing.
 pub(crate) async fn detect_truncation(
@@ -118,6 +126,12 @@ impl Replication {
         self.0.context.stamps.report_truncation();
     }
 
+    /// Reports a truncation. Returns once a restart would know of it without the caller's proof.
+    pub async fn record_truncation(&self) {
+        self.report_truncation();
+        self.wait_for_truncation(Truncation::Recorded).await;
+    }
+
     /// Reports a truncation. Returns once an operator has accepted the loss, or no replica depends
     /// on that.
     pub async fn request_truncation_acceptance(&self) {
@@ -136,10 +150,7 @@ impl Replication {
         self.wait_for_truncation(Truncation::Detected).await;
         let mut backoff = Backoff::for_background();
         while stamps.get_truncation() == Truncation::Detected {
-            match MARKER_FORMAT
-                .write_file(runtime, Path::new(MARKER_PATH), &())
-                .await
-            {
+            match write_truncation_marker(runtime).await {
                 Ok(()) => _ = stamps.truncation.send_replace(Truncation::Recorded),
                 Err(error) => {
                     tracing::warn!(%error, "cannot write {MARKER_PATH}");

@@ -41,8 +41,8 @@ pub(crate) async fn detect_forgotten_transfers(
             }
             Some(ForgottenTransfer::Drop(decision)) => {
                 tracing::error!("the log has voters that the map has dropped");
-                // In this order, the sole voter waits for the operator.
-                replication.report_truncation();
+                // The decision erases this evidence from the log, so the marker must be durable first.
+                replication.record_truncation().await;
                 group.set_decision(decision);
             }
         }

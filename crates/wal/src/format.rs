@@ -6,7 +6,10 @@
 //! Each use of a file has a random salt, which its batch headers repeat. Neither the previous
 //! content of a recycled file nor client data that imitates a batch header has that salt.
 
-use std::{io, path::PathBuf};
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
 
 use bytes::{Buf, BufMut, Bytes};
 use liveshard_model::ReplicaId;
@@ -33,7 +36,11 @@ const MAX_OVERHEAD_BYTES: usize = 40;
 const MAX_NUMBER: u64 = 1 << 62;
 
 pub(crate) fn format_log_path(file_number: u64) -> PathBuf {
-    format!("{DIRECTORY}/{file_number:020}.log").into()
+    Path::new(DIRECTORY).join(format_log_name(file_number))
+}
+
+pub(crate) fn format_log_name(file_number: u64) -> String {
+    format!("{file_number:020}.log")
 }
 
 pub(crate) fn parse_log_name(name: &str) -> Option<u64> {

@@ -14,6 +14,8 @@ mod maintenance;
 mod reader;
 mod recovery;
 mod relocation;
+mod salvage;
+mod salvage_scan;
 mod state;
 mod summary;
 mod writer;

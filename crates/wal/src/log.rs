@@ -15,6 +15,7 @@ use crate::{
     maintenance::Maintenance,
     reader::ReadPlan,
     recovery::recover_log,
+    salvage::prepare_salvage,
     state::Shared,
     summary::{is_summary_enabled, run_summary_loop},
     writer::Writer,
@@ -36,6 +37,7 @@ impl Wal {
         options.target_total_bytes = options.target_total_bytes.min(disk_bytes / 8);
         options.max_file_bytes = options.max_file_bytes.min(disk_bytes / 64);
 
+        let is_salvage = prepare_salvage(runtime).await?;
         let log = recover_log(runtime).await?;
         let is_new = log.state.files.is_empty();
         let shared = Arc::new(Shared {
@@ -62,10 +64,14 @@ impl Wal {
             runtime.spawn_task(maintenance.run_maintenance_loop()),
             runtime.spawn_task(run_summary_loop(shared.clone())),
         ];
-        Ok(Self {
+        let wal = Self {
             shared,
             _tasks: Arc::new(tasks),
-        })
+        };
+        if is_salvage {
+            wal.complete_salvage().await?;
+        }
+        Ok(wal)
     }
 
     pub fn list_groups(&self) -> Vec<ReplicaId> {

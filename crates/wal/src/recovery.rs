@@ -53,7 +53,7 @@ pub(crate) async fn recover_log(runtime: &Runtime) -> Result<RecoveredLog, WalEr
         free_paths: Vec::new(),
         tail_offset: FIRST_BATCH_OFFSET,
         next_batch_number: 0,
-        summary: Summary::read_file(runtime).await,
+        summary: Summary::read_file(runtime, Path::new(SUMMARY_PATH)).await,
         damage: None,
         unreadable_batch: None,
         header_damage: None,

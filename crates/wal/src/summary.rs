@@ -30,18 +30,26 @@ const WRITE_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) struct Summary {
     pub sequence: WalSequence,
     first_required_file_number: u64,
-    groups: BTreeMap<ReplicaId, GroupSummary>,
+    pub groups: BTreeMap<ReplicaId, GroupSummary>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
-struct GroupSummary {
-    hard_state: Option<Bytes>,
-    purged: LogPosition,
+pub(crate) struct GroupSummary {
+    pub hard_state: Option<Bytes>,
+    pub purged: LogPosition,
     /// An index and a term determine an entry, so this identifies all retained entries.
     term_ends: Vec<LogPosition>,
 }
 
 impl GroupSummary {
+    /// Whether `position` is that of a retained entry, or of the last purged one.
+    pub fn has_position(&self, position: LogPosition) -> bool {
+        let mut ends = [&self.purged].into_iter().chain(&self.term_ends);
+        position.index >= self.purged.index
+            && (ends.find(|end| end.index >= position.index))
+                .is_some_and(|end| end.term == position.term)
+    }
+
     fn from_group(group: &Group) -> Self {
         Self {
             hard_state: group.hard_state.clone(),
@@ -77,10 +85,8 @@ impl Summary {
     }
 
     /// The log does not depend on the file, so an unreadable one counts as absent.
-    pub async fn read_file(runtime: &Runtime) -> Option<Self> {
-        FORMAT
-            .read_optional_file(runtime, Path::new(SUMMARY_PATH))
-            .await
+    pub async fn read_file(runtime: &Runtime, path: &Path) -> Option<Self> {
+        FORMAT.read_optional_file(runtime, path).await
     }
 
     async fn write_file(&self, runtime: &Runtime) -> io::Result<()> {

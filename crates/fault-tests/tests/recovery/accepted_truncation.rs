@@ -1,5 +1,6 @@
 //! A node keeps its id and its only replicas when the operator accepts the loss of WAL records.
 
+use itertools::Itertools;
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
 use liveshard_model::{Alias, AliasOperation, OperatorService, Service};
 use liveshard_runtime::FileFormat;
@@ -8,9 +9,10 @@ use liveshard_simulator::{SimulatedNode, wait_until};
 use tokio::time::sleep;
 
 use super::{
+    corrupt_wal::{assert_start_is_refused, corrupt_wal},
     majority_loss::count_points,
     old_disk::{assert_remains_unavailable, write_key},
-    truncated_wal::{MARKER, damage_marked_batch},
+    truncated_wal::{MARKER, damage_marked_batch, upsert_marked_point},
     *,
 };
 
@@ -242,6 +244,75 @@ fn only_replica_continues_after_forgetting_the_drop_of_its_peers() {
         change_replica_count(&cluster, NAME, 3).await;
         workload.finish_and_check().await;
     });
+}
+
+#[test]
+fn crash_before_the_marker_is_durable_does_not_hide_a_forgotten_drop() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 3).await;
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        let hosts = cluster.list_hosts();
+        let images =
+            Vec::from_iter((hosts.iter()).map(|host| host.machine.get_disk().save_image()));
+        change_replica_count(&cluster, NAME, 1).await;
+        let host = cluster.list_first_shard_hosts(NAME).remove(0);
+        // Without the stamps of the peers, only the log shows the truncation.
+        for peer in hosts.iter().filter(|peer| peer.index != host.index) {
+            peer.machine.restart_process();
+            remove_file(peer, "wal-stamps").await;
+        }
+        let failpoints = host.machine.get_failpoints();
+        let marker_write = failpoints.hold_failpoint("replication.write_truncation_marker");
+        joins::reboot_from_image(&host, &images[host.index]);
+        (hosts.iter().filter(|peer| peer.index != host.index)).for_each(Host::restart_process);
+        wait_until(RECOVERY_TIMEOUT, || marker_write.get_hit_count() > 0).await;
+        sleep(GUARANTEE_TIMEOUT).await;
+        let replica = host.find_replica(get_shard_key(&cluster)).unwrap();
+        let configuration = replica.get_group().get_status().effective_configuration;
+        assert_eq!(configuration.list_voters().count(), 3);
+        host.machine.cut_power();
+        drop(marker_write);
+        host.restart_process();
+        check_acceptance(&cluster, &workload, &host).await;
+    });
+}
+
+#[test]
+fn only_replica_continues_from_the_intact_part_of_a_corrupt_wal() {
+    for (host_count, stop_host) in [1, 2, 3].into_iter().cartesian_product([
+        SimulatedNode::kill_process as fn(&SimulatedNode),
+        SimulatedNode::cut_power,
+    ]) {
+        run_seeds(async |simulation| {
+            let (cluster, workload, host) = start_cluster(&simulation, host_count).await;
+            let replicated =
+                Workload::create_collection(&cluster, "replicated", 1, host_count as u32).await;
+            write_key(&replicated, &host).await;
+            upsert_marked_point(&host).await;
+            write_key(&replicated, &host).await;
+            stop_host(&host.machine);
+            damage_marked_batch(&host);
+            assert_start_is_refused(&host, "--salvage-corrupt-wal").await;
+            host.update_options(|options| options.salvages_corrupt_wal = true);
+            host.restart_process();
+            check_acceptance(&cluster, &workload, &host).await;
+            replicated.finish_and_check().await;
+        });
+    }
+}
+
+#[test]
+fn salvage_of_a_wal_without_an_intact_header_loses_no_write() {
+    for host_count in [1, 3] {
+        run_seeds(async |simulation| {
+            let (cluster, workload, host) = start_cluster(&simulation, host_count).await;
+            corrupt_wal(&host);
+            host.update_options(|options| options.salvages_corrupt_wal = true);
+            host.restart_process();
+            check_acceptance(&cluster, &workload, &host).await;
+        });
+    }
 }
 
 #[test]

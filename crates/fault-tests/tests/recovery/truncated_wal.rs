@@ -23,15 +23,17 @@ async fn write_marked_point(
     .await;
     load_collection(&cluster, replication_factor).await;
     sleep(2 * GUARANTEE_TIMEOUT).await;
-    let (host, mut point) = (
-        cluster.list_first_shard_hosts(NAME).remove(0),
-        create_point(0, 1),
-    );
+    let host = cluster.list_first_shard_hosts(NAME).remove(0);
+    upsert_marked_point(&host).await;
+    (cluster, host)
+}
+
+pub(super) async fn upsert_marked_point(host: &Host) {
+    let mut point = create_point(0, 1);
     point.payload = Payload::from_object(json!({"text": MARKER}).as_object().unwrap());
     let request = WriteRequest::Upsert(vec![point]);
     let write = host.run_request(async |node| node.write_points(NAME, request).await);
     write.await.unwrap();
-    (cluster, host)
 }
 
 pub(super) fn damage_marked_batch(host: &Host) {

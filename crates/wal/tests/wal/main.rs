@@ -2,6 +2,7 @@
 
 mod crashes;
 mod relocation;
+mod salvage;
 mod scenarios;
 mod summary;
 

@@ -1,0 +1,224 @@
+//! Finds the part of each group's log that the damage of a corrupt log has not affected.
+
+use std::{collections::BTreeMap, path::Path};
+
+use bytes::Bytes;
+use liveshard_model::ReplicaId;
+use liveshard_runtime::{BLOCK_BYTES, OpenMode, Runtime};
+
+use crate::{
+    LogPosition, WalError, WalSequence,
+    damaged_file::FileContent,
+    format::{
+        Batch, BatchHeader, DataExtent, FIRST_BATCH_OFFSET, FileHeader, Mutation, parse_log_name,
+    },
+    group::DataLocation,
+    state::{BULK_PRIORITY, open_direct_file},
+    summary::{GroupSummary, SUMMARY_PATH, Summary},
+};
+
+pub(crate) struct SalvagedEntry {
+    pub term: u64,
+    pub location: DataLocation,
+    /// The number of gaps in the log before the entry's record.
+    gap_count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct SalvagedGroup {
+    pub hard_state: Option<Bytes>,
+    pub purged: LogPosition,
+    /// The number of gaps in the log before the record that set `purged`.
+    purge_gap_count: u64,
+    /// Consecutive from `purged.index + 1`, once the scan has ended.
+    pub entries: BTreeMap<u64, SalvagedEntry>,
+}
+
+impl SalvagedGroup {
+    fn purge_prefix(&mut self, position: LogPosition, gap_count: u64) {
+        if position != self.purged {
+            (self.purged, self.purge_gap_count) = (position, gap_count);
+            self.entries = self.entries.split_off(&(position.index + 1));
+        }
+    }
+
+    /// Keeps the longest prefix that the group has once had. A record in a gap may have replaced
+    /// entries, so two on different sides of it are neighbors only in the same term, or in `summary`.
+    fn discard_unconfirmed_entries(&mut self, summary: Option<&GroupSummary>) {
+        let is_summarized =
+            |position| summary.is_some_and(|summary| summary.has_position(position));
+        let (mut previous, mut previous_gap_count) = (self.purged, self.purge_gap_count);
+        for (
+            &index,
+            &SalvagedEntry {
+                term, gap_count, ..
+            },
+        ) in &self.entries
+        {
+            let position = LogPosition { index, term };
+            let is_confirmed = gap_count == previous_gap_count
+                || term == previous.term
+                || (is_summarized(previous) && is_summarized(position));
+            if index != previous.index + 1 || term < previous.term || !is_confirmed {
+                break;
+            }
+            (previous, previous_gap_count) = (position, gap_count);
+        }
+        drop(self.entries.split_off(&(previous.index + 1)));
+    }
+}
+
+#[derive(Default)]
+struct Scan {
+    groups: BTreeMap<ReplicaId, SalvagedGroup>,
+    next_batch_number: u64,
+    gap_count: u64,
+    summary: Option<Summary>,
+    has_applied_summary: bool,
+}
+
+/// `directory` has the log files, and may have their summary. Fails for a newer format version.
+pub(crate) async fn scan_directory(
+    runtime: &Runtime,
+    directory: &Path,
+) -> Result<BTreeMap<ReplicaId, SalvagedGroup>, WalError> {
+    let mut scan = Scan {
+        summary: Summary::read_file(runtime, &directory.join(SUMMARY_PATH)).await,
+        ..Scan::default()
+    };
+    for entry in runtime.get_disk().list_directory(directory).await? {
+        let Some(file_number) = parse_log_name(&entry.name) else {
+            continue;
+        };
+        let path = directory.join(&entry.name);
+        let file = open_direct_file(runtime, &path, OpenMode::Read, BULK_PRIORITY).await?;
+        match FileContent::read_file(&*file, file.get_len().await? as usize).await {
+            Ok(content) => (scan.scan_file(file_number, &content))
+                .map_err(|error| WalError::Corrupt(format!("{}: {error}", path.display())))?,
+            Err(error) => tracing::error!(file_number, %error, "skipping an unreadable WAL file"),
+        }
+    }
+    scan.gap_count += 1;
+    scan.apply_summary_before(WalSequence::MAX);
+    for (id, group) in &mut scan.groups {
+        group.discard_unconfirmed_entries(
+            scan.summary
+                .as_ref()
+                .and_then(|summary| summary.groups.get(id)),
+        );
+    }
+    Ok(scan.groups)
+}
+
+impl Scan {
+    fn scan_file(&mut self, file_number: u64, file: &FileContent) -> std::io::Result<()> {
+        let content = &file.bytes;
+        let salt = match FileHeader::from_content(content) {
+            Ok(header) => Some(header.salt),
+            Err(error) if !FileHeader::is_damaged(content) => return Err(error),
+            Err(_) => file.recover_salt(self.next_batch_number).unwrap_or(None),
+        };
+        let mut offset = FIRST_BATCH_OFFSET as usize;
+        while let Some(salt) = salt
+            && offset < content.len()
+        {
+            let rest = content.slice(offset..);
+            if let Some(header) = BatchHeader::from_content(&rest, salt)
+                && header.batch_number >= self.next_batch_number
+                && header.is_checksum_valid(&rest)
+                && let Ok((batch, extents)) = Batch::decode_content(&header, &rest)
+                && batch.is_valid()
+            {
+                self.apply_batch(batch, extents, file_number, offset as u64);
+                offset += header.get_batch_bytes().next_multiple_of(BLOCK_BYTES);
+            } else {
+                offset += BLOCK_BYTES;
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_batch(
+        &mut self,
+        batch: Batch,
+        extents: Vec<DataExtent>,
+        file_number: u64,
+        offset: u64,
+    ) {
+        self.gap_count += u64::from(batch.batch_number != self.next_batch_number);
+        self.next_batch_number = batch.batch_number + 1;
+        let (gap_count, mut extents) = (self.gap_count, extents.into_iter());
+        for (sequence, record) in (batch.first_sequence..).zip(batch.records) {
+            self.apply_summary_before(sequence);
+            let entries = record
+                .entries
+                .iter()
+                .zip(&mut extents)
+                .map(|(entry, extent)| {
+                    let location = DataLocation {
+                        file_number,
+                        offset: offset + extent.offset as u64,
+                        length: entry.data.len() as u32,
+                        checksum: extent.checksum,
+                    };
+                    (
+                        entry.index,
+                        SalvagedEntry {
+                            term: entry.term,
+                            location,
+                            gap_count,
+                        },
+                    )
+                });
+            let entries = Vec::from_iter(entries);
+            self.apply_mutation(record.mutation, entries);
+        }
+    }
+
+    fn apply_mutation(&mut self, mutation: Mutation, entries: Vec<(u64, SalvagedEntry)>) {
+        let (groups, gap_count) = (&mut self.groups, self.gap_count);
+        match mutation {
+            Mutation::Append(id) => {
+                let stored = &mut groups.entry(id).or_default().entries;
+                drop(stored.split_off(&entries[0].0));
+                stored.extend(entries);
+            }
+            Mutation::Relocate(id) => groups.entry(id).or_default().entries.extend(entries),
+            Mutation::SetHardState(id, state) => {
+                groups.entry(id).or_default().hard_state = Some(state)
+            }
+            Mutation::Purge(id, position) => groups
+                .entry(id)
+                .or_default()
+                .purge_prefix(position, gap_count),
+            Mutation::Reset(id, position) => {
+                let group = groups.entry(id).or_default();
+                group.entries.clear();
+                (group.purged, group.purge_gap_count) = (position, gap_count);
+            }
+            Mutation::Remove(id) => drop(groups.remove(&id)),
+            Mutation::Checkpoint { groups, .. } => self.apply_checkpoint(groups),
+        }
+    }
+
+    fn apply_checkpoint(&mut self, states: Vec<(ReplicaId, Option<Bytes>, LogPosition)>) {
+        for (id, hard_state, purged) in states {
+            let group = self.groups.entry(id).or_default();
+            group.hard_state = hard_state;
+            group.purge_prefix(purged, self.gap_count);
+        }
+    }
+
+    /// The summary repeats the hard states and purges of the missing records up to its sequence.
+    fn apply_summary_before(&mut self, sequence: WalSequence) {
+        if let Some(summary) = &self.summary
+            && summary.sequence < sequence
+            && !std::mem::replace(&mut self.has_applied_summary, true)
+        {
+            self.groups.retain(|id, _| summary.groups.contains_key(id));
+            let states = (summary.groups.iter())
+                .map(|(id, group)| (*id, group.hard_state.clone(), group.purged));
+            self.apply_checkpoint(states.collect());
+        }
+    }
+}

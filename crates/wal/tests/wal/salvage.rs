@@ -1,0 +1,91 @@
+//! A corrupt log is replaced with its intact part.
+
+use std::time::Duration;
+
+use liveshard_model::ClusterVersion;
+use liveshard_simulator::SimulatedNode;
+use liveshard_wal::{Entry, Wal};
+use tokio::time::{sleep, timeout};
+
+use crate::{open_wal, scenarios::*};
+
+/// Damages the batch that holds the 200-byte entry `index`, and requests the salvage.
+async fn damage_entry(node: &SimulatedNode, index: u8) {
+    sleep(TIMEOUT).await;
+    node.kill_process();
+    for path in list_log_files(node) {
+        let content = node.get_disk().get_file_content(&path).unwrap();
+        if let Some(offset) = content.windows(200).position(|data| data == [index; 200]) {
+            node.get_disk().flip_bit(&path, offset as u64);
+        }
+    }
+    assert!(open_wal(node).await.is_err());
+    Wal::request_salvage(&node.restart_process()).await.unwrap();
+}
+
+fn create_entry_in_term(index: u64, term: u64, data_bytes: usize) -> Entry {
+    Entry {
+        term,
+        ..create_entry(index, data_bytes)
+    }
+}
+
+#[test]
+fn salvage_loses_only_the_entries_of_the_damaged_group_despite_power_losses() {
+    run_scenario(async |node, wal| {
+        node.get_runtime().raise_cluster_version(ClusterVersion::V3);
+        commit_entries(&wal, 1..=10).await;
+        let other_entries =
+            [(1, 1), (2, 2)].map(|(index, term)| create_entry_in_term(index, term, 50));
+        wal.append_entries(OTHER_GROUP, other_entries[..1].to_vec());
+        wal.wait_until_durable(wal.purge_prefix(GROUP, 4)).await;
+        wal.set_hard_state(GROUP, "vote".into());
+        wal.wait_until_durable(wal.append_entries(GROUP, vec![create_entry(11, 200)]))
+            .await;
+        wal.append_entries(OTHER_GROUP, other_entries[1..].to_vec());
+        commit_entries(&wal, 12..=20).await;
+        damage_entry(&node, 11).await;
+        let mut duration = Duration::ZERO;
+        while timeout(duration, open_wal(&node)).await.is_err() {
+            node.cut_power();
+            duration += Duration::from_micros(200);
+        }
+        node.cut_power();
+        let wal = open_wal(&node).await.unwrap();
+        assert_eq!(
+            wal.get_group_state(GROUP).unwrap().hard_state.unwrap(),
+            "vote"
+        );
+        assert_eq!(
+            wal.read_entries(GROUP, 5..21, usize::MAX).await.unwrap(),
+            Vec::from_iter((5..=10).map(|index| create_entry(index, 100)))
+        );
+        assert_eq!(
+            wal.read_entries(OTHER_GROUP, 1..3, usize::MAX)
+                .await
+                .unwrap(),
+            other_entries
+        );
+        assert!(!node.get_disk().list_files("corrupt-wal").is_empty());
+    });
+}
+
+#[test]
+fn salvage_appends_no_entry_to_one_that_the_damaged_batch_has_replaced() {
+    for version in [ClusterVersion::V2, ClusterVersion::V3] {
+        run_scenario(async |node, wal| {
+            node.get_runtime().raise_cluster_version(version);
+            commit_entries(&wal, 1..=3).await;
+            for entry in [
+                create_entry_in_term(3, 2, 200),
+                create_entry_in_term(4, 2, 100),
+            ] {
+                wal.wait_until_durable(wal.append_entries(GROUP, vec![entry]))
+                    .await;
+            }
+            damage_entry(&node, 3).await;
+            let wal = open_wal(&node).await.unwrap();
+            assert_eq!(wal.get_group_state(GROUP).unwrap().entry_terms, [1, 1, 1]);
+        });
+    }
+}
