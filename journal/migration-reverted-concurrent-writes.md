@@ -22,4 +22,4 @@ write the target's digest differs, so the next pass refuses. `--overwrite` still
 | A client deletes a point that is not copied yet, or exactly reverts a batch of an interrupted pass. | The target and the state file are the same as without that write. |
 
 The first needs a new log command, such as a condition on the point's version or a write lock on the collection; none was built. The
-second needs that lock. `tests/known_issues/migration/update_reverts_concurrent_write.py` shows the first.
+second needs that lock. `tests/known_issues/compaction/migration_update_reverts_write.py` shows the first.
