@@ -424,3 +424,31 @@ fn deletion_by_filter_keeps_a_point_that_changes_to_its_restored_version() {
         assert_eq!(fixture.read_points(TARGET).await.len(), 1);
     });
 }
+
+/// Nodes of 0.1.0 need a higher effort than a later cluster version calibrates.
+#[test]
+fn cluster_version_1_restores_only_its_own_codebooks() {
+    let create_archive = async |fixture: &Fixture| {
+        let (cluster, host) = (&fixture.cluster, fixture.cluster.get_host(0));
+        let is_green = async || {
+            let info = host.run_request(async |node| node.get_collection_info(SOURCE).await);
+            info.await.unwrap().status == CollectionStatus::Green
+        };
+        while cluster.get_collection(SOURCE).codebooks.is_empty() || !is_green().await {
+            sleep(Duration::from_secs(1)).await;
+        }
+        let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+        snapshot.download_archive(host).await
+    };
+    let foreign_archive = run_simulation(1, async |simulation| {
+        create_archive(&Fixture::start(&simulation, 3, 2100).await).await
+    });
+    run_simulation(2, async |simulation| {
+        let fixture = Fixture::start_with_version(&simulation, 3, 2100, ClusterVersion::V1).await;
+        let host = fixture.cluster.get_host(1);
+        let result = restore_target(host.clone(), create_upload(&foreign_archive)).await;
+        assert_invalid_input(result, "Finish the upgrade");
+        let own_archive = create_archive(&fixture).await;
+        (restore_target(host, create_upload(&own_archive)).await).unwrap();
+    });
+}

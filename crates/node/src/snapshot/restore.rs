@@ -164,6 +164,16 @@ async fn plan_destination(
         context.cluster.read_linearizable_map().await?,
         &scope.collection_name,
     );
+    // A codebook does not record the cluster version for whose search it was calibrated.
+    if context.runtime.get_cluster_version() < ClusterVersion::V2
+        && index.cluster_id != map.cluster_id
+        && !index.codebooks.is_empty()
+    {
+        return Err(Error::InvalidInput(format!(
+            "Cannot restore into {scope}: in cluster version 1, nodes of release 0.1.0 could miss \
+             neighbors with the vector index of another cluster. Finish the upgrade first"
+        )));
+    }
     if scope.shard_id.is_none() && map.resolve_name(name).is_none() {
         validate_name(name)?;
         let mut request = index.to_create_request();
