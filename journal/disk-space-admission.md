@@ -37,5 +37,5 @@ multiplies the rewritten bytes by the number of voters, which covers the parts o
 fit. A shard whose quorum needs an exhausted follower refuses deletions if that follower's backlog exceeds a third of its free space.
 The leader decodes a write other than an upsert once more. No format changed.
 
-**Limits.** A follower with much less free space than its leader can still receive a payload update that does not fit. The estimate
-ignores the copies that a key with `[]` makes, and the other vectors that a change of one vector rewrites.
+**Limits.** A follower with much less free space than its leader can still receive a payload update that does not fit. The first estimate
+[ignored two kinds of update](unestimated-updates.md).

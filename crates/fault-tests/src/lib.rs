@@ -35,6 +35,6 @@ pub use assertions::assert_error_contains;
 pub use cluster::{GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT, TestCluster};
 pub use host::Host;
 pub use link_failure::LinkFailure;
-pub use points::{create_collection_request, create_point};
+pub use points::{create_collection_request, create_point, create_write_request};
 pub use random::{RunSummary, run_random_faults};
 pub use workload::{FIRST_STATIC_KEY, MUTABLE_KEYS, Workload, WorkloadStatistics};

@@ -69,7 +69,7 @@ pub(crate) fn create_full_projection() -> Projection {
     }
 }
 
-pub(crate) fn create_write_request(keys: &[Key], write: Write) -> WriteRequest {
+pub fn create_write_request(keys: &[Key], write: Write) -> WriteRequest {
     let selector = match write {
         Write::Upsert(id) => {
             return WriteRequest::Upsert(keys.iter().map(|&key| create_point(key, id)).collect());

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use liveshard_model::{Error, NodeId, Result, SpaceLevel};
 use liveshard_replica::{ShardReplica, estimate_rewritten_bytes};
 use liveshard_replication::ProposeError;
-use liveshard_runtime::{SpacePurpose, SpaceReservation};
+use liveshard_runtime::{SpacePurpose, SpaceReservation, request_scope::RequestScope};
 
 use crate::context::Context;
 
@@ -14,7 +14,7 @@ use crate::context::Context;
 const MAX_UNRESERVED_REWRITE_BYTES: u64 = 1 << 20;
 
 /// On the leader of `replica`, reserves the space of the log entry and the records of `command`.
-pub(crate) fn reserve_write_space(
+pub(crate) async fn reserve_write_space(
     context: &Context,
     replica: &ShardReplica,
     command: &Bytes,
@@ -25,7 +25,18 @@ pub(crate) fn reserve_write_space(
     }
     // The node also stores the parts of the same request that the leaders on other nodes admit.
     let voter_count = status.effective_configuration.list_voters().count() as u64;
-    let rewritten_bytes = estimate_rewritten_bytes(&replica.get_store().load_view(), command);
+    let view = replica.get_store().load_view();
+    let estimate = estimate_rewritten_bytes(&context.runtime, &view, command);
+    // A peer's proposal has no scope.
+    let rewritten_bytes = match RequestScope::find_current() {
+        Some(_) => estimate.await,
+        None => {
+            RequestScope::new(&context.runtime)
+                .run_inline(estimate)
+                .await
+        }
+    };
+    let rewritten_bytes = rewritten_bytes.map_err(|_| ProposeError::Overloaded)?;
     let byte_count = 2 * command.len() as u64 + voter_count * rewritten_bytes;
     let budget = context.runtime.get_space_budget();
     match budget.reserve_bytes(SpacePurpose::Write, byte_count) {

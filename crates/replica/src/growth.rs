@@ -1,7 +1,10 @@
 //! Estimates the disk space of a serialized `ShardCommand`.
 
-use liveshard_model::{MapVersion, PayloadUpdate, PointChange, PointId};
-use liveshard_storage::{ShardWrite, View};
+use std::sync::Arc;
+
+use liveshard_model::{Error, MapVersion, PayloadUpdate, PointChange, PointId, Result};
+use liveshard_runtime::Runtime;
+use liveshard_storage::{ShardWrite, View, measure_repeated_merge};
 
 use crate::ShardCommand;
 
@@ -20,21 +23,42 @@ pub(crate) fn is_growth(command: &[u8]) -> bool {
 }
 
 /// Returns the size of the records that `command` stores without containing them: the copies of one
-/// payload for many points, and the unchanged parts of the payloads in `view`.
-pub fn estimate_rewritten_bytes(view: &View, command: &[u8]) -> u64 {
-    match decode_unless_upsert(command) {
-        Some(ShardCommand::Write { write, .. }) => estimate_write(view, &write) as u64,
-        _ => 0,
+/// payload for many points or array elements, and the unchanged parts of the points in `view`.
+/// Fails only with `Error::Overloaded`.
+pub async fn estimate_rewritten_bytes(
+    runtime: &Runtime,
+    view: &Arc<View>,
+    command: &[u8],
+) -> Result<u64> {
+    let Some(ShardCommand::Write { write, .. }) = decode_unless_upsert(command) else {
+        return Ok(0);
+    };
+    let estimated_bytes = estimate_write(view, &write);
+    if !write.has_repeated_merge() {
+        return Ok(estimated_bytes as u64);
+    }
+    match measure_repeated_merge(runtime, view, write).await {
+        Ok(byte_count) => Ok(byte_count as u64),
+        Err(error @ Error::Overloaded(_)) => Err(error),
+        // The apply meets the same limit or corrupt record, and decides the outcome.
+        Err(_) => Ok(estimated_bytes as u64),
     }
 }
 
 fn estimate_write(view: &View, write: &ShardWrite) -> usize {
+    // A point whose vectors change is stored again as a whole.
+    let estimate_point = |row| {
+        let columns = view.iterate_vector_columns();
+        let dimension: usize = columns.map(|column| column.get_params().dimension).sum();
+        view.get_payload_len(row) + dimension * size_of::<f32>()
+    };
     let estimate_change = |id: PointId, change: &PointChange| match (change, view.find_row(id)) {
         (PointChange::UpdatePayload(update), Some(row))
             if !matches!(update, PayloadUpdate::Replace(_)) =>
         {
             update.get_value_bytes() + view.get_payload_len(row)
         }
+        (PointChange::DeleteVectors(_), Some(row)) => estimate_point(row),
         _ => change.get_value_bytes(),
     };
     match write {
@@ -46,8 +70,10 @@ fn estimate_write(view: &View, write: &ShardWrite) -> usize {
         }
         ShardWrite::Batch(writes) => writes.iter().map(|write| estimate_write(view, write)).sum(),
         ShardWrite::WithValueLimit(write) => estimate_write(view, write),
-        ShardWrite::Upsert(_)
-        | ShardWrite::ConditionalUpsert { .. }
-        | ShardWrite::UpdateVectors { .. } => 0,
+        ShardWrite::UpdateVectors { points, .. } => (points.iter())
+            .filter_map(|point| view.find_row(point.id))
+            .map(estimate_point)
+            .sum(),
+        ShardWrite::Upsert(_) | ShardWrite::ConditionalUpsert { .. } => 0,
     }
 }

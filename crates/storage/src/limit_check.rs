@@ -11,7 +11,7 @@ use liveshard_runtime::{Pool, Runtime, request_scope::reserve_temporary_memory};
 
 use crate::{
     ShardWrite, View, WriteOutcome,
-    transaction::{Item, PointProgress, Transaction},
+    transaction::{Item, Mutation, PointProgress, Transaction},
 };
 
 /// The most that `PayloadUpdate::check_result_size` counts for a key without `[]`.
@@ -112,6 +112,27 @@ pub async fn check_write_limits(
     view: &Arc<View>,
     write: ShardWrite,
 ) -> Result<Option<PointId>> {
+    Ok(evaluate_write(runtime, view, write).await?.err())
+}
+
+/// Returns the size of the records that `write` stores on `view`. It must have a repeated merge,
+/// whose result only an evaluation of every point determines.
+pub async fn measure_repeated_merge(
+    runtime: &Runtime,
+    view: &Arc<View>,
+    write: ShardWrite,
+) -> Result<usize> {
+    assert!(write.has_repeated_merge());
+    // A write with a missing id stores nothing.
+    Ok(evaluate_write(runtime, view, write).await?.unwrap_or(0))
+}
+
+/// Like `check_write_limits`. Without a missing id, returns the size of the evaluated records.
+async fn evaluate_write(
+    runtime: &Runtime,
+    view: &Arc<View>,
+    write: ShardWrite,
+) -> Result<Result<usize, PointId>> {
     let columns = view.iterate_vector_columns();
     let total_dimension = columns.map(|column| column.get_params().dimension).sum();
     let has_repeated_merge = write.has_repeated_merge();
@@ -125,12 +146,12 @@ pub async fn check_write_limits(
     let (filtered, transaction) = runtime.run_blocking(Pool::Query, job).await;
     // That limit applies to each entry, and a write by filter separates entries.
     let counts_vectors = may_exceed_vector_limit && filtered.indexes.is_empty();
-    let (mut item_index, mut rewritten_bytes) = (0, 0);
+    let (mut item_index, mut rewritten_bytes, mut record_bytes) = (0, 0, 0);
     loop {
         tokio::task::coop::consume_budget().await;
         let Some(items) = transaction.iterate_points(item_index).next() else {
             limits::REWRITTEN_VECTOR_BYTE_COUNT.check_value(rewritten_bytes)?;
-            return Ok(None);
+            return Ok(Ok(record_bytes));
         };
         item_index += items.len();
         let id = items[0].id;
@@ -157,22 +178,30 @@ pub async fn check_write_limits(
         let _parsing_memory = reserve_temporary_memory(tree_bytes).await?;
         let (transaction, view) = (transaction.clone(), view.clone());
         let job = move || check_point(&transaction, &view, &items, row.zip(payload));
-        match runtime.run_blocking(Pool::Query, job).await? {
-            None => return Ok(Some(id)),
-            Some(byte_count) if counts_vectors => rewritten_bytes += byte_count,
-            Some(_) => {}
+        let Some(size) = runtime.run_blocking(Pool::Query, job).await? else {
+            return Ok(Err(id));
+        };
+        record_bytes += size.record_bytes;
+        if counts_vectors {
+            rewritten_bytes += size.rewritten_vector_bytes;
         }
     }
 }
 
-/// Evaluates the `items` of one point, and returns the size of the vectors that they rewrite, or
+#[derive(Default)]
+struct MutationSize {
+    record_bytes: usize,
+    rewritten_vector_bytes: usize,
+}
+
+/// Evaluates the `items` of one point, and returns the size of their effect, or
 /// `None` if an update finds no point.
 fn check_point(
     transaction: &Transaction,
     view: &View,
     items: &[Item],
     stored: Option<(Row, Payload)>,
-) -> Result<Option<usize>> {
+) -> Result<Option<MutationSize>> {
     let (id, mut progress) = (items[0].id, PointProgress::new(stored));
     while progress.item_count < items.len() {
         let (items, _) = transaction.plan_operation(items, &progress);
@@ -186,5 +215,13 @@ fn check_point(
         }
     }
     let staged = progress.into_mutation(view, id);
-    Ok(Some(staged.map_or(0, |staged| staged.missing_bytes)))
+    let size = staged.map(|staged| MutationSize {
+        record_bytes: staged.missing_bytes
+            + match &staged.mutation {
+                Mutation::ReplacePayload { payload, .. } => payload.as_bytes().len(),
+                mutation => mutation.count_bytes(),
+            },
+        rewritten_vector_bytes: staged.missing_bytes,
+    });
+    Ok(Some(size.unwrap_or_default()))
 }

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use liveshard_fault_tests::RECOVERY_TIMEOUT;
+use liveshard_fault_tests::{RECOVERY_TIMEOUT, create_write_request};
 use liveshard_history::Write;
 use liveshard_model::{
     Error, Payload, PayloadUpdate, PointChange, PointId, PointSelector, Result, Service,
     WriteRequest,
 };
 use liveshard_simulator::wait_until;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use super::*;
@@ -29,10 +29,16 @@ async fn set_free_bytes(host: &Host, free_bytes: u64) {
 /// Sets `key` to a string of `byte_count` bytes in all `STATIC_KEYS`.
 async fn merge_payload(host: &Host, key: &str, byte_count: usize) -> Result<u64> {
     let payload = Payload::from_object(json!({key: "x".repeat(byte_count)}).as_object().unwrap());
-    let request = WriteRequest::Change {
-        selector: PointSelector::Ids(STATIC_KEYS.map(PointId::Integer).collect()),
-        change: PointChange::UpdatePayload(PayloadUpdate::Merge { payload, key: None }),
-    };
+    let change = PointChange::UpdatePayload(PayloadUpdate::Merge { payload, key: None });
+    send_write(host, create_change(change)).await
+}
+
+fn create_change(change: PointChange) -> WriteRequest {
+    let selector = PointSelector::Ids(STATIC_KEYS.map(PointId::Integer).collect());
+    WriteRequest::Change { selector, change }
+}
+
+async fn send_write(host: &Host, request: WriteRequest) -> Result<u64> {
     let write = host.run_request(async |node| node.write_points(NAME, request).await);
     timeout(RECOVERY_TIMEOUT, write).await.unwrap()
 }
@@ -52,6 +58,61 @@ fn payload_update_is_admitted_by_its_stored_size() {
         }
         let write = Write::Upsert(workload.allocate_write_id());
         workload.write_keys(&host, &[100], write).await.unwrap();
+    });
+}
+
+#[test]
+fn vector_update_is_admitted_by_the_points_that_it_rewrites() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 1).await;
+        let (_workload, host) = (load_collection(&cluster, 1).await, cluster.get_host(0));
+        merge_payload(&host, "text", 15_000).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        set_free_bytes(&host, 2 << 20).await;
+        let upsert = create_write_request(&Vec::from_iter(STATIC_KEYS), Write::Upsert(1));
+        let WriteRequest::Upsert(points) = upsert else {
+            panic!("expected an upsert, received {upsert:?}");
+        };
+        let names = cluster
+            .get_collection(NAME)
+            .config
+            .vectors
+            .keys()
+            .cloned()
+            .collect();
+        let filter = None;
+        for request in [
+            WriteRequest::UpdateVectors { points, filter },
+            create_change(PointChange::DeleteVectors(names)),
+        ] {
+            let result = send_write(&host, request).await;
+            assert!(matches!(result, Err(Error::DiskFull(_))), "{result:?}");
+        }
+    });
+}
+
+#[test]
+fn payload_update_is_admitted_by_its_copies_in_arrays() {
+    let create_merge = |value: Value, key: Option<&str>| {
+        create_change(PointChange::UpdatePayload(PayloadUpdate::Merge {
+            payload: Payload::from_object(value.as_object().unwrap()),
+            key: key.map(|key| key.parse().unwrap()),
+        }))
+    };
+    let add_array = create_merge(json!({"items": vec![json!({}); 100]}), None);
+    let fill_array =
+        |byte_count| create_merge(json!({"k": "x".repeat(byte_count)}), Some("items[]"));
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 1).await;
+        let (_workload, host) = (load_collection(&cluster, 1).await, cluster.get_host(0));
+        set_free_bytes(&host, 2 << 20).await;
+        let batch = WriteRequest::Batch(vec![add_array.clone(), fill_array(200)]);
+        let result = send_write(&host, batch).await;
+        assert!(matches!(result, Err(Error::DiskFull(_))), "{result:?}");
+        send_write(&host, add_array.clone()).await.unwrap();
+        let result = send_write(&host, fill_array(200)).await;
+        assert!(matches!(result, Err(Error::DiskFull(_))), "{result:?}");
+        send_write(&host, fill_array(1)).await.unwrap();
     });
 }
 

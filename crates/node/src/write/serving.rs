@@ -93,7 +93,7 @@ pub(super) async fn propose_locally(context: &Context, proposal: &Proposal) -> P
         return Err(ProposalFailure::NoNodeMajority);
     }
     let _reservation = match proposal.is_growth {
-        true => reserve_write_space(context, &replica, &proposal.command)?,
+        true => reserve_write_space(context, &replica, &proposal.command).await?,
         false => None,
     };
     let output = replica
