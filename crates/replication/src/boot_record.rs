@@ -3,7 +3,8 @@
 //!
 //! Layout of the volatile file: the durable WAL sequence (u64), the length of the encoded `Content`
 //! (u32), and that content. Integers are little-endian. A second volatile file has the process id
-//! (u64) and the last sequence on which a sole voter has relied (u64).
+//! (u64) and the last sequence on which a sole voter has relied (u64), and then the process id (u64)
+//! and `BootRecord::last_earlier_replica_id` (u64).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,6 +26,9 @@ const FORMAT: FileFormat = FileFormat {
 };
 const LENGTH_OFFSET: u64 = size_of::<WalSequence>() as u64;
 const CONTENT_OFFSET: u64 = LENGTH_OFFSET + size_of::<u32>() as u64;
+const SOLE_VOTER_SEQUENCE_OFFSET: u64 = 0;
+const REPLICA_ID_OFFSET: u64 = 2 * size_of::<u64>() as u64;
+const UNKNOWN_REPLICA_ID: ReplicaId = ReplicaId(u64::MAX);
 
 #[derive(Serialize, Deserialize)]
 struct Content {
@@ -48,8 +52,11 @@ pub(crate) struct BootRecord {
     runtime: Runtime,
     wal: Wal,
     file: Arc<dyn VolatileFile>,
-    sole_voter_file: Arc<dyn VolatileFile>,
+    field_file: Arc<dyn VolatileFile>,
     content: Mutex<Content>,
+    /// Only processes that this record covers have run a replica with a higher id, so it is intact
+    /// even if it has never caught up. Locked after `content`.
+    last_earlier_replica_id: Mutex<ReplicaId>,
     /// The replicas that are intact once the WAL is durable through the given sequence.
     pending_sequences: Mutex<BTreeMap<ReplicaId, WalSequence>>,
 }
@@ -57,7 +64,7 @@ pub(crate) struct BootRecord {
 impl BootRecord {
     /// Takes over the record of the previous process. No replica may run yet.
     pub fn open(runtime: &Runtime, wal: &Wal, ids: StartIds) -> io::Result<Self> {
-        let [file, sole_voter_file] = open_files(runtime, ids.first_process_id)?;
+        let [file, field_file] = open_files(runtime, ids.first_process_id)?;
         let start_sequence = wal.get_durable_sequence();
         let previous = read_record(&*file).ok();
         let last_peer_id = previous
@@ -66,6 +73,9 @@ impl BootRecord {
         let previous = previous.filter(|(sequence, previous)| {
             previous.process_id == ids.previous_process_id && *sequence <= start_sequence
         });
+        let last_earlier_replica_id = (previous.as_ref())
+            .and_then(|_| read_field(&*field_file, REPLICA_ID_OFFSET, ids.previous_process_id))
+            .map_or(UNKNOWN_REPLICA_ID, ReplicaId);
         let intact_replica_ids =
             previous.map_or_else(BTreeSet::new, |(_, previous)| previous.intact_replica_ids);
         let content = Content {
@@ -76,31 +86,69 @@ impl BootRecord {
         // The sequence may decrease only after the previous content is gone.
         write_content(&*file, &content)?;
         file.write_at(0, &start_sequence.to_le_bytes())?;
-        write_sole_voter_sequence(&*sole_voter_file, ids.process_id, start_sequence)?;
+        for (offset, value) in [
+            (SOLE_VOTER_SEQUENCE_OFFSET, start_sequence),
+            (REPLICA_ID_OFFSET, last_earlier_replica_id.0),
+        ] {
+            write_field(&*field_file, offset, ids.process_id, value)?;
+        }
         Ok(Self {
             runtime: runtime.clone(),
             wal: wal.clone(),
             file,
-            sole_voter_file,
+            field_file,
             content: Mutex::new(content),
+            last_earlier_replica_id: Mutex::new(last_earlier_replica_id),
             pending_sequences: Mutex::default(),
         })
     }
 
     /// Must precede every vote and acknowledgement that relies on `durable_sequence`.
     pub fn record_sequence(&self, durable_sequence: WalSequence) {
-        if let Err(error) = self.file.write_at(0, &durable_sequence.to_le_bytes()) {
-            self.runtime
-                .stop_node(format!("cannot update the boot record: {error}"));
-        }
+        self.require_update(self.file.write_at(0, &durable_sequence.to_le_bytes()));
     }
 
     /// Must precede every commit of a sole voter that relies on `durable_sequence`.
     pub fn record_sole_voter_sequence(&self, durable_sequence: WalSequence) {
         let process_id = self.content.lock().process_id;
-        if let Err(error) =
-            write_sole_voter_sequence(&*self.sole_voter_file, process_id, durable_sequence)
-        {
+        let offset = SOLE_VOTER_SEQUENCE_OFFSET;
+        self.require_update(write_field(
+            &*self.field_file,
+            offset,
+            process_id,
+            durable_sequence,
+        ));
+    }
+
+    /// `last_id` is the last replica id of a map that was current after this process had started.
+    pub fn record_last_earlier_replica_id(&self, last_id: ReplicaId) {
+        let content = self.content.lock();
+        let mut recorded_id = self.last_earlier_replica_id.lock();
+        *recorded_id = last_id.min(*recorded_id);
+        let (file, process_id) = (&*self.field_file, content.process_id);
+        if let Err(error) = write_field(file, REPLICA_ID_OFFSET, process_id, recorded_id.0) {
+            tracing::warn!(%error, "cannot add the last replica id to the boot record");
+        }
+    }
+
+    /// For a process whose stamp a peer has rejected: a copy of its data directory may have run
+    /// without this record.
+    pub fn clear_intact_replicas(&self) {
+        let mut content = self.content.lock();
+        content.intact_replica_ids.clear();
+        *self.last_earlier_replica_id.lock() = UNKNOWN_REPLICA_ID;
+        let (file, process_id) = (&*self.field_file, content.process_id);
+        self.require_update(write_field(
+            file,
+            REPLICA_ID_OFFSET,
+            process_id,
+            UNKNOWN_REPLICA_ID.0,
+        ));
+        self.require_update(write_content(&*self.file, &content));
+    }
+
+    fn require_update(&self, result: io::Result<()>) {
+        if let Err(error) = result {
             self.runtime
                 .stop_node(format!("cannot update the boot record: {error}"));
         }
@@ -122,6 +170,7 @@ impl BootRecord {
 
     pub fn is_replica_intact(&self, replica_id: ReplicaId) -> bool {
         self.content.lock().intact_replica_ids.contains(&replica_id)
+            || replica_id > *self.last_earlier_replica_id.lock()
     }
 
     /// `caught_up_ids` are the stored replicas that have completed the old-disk check and are not
@@ -158,17 +207,12 @@ pub(crate) struct PreviousSequences {
 /// rebooted since. Call it before this process stores its id.
 pub(crate) async fn read_previous_sequences(runtime: &Runtime) -> Option<PreviousSequences> {
     let (first_process_id, last_process_id) = read_process_ids(runtime).await?;
-    let [file, sole_voter_file] = open_files(runtime, first_process_id).ok()?;
+    let [file, field_file] = open_files(runtime, first_process_id).ok()?;
     let (durable_sequence, content) = read_record(&*file).ok()?;
-    let mut fields = [[0; 8]; 2];
-    let is_read = sole_voter_file
-        .read_at(0, fields.as_flattened_mut())
-        .is_ok();
-    let [process_id, sequence] = fields.map(u64::from_le_bytes);
-    let is_current = is_read && process_id == last_process_id;
+    let sequence = read_field(&*field_file, SOLE_VOTER_SEQUENCE_OFFSET, last_process_id);
     (content.process_id == last_process_id).then_some(PreviousSequences {
         durable_sequence,
-        sole_voter_sequence: if is_current { sequence } else { 0 },
+        sole_voter_sequence: sequence.unwrap_or(0),
     })
 }
 
@@ -178,15 +222,24 @@ fn open_files(runtime: &Runtime, first_process_id: u64) -> io::Result<[Arc<dyn V
     Ok([open_file("")?, open_file("-sole")?])
 }
 
-fn write_sole_voter_sequence(
+fn write_field(
     file: &dyn VolatileFile,
+    offset: u64,
     process_id: u64,
-    sequence: WalSequence,
+    value: u64,
 ) -> io::Result<()> {
     file.write_at(
-        0,
-        [process_id, sequence].map(u64::to_le_bytes).as_flattened(),
+        offset,
+        [process_id, value].map(u64::to_le_bytes).as_flattened(),
     )
+}
+
+/// Returns `None` unless the process `process_id` has written the field at `offset`.
+fn read_field(file: &dyn VolatileFile, offset: u64, process_id: u64) -> Option<u64> {
+    let mut words = [[0; 8]; 2];
+    file.read_at(offset, words.as_flattened_mut()).ok()?;
+    let [writer_id, value] = words.map(u64::from_le_bytes);
+    (writer_id == process_id).then_some(value)
 }
 
 fn read_record(file: &dyn VolatileFile) -> io::Result<(WalSequence, Content)> {

@@ -341,6 +341,9 @@ impl Replication {
     /// Makes the replicas up to `last_id` run the old-disk check even if the WAL has no state of them.
     pub fn set_last_earlier_replica_id(&self, last_id: ReplicaId) {
         *self.0.last_earlier_replica_id.lock() = last_id;
+        if let Some(record) = &self.0.context.stamps.boot_record {
+            record.record_last_earlier_replica_id(last_id);
+        }
     }
 
     /// Groups with a member on one of `node_ids` retain their log as they do for a transfer.

@@ -364,6 +364,9 @@ impl Stamps {
             && !std::mem::replace(&mut verification.is_rejected, true)
         {
             tracing::error!(peer = %from, self.start_sequence, "the WAL is older than one that this node used before");
+            if let Some(record) = &self.boot_record {
+                record.clear_intact_replicas();
+            }
         }
     }
 

@@ -133,6 +133,15 @@ impl SimulatedNode {
         self.machine.volatile_files.lock().clear();
     }
 
+    /// Cuts the power, and returns a function that restores the shared memory. The processes in
+    /// between act like those of another machine with a copy of the disk.
+    pub fn detach_volatile_files(&self) -> impl FnOnce() + use<> {
+        let files = self.machine.volatile_files.lock().clone();
+        self.cut_power();
+        let machine = self.machine.clone();
+        move || *machine.volatile_files.lock() = files
+    }
+
     /// Kills the process if it is running, and starts a new one with no tasks.
     pub fn restart_process(&self) -> Runtime {
         let machine = &self.machine;

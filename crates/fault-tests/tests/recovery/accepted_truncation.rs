@@ -336,3 +336,33 @@ fn acceptance_and_forced_removal_end_the_wait_beside_a_dead_peer() {
         });
     }
 }
+
+/// The boot record matches the image, because the later process ran without it.
+#[test]
+fn acceptance_does_not_revive_the_boot_record_of_a_rejected_disk() {
+    run_seeds(async |simulation| {
+        let (cluster, _, old) = start_cluster(&simulation, 3).await;
+        let [witness, lagging] = [1, 2].map(|offset| cluster.get_host((old.index + offset) % 3));
+        let replicated = Workload::create_collection(&cluster, "replicated", 1, 3).await;
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        let restore_boot_record = old.machine.detach_volatile_files();
+        let image = old.machine.get_disk().save_image();
+        old.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        write_key(&replicated, &old).await;
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        lagging.machine.kill_process();
+        write_key(&replicated, &old).await;
+
+        witness.machine.cut_power();
+        old.machine.cut_power();
+        old.machine.get_disk().restore_image(&image);
+        restore_boot_record();
+        lagging.restart_process();
+        old.restart_process();
+        accept_truncation(&old).await;
+        assert_remains_unavailable(&replicated, [&old, &lagging]).await;
+        witness.restart_process();
+        replicated.finish_and_check().await;
+    });
+}

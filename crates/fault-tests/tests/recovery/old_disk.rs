@@ -1,7 +1,8 @@
 //! A node restarts while another voter is unreachable (G8).
 
 use liveshard_fault_tests::{
-    GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT, checkers::LogMonitor,
+    GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT,
+    checkers::{LogMonitor, check_service_returns},
 };
 use liveshard_history::Write;
 use liveshard_model::{Error, Service};
@@ -154,7 +155,7 @@ fn rebooted_host_continues_if_its_disk_is_assumed_to_be_current() {
     });
 }
 
-async fn power_off_in_order(host: &Host) {
+pub(super) async fn power_off_in_order(host: &Host) {
     host.shut_down_node().await.unwrap();
     host.machine.cut_power();
 }
@@ -320,4 +321,29 @@ fn metadata_voter_without_a_log_blocks_no_start_of_all_nodes() {
         hosts.iter().for_each(Host::restart_process);
         workload.finish_and_check().await;
     });
+}
+
+#[test]
+fn restarted_process_serves_replicas_that_it_never_started_beside_a_dead_host() {
+    for restart_count in [1, 2] {
+        run_seeds(async |simulation| {
+            let (cluster, _, [_, dead, restarted]) = start_cluster(&simulation).await;
+            let opening =
+                (restarted.machine.get_failpoints()).hold_failpoint("transfer.open_replica");
+            let workload = Workload::create_collection(&cluster, "created", 1, 3).await;
+            opening.wait_for_hits(1).await;
+            for _ in 1..restart_count {
+                restarted.restart_process();
+                sleep(GUARANTEE_TIMEOUT).await;
+            }
+            restarted.machine.kill_process();
+            drop(opening);
+            write_key(&workload, &dead).await;
+            dead.machine.cut_power();
+            restarted.restart_process();
+            check_service_returns(&workload, &restarted).await;
+            dead.restart_process();
+            workload.finish_and_check().await;
+        });
+    }
 }
