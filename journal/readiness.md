@@ -26,6 +26,7 @@ one of its own has caught up.
 
 A node that has lost its disk joins without replicas and is ready at once. Waiting for its predecessor's rebuilds would
 keep a working coordinator out of service for up to 100 minutes, also if those rebuilds go to other nodes.
+`readiness-after-disk-loss.md` reverses this decision.
 
 ## Shutdown
 

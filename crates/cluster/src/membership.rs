@@ -2,6 +2,7 @@
 //! group, so a restarted node serves while that group has no quorum.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, OnceLock, atomic::AtomicBool},
     time::Duration,
 };
@@ -22,6 +23,7 @@ use crate::{
     identity::Identity,
     join::Joiner,
     log_damage::LogDamage,
+    lost_nodes::is_removal_committed,
     majority_probes::MajorityProbes,
     map_forks,
     map_store::MapStore,
@@ -39,6 +41,8 @@ pub struct Membership {
     pub(crate) transport: Transport,
     pub(crate) store: Arc<MapStore>,
     pub(crate) conflicts: Arc<Conflicts>,
+    /// See `Cluster::is_predecessor`.
+    pub(crate) predecessor_ids: BTreeSet<NodeId>,
     /// Whether this process has completed a linearizable read of the map.
     pub(crate) has_read_current_map: AtomicBool,
     /// Whether the node, if it is the only metadata voter, can have forgotten no member (G8).
@@ -96,6 +100,11 @@ pub async fn join_cluster(
         }
     };
 
+    let predecessor_ids = (initial_map.iter_shards().flat_map(|shard| &shard.replicas))
+        .chain(&initial_map.metadata_group.voters)
+        .map(|replica| replica.node_id)
+        .filter(|&id| is_removal_committed(&initial_map, id))
+        .collect();
     let store = Arc::new(MapStore::open_store(runtime, initial_map).await);
     let map = store.load_map();
     let check = check_recorded_address(transport, &map, node_id, None);
@@ -111,6 +120,7 @@ pub async fn join_cluster(
         transport: transport.clone(),
         store,
         conflicts: Arc::default(),
+        predecessor_ids,
         has_read_current_map: AtomicBool::new(false),
         knows_all_members: AtomicBool::new(is_new_member),
         metadata_damage: watch::Sender::new(None),

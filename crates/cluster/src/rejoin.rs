@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use liveshard_model::ReplicaId;
+use liveshard_model::{NodeId, ReplicaId};
 use liveshard_runtime::Backoff;
 use tokio::time::sleep;
 
@@ -16,6 +16,11 @@ use crate::{
 const MAX_SUCCESSOR_PROBE_COUNT: usize = 20;
 
 impl Cluster {
+    /// Whether `node_id` was removed, and still had a replica or a metadata vote, when this node joined.
+    pub fn is_predecessor(&self, node_id: NodeId) -> bool {
+        self.membership.predecessor_ids.contains(&node_id)
+    }
+
     /// Whether `load_map` may be older than a map by which an earlier process has answered.
     pub fn may_have_rolled_back_map(&self) -> bool {
         !self.membership.has_read_current_map.load(Ordering::SeqCst)

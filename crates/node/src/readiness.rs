@@ -1,10 +1,10 @@
 //! Decides whether a node reports itself as ready. See `journal/readiness.md`.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use liveshard_cluster::ConflictEffect;
 use liveshard_model::{ShardHealth, ShardKey, SpaceLevel};
-use liveshard_shard_map::Planner;
+use liveshard_shard_map::{Planner, Replica, Shard};
 use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
@@ -37,16 +37,19 @@ pub(crate) fn check_serving(context: &Context) -> Result<(), Reason> {
 
 /// Returns once a rolling restart may stop the next node: each local replica has caught up, is on
 /// a full disk, or belongs to a group that is unavailable although this node has done its part.
+/// Each replica of a predecessor is rebuilt, or cannot be.
 pub(crate) async fn wait_until_started(context: &Context, report_reason: impl Fn(Reason)) {
     let warmup_deadline = Instant::now() + WARMUP_TIMEOUT;
-    let mut outage = OutageDetector::default();
+    let (mut outage, mut rebuild_outage) = (OutageDetector::default(), OutageDetector::default());
     loop {
         let check_startup = async {
             check_serving(context)?;
             if !is_warm(context) && Instant::now() < warmup_deadline {
                 return Err("it is connecting to its peers and loading codebooks");
             }
-            check_metadata(context).await?;
+            let has_quorum = context.cluster.read_linearizable_map().await.is_ok();
+            check_metadata(context, has_quorum)?;
+            check_rebuilds(context, has_quorum, &mut rebuild_outage).await?;
             check_replicas(context, &mut outage).await
         };
         match check_startup.await {
@@ -71,9 +74,8 @@ fn is_warm(context: &Context) -> bool {
 const UNCONFIRMED_DISK: Reason = "its peers have not confirmed that its disk is current";
 
 /// A cached map may lack local replicas, so it suffices only while there is no metadata quorum.
-async fn check_metadata(context: &Context) -> Result<(), Reason> {
+fn check_metadata(context: &Context, has_quorum: bool) -> Result<(), Reason> {
     let cluster = &context.cluster;
-    let has_quorum = cluster.read_linearizable_map().await.is_ok();
     let map = cluster.load_map();
     let mut voters = map.metadata_group.voters.iter();
     let voter = voters.find(|voter| voter.node_id == cluster.get_node_id());
@@ -84,6 +86,43 @@ async fn check_metadata(context: &Context) -> Result<(), Reason> {
         Some(status) if status.has_caught_up => Ok(()),
         _ if voter.is_some() && has_quorum => Err("its metadata replica is catching up"),
         _ => Ok(()),
+    }
+}
+
+/// Until the replicas of a lost disk are rebuilt, the stop of another node takes their majority.
+async fn check_rebuilds(
+    context: &Context,
+    has_quorum: bool,
+    outage: &mut OutageDetector,
+) -> Result<(), Reason> {
+    let map = context.cluster.load_map();
+    let has_predecessor = |replicas: &[Replica]| {
+        (replicas.iter()).any(|replica| context.cluster.is_predecessor(replica.node_id))
+    };
+    let shards = map
+        .iter_shards()
+        .filter(|shard| has_predecessor(&shard.replicas));
+    let shard_keys = Vec::from_iter(shards.map(|shard| shard.key));
+    let is_voter_lost = has_predecessor(&map.metadata_group.voters);
+    if shard_keys.is_empty() && !is_voter_lost {
+        return Ok(());
+    }
+    let is_outage = move |planner: Planner| {
+        let can_replace_voter = is_voter_lost
+            && (planner.map.metadata_group.change.is_some()
+                || planner.plan_voter_change().is_some());
+        let can_rebuild = |shard: &Arc<Shard>| {
+            planner.get_shard_health(shard) != ShardHealth::Unavailable
+                && planner.find_placement_problem(shard).is_none()
+        };
+        let mut shards = shard_keys
+            .iter()
+            .filter_map(|&key| planner.map.get_shard(key));
+        !has_quorum || !(can_replace_voter || shards.any(can_rebuild))
+    };
+    match outage.has_lasted(context, is_outage).await {
+        true => Ok(()),
+        false => Err("the replicas of a removed node are being rebuilt"),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT, checkers::check_service_returns};
 use liveshard_model::Service;
 use liveshard_simulator::wait_until;
 use tokio::time::sleep;
@@ -172,5 +172,75 @@ fn one_shard_that_waits_on_all_nodes_leaves_them_ready() {
             write_key(&workload, &host).await;
             assert!(other_workload.retrieve_keys(&host, &[0]).await.is_err());
         }
+    });
+}
+
+#[test]
+fn node_that_lost_its_disk_is_ready_once_the_next_one_may_stop() {
+    for (has_collection, failpoint) in [
+        (false, "cluster.fetch_checkpoint"),
+        (true, "transfer.fetch_manifest"),
+    ] {
+        run_seeds(async |simulation| {
+            let cluster = start_cluster(&simulation, 3).await;
+            let (emptied, next) = (cluster.get_host(0), cluster.get_host(1));
+            if has_collection {
+                load_collection(&cluster, 3).await;
+            }
+            let copy = emptied.machine.get_failpoints().hold_failpoint(failpoint);
+            emptied.restart_with_empty_disk();
+            for _ in 0..2 {
+                sleep(FAULT_DURATION).await;
+                assert_not_ready(&emptied, "removed node");
+                emptied.restart_process();
+            }
+            drop(copy);
+            wait_until_ready(std::slice::from_ref(&emptied)).await;
+            next.machine.kill_process();
+            sleep(GUARANTEE_TIMEOUT).await;
+            let workload = match has_collection {
+                false => Workload::create_collection(&cluster, NAME, 1, 1).await,
+                true => Workload::new(&cluster, NAME),
+            };
+            write_key(&workload, &emptied).await;
+        });
+    }
+}
+
+#[test]
+fn node_that_lost_its_disk_does_not_wait_for_a_rebuild_without_a_majority() {
+    run_seeds(async |simulation| {
+        let cluster = start_cluster(&simulation, 5).await;
+        load_collection(&cluster, 3).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        let _copies =
+            Vec::from_iter((cluster.list_hosts().iter()).map(|host| {
+                (host.machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest")
+            }));
+        hosts[0].restart_with_empty_disk();
+        sleep(FAULT_DURATION).await;
+        assert_not_ready(&hosts[0], "removed node");
+        hosts[1].machine.kill_process();
+        wait_until_ready(&hosts[..1]).await;
+    });
+}
+
+#[test]
+fn collection_that_is_created_during_a_restart_tolerates_the_next_one() {
+    run_seeds(async |simulation| {
+        let cluster = start_cluster(&simulation, 3).await;
+        let (stopped, next) = (cluster.get_host(2), cluster.get_host(1));
+        let failpoints = stopped.machine.get_failpoints();
+        let _copy = failpoints.hold_failpoint("transfer.start_learner");
+        stopped.machine.kill_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        let workload = Workload::create_collection(&cluster, NAME, 2, 3).await;
+        write_key(&workload, &next).await;
+        stopped.restart_process();
+        wait_until_ready(std::slice::from_ref(&stopped)).await;
+        next.machine.kill_process();
+        check_service_returns(&workload, &stopped).await;
+        next.restart_with_empty_disk();
+        workload.finish_and_check().await;
     });
 }

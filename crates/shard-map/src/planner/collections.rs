@@ -1,7 +1,7 @@
 //! Planning of new collections.
 
 use itertools::Itertools;
-use liveshard_model::{CollectionConfig, CreateCollection, Error, Result};
+use liveshard_model::{CollectionConfig, CreateCollection, Error, NodeId, Result};
 
 use crate::{
     Command, DEFAULT_REPLICATION_FACTOR, NodeState, Planner,
@@ -11,6 +11,7 @@ use crate::{
 
 impl Planner<'_> {
     /// Applies the defaults of `request` and places its replicas on the reachable active nodes.
+    /// If those are too few, an unreachable one may get replicas too.
     pub fn plan_collection(&self, name: &str, request: CreateCollection) -> Result<Command> {
         let map = self.map;
         let replica_counts = map.count_node_members();
@@ -41,14 +42,30 @@ impl Planner<'_> {
             tuning: request.tuning,
         };
         check_config(&config)?;
+        let replication_factor = config.replication_factor as usize;
+        let absent_id = self.find_absent_founder(candidates.len(), replication_factor);
+        let mut placement =
+            place_replicas(candidates, config.shard_count as usize, replication_factor);
+        (placement.iter_mut()).for_each(|node_ids| node_ids.extend(absent_id));
         Ok(Command::CreateCollection {
             name: name.to_owned(),
-            placement: place_replicas(
-                candidates,
-                config.shard_count as usize,
-                config.replication_factor as usize,
-            ),
+            placement,
             config,
         })
+    }
+
+    /// Returns an unreachable node that gets a replica of every shard, and so votes as soon as it
+    /// returns. Only beside an even `reachable_count` does it cost no fault tolerance until then.
+    fn find_absent_founder(
+        &self,
+        reachable_count: usize,
+        replication_factor: usize,
+    ) -> Option<NodeId> {
+        (self.map.nodes.values())
+            .filter(|_| reachable_count < replication_factor && reachable_count.is_multiple_of(2))
+            // A replica on any other node would add a dead node to those that the node majority counts.
+            .filter(|node| node.state == NodeState::Active && node.is_counted_in_majority)
+            .map(|node| node.id)
+            .find(|&node_id| !self.is_reachable(node_id))
     }
 }
