@@ -4,16 +4,21 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use liveshard_model::{ClusterVersion, Result};
+use liveshard_model::{ClusterVersion, Result, ShardKey};
 use liveshard_replication::Group;
 use liveshard_shard_map::{Command, ShardMap};
-use tokio::{sync::SetOnce, time::sleep};
+use tokio::{
+    sync::SetOnce,
+    time::{sleep, timeout},
+};
 
-use crate::{Cluster, map_store::wait_for_map};
+use crate::{Cluster, cluster::poll_until, map_store::wait_for_map};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// With fewer nodes, a dead one and a restarting one leave no metadata quorum to consult.
 const MIN_NODE_COUNT: usize = 4;
+/// How long a cutover waits for a fence, which a full disk cannot store.
+const CUTOVER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct StopProgress {
@@ -25,7 +30,35 @@ fn records_fences(map: &ShardMap) -> bool {
     map.cluster_version >= ClusterVersion::V2 && map.nodes.len() >= MIN_NODE_COUNT
 }
 
+/// Whether the fence of a voter of `shard_key` needs the report of a member that is no voter.
+fn has_outdated_recipient(map: &ShardMap, shard_key: ShardKey) -> bool {
+    map.get_shard(shard_key).is_some_and(|shard| {
+        let losing_replicas = shard
+            .iter_members()
+            .filter(|member| !shard.replicas.contains(member));
+        (losing_replicas.cartesian_product(&shard.replicas)).any(|(losing, voter)| {
+            (map.get_fence_record(voter.node_id)
+                .fences
+                .get(&voter.replica_id))
+            .is_some_and(|fence| fence.recipient_ids.contains(&losing.replica_id))
+        })
+    })
+}
+
 impl Cluster {
+    /// Waits up to `CUTOVER_TIMEOUT` until `group` can survive a power loss beside a dead voter.
+    pub async fn wait_for_fence(&self, group: &Group) {
+        let is_recorded = || !records_fences(&self.load_map()) || !group.lacks_recorded_fence();
+        poll_until(CUTOVER_TIMEOUT, is_recorded).await;
+    }
+
+    /// Waits until no voter of `shard_key` would need the losing replica of its decided transfer
+    /// after a power loss. Returns false after `CUTOVER_TIMEOUT`.
+    pub async fn wait_for_current_recipients(&self, shard_key: ShardKey) -> bool {
+        let update = self.wait_for_map(|map| !has_outdated_recipient(map, shard_key));
+        timeout(CUTOVER_TIMEOUT, update).await.is_ok()
+    }
+
     /// Lets the next process continue without a dead peer, also after a reboot. The local shard
     /// replicas acknowledge nothing afterwards. Has no deadline.
     pub async fn record_orderly_stop(&self) {

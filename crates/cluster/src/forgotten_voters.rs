@@ -38,11 +38,11 @@ impl MapEvidence for CurrentMap {
             == Some(member)
     }
 
-    fn list_shard_peers(&self, member: Member) -> Vec<NodeId> {
+    fn list_shard_peers(&self, member: Member) -> Vec<Member> {
         (self.membership.load_map().iter_node_members(member.node_id))
             .filter(|(_, _, replica)| to_member(*replica) == member)
-            .flat_map(|(_, shard, _)| shard.iter_members().map(|other| other.node_id))
-            .filter(|&node_id| node_id != member.node_id)
+            .flat_map(|(_, shard, _)| shard.iter_members().map(to_member))
+            .filter(|peer| peer.node_id != member.node_id)
             .collect()
     }
 

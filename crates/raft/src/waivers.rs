@@ -22,7 +22,7 @@ pub struct Evidence {
     pub voter_count: usize,
     /// The recipients of a fence that is both on the disk and in the current shard map.
     pub recipient_ids: Option<BTreeSet<ReplicaId>>,
-    /// The voters that have reported since this start.
+    /// The replicas that have reported since this start, including former voters.
     pub reported_ids: BTreeSet<ReplicaId>,
     /// The voters that do not report, with the cause. Any other voter is awaited.
     pub absences: BTreeMap<Member, Absence>,

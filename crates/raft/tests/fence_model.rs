@@ -3,9 +3,10 @@
 //! while its metadata commands are delayed and their responses are lost.
 //!
 //! The log is one write, which commits on the replica and on one of its two peers. No recovery may
-//! end without it.
+//! end without it. The model also has the rules of the boot record and of a rejected stamp, which
+//! `liveshard-replication` implements. A transfer may remove the first peer from the voters.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use liveshard_model::{Fence, NodeId, ReplicaId};
 use liveshard_raft::{Absence, Evidence, FenceState, Member, PeerVoters, list_waived_voters};
@@ -21,10 +22,27 @@ enum Rule {
     RebootedReplicaCommitsFirst,
     RestartedProcessEnforcesFences,
     EvidenceIsConfirmed,
+    LastReplicaIdIsFromCurrentMap,
+    RejectionClearsBootRecord,
+    RemovedRecipientReports,
+}
+
+/// What a process knows about the age of its disk.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+enum Rollback {
+    #[default]
+    Undetected,
+    /// A peer has rejected the stamp, so the process waives no voter.
+    Detected,
+    /// An operator has accepted the loss for the only replicas of the node, which allows waivers
+    /// again. It does not cover the write of this replica.
+    Accepted,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Disk {
+    /// Whether the cached map has the replica.
+    has_replica: bool,
     has_write: bool,
     fences: Vec<Fence>,
 }
@@ -33,12 +51,14 @@ struct Disk {
 struct Process {
     fences: FenceState,
     is_recovering: bool,
+    rollback: Rollback,
     /// The fence of the submitted command, and whether that command has committed.
     command: Option<(Option<Fence>, bool)>,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 struct State {
+    is_replica_created: bool,
     process: Process,
     lacks_boot_record: bool,
     disk: Disk,
@@ -55,10 +75,14 @@ struct State {
 struct Search {
     omitted_rule: Option<Rule>,
     visited_states: FxHashSet<State>,
-    pending_states: Vec<State>,
+    pending_states: VecDeque<State>,
     has_lost_write: bool,
     /// The recipient counts of the fences by which a rebooted replica has omitted a report.
     used_recipient_counts: BTreeSet<usize>,
+    /// Whether a replica that no earlier process has started has omitted a report.
+    has_waived_on_first_start: bool,
+    has_waived_after_acceptance: bool,
+    has_relied_on_removed_recipient: bool,
 }
 
 fn list_peer_subsets() -> [BTreeSet<ReplicaId>; 4] {
@@ -69,20 +93,27 @@ impl Search {
     fn explore_states(omitted_rule: Option<Rule>) -> Self {
         let mut search = Self {
             omitted_rule,
-            pending_states: vec![State::default()],
+            pending_states: [State::default()].into(),
             ..Self::default()
         };
         while let Some(state) = search
             .pending_states
-            .pop()
+            .pop_front()
             .filter(|_| !search.has_lost_write)
         {
             search.explore_faults(&state);
+            search.explore_creation(&state);
+            if !state.is_replica_created {
+                continue;
+            }
             search.explore_commands(&state);
             for peer_ids in list_peer_subsets() {
                 search.submit_command(&state, &peer_ids);
                 match state.process.is_recovering {
-                    true => search.recover_replica(&state, peer_ids),
+                    true => {
+                        search.recover_replica(&state, peer_ids.clone(), None);
+                        search.recover_replica(&state, peer_ids, Some(PEER_IDS[0]));
+                    }
                     false => search.explore_active_replica(&state, peer_ids),
                 }
             }
@@ -99,24 +130,52 @@ impl Search {
         update(&mut next);
         next.lacks_boot_record &=
             next.process.is_recovering || next.process.fences.may_lack_fence();
+        if !next.process.is_recovering {
+            next.process.rollback = Rollback::Undetected;
+        }
         next.images.sort();
         if self.visited_states.insert(next.clone()) {
-            self.pending_states.push(next);
+            self.pending_states.push_back(next);
         }
     }
 
     fn explore_faults(&mut self, state: &State) {
         let fences = state.process.fences.get_stored_fences();
-        self.add_successor(state, |next| next.disk.fences = fences.to_vec());
-        self.restart_process(state, &state.disk, state.lacks_boot_record);
-        self.restart_process(state, &state.disk, true);
+        self.add_successor(state, |next| {
+            (next.disk.fences, next.disk.has_replica) = (fences.to_vec(), state.is_replica_created);
+        });
+        for lacks_boot_record in [state.lacks_boot_record, true] {
+            self.restart_process(state, &state.disk, lacks_boot_record, Rollback::Undetected);
+        }
         for (index, image) in state.images.iter().enumerate() {
             self.add_successor(state, |next| next.images[index] = state.disk.clone());
-            self.restart_process(state, image, true);
+            self.restart_process(state, image, true, Rollback::Undetected);
+            // The image has a matching boot record if the later processes ran on another machine.
+            let lacks_boot_record = !self.omits_rule(Rule::RejectionClearsBootRecord);
+            self.restart_process(state, image, lacks_boot_record, Rollback::Detected);
+        }
+        if state.process.rollback == Rollback::Detected {
+            self.add_successor(state, |next| next.process.rollback = Rollback::Accepted);
         }
     }
 
-    fn restart_process(&mut self, state: &State, disk: &Disk, lacks_boot_record: bool) {
+    /// The boot record covers a replica whose id exceeds the last one of a map that it has stored.
+    fn explore_creation(&mut self, state: &State) {
+        self.add_successor(state, |next| next.is_replica_created = true);
+        let is_in_map = match self.omits_rule(Rule::LastReplicaIdIsFromCurrentMap) {
+            true => state.disk.has_replica,
+            false => state.is_replica_created,
+        };
+        self.add_successor(state, |next| next.lacks_boot_record &= is_in_map);
+    }
+
+    fn restart_process(
+        &mut self,
+        state: &State,
+        disk: &Disk,
+        lacks_boot_record: bool,
+        rollback: Rollback,
+    ) {
         let mut fences = disk.fences.clone();
         if !lacks_boot_record && self.omits_rule(Rule::RestartedProcessEnforcesFences) {
             fences.clear();
@@ -128,6 +187,7 @@ impl Search {
             next.process = Process {
                 fences: FenceState::new(fences, may_lack_fence),
                 is_recovering: true,
+                rollback,
                 command: None,
             };
         });
@@ -137,6 +197,9 @@ impl Search {
         let Process {
             fences, command, ..
         } = &state.process;
+        if !state.disk.has_replica {
+            return;
+        }
         if state.write_peer_id.is_none()
             && peer_ids.len() == 1
             && (fences.compute_recipients()).is_none_or(|ids| peer_ids.is_subset(&ids))
@@ -204,24 +267,36 @@ impl Search {
         }
     }
 
-    fn recover_replica(&mut self, state: &State, reported_ids: BTreeSet<ReplicaId>) {
+    /// The successor of `removed_id` reports and lacks the write, which `removed_id` has committed
+    /// as the leader with both other voters. A report of either peer therefore covers that write.
+    fn recover_replica(
+        &mut self,
+        state: &State,
+        mut reported_ids: BTreeSet<ReplicaId>,
+        removed_id: Option<ReplicaId>,
+    ) {
         let fence = match self.omits_rule(Rule::EvidenceIsConfirmed) {
             true => state.disk.fences.first(),
             false => state.process.fences.get_confirmed_fence(),
         };
         let has_write = state.disk.has_write
-            || (state.write_peer_id).is_some_and(|id| reported_ids.contains(&id));
-        let absences =
-            (PEER_IDS.into_iter().filter(|id| !reported_ids.contains(id))).map(|replica_id| {
-                let node_id = NodeId(replica_id.0);
-                (
-                    Member {
-                        replica_id,
-                        node_id,
-                    },
-                    Absence::Temporary,
-                )
+            || (state.write_peer_id).is_some_and(|id| {
+                reported_ids.contains(&id) || (Some(id) == removed_id && !reported_ids.is_empty())
             });
+        if self.omits_rule(Rule::RemovedRecipientReports) {
+            reported_ids.extend(removed_id);
+        }
+        let is_absent = |id: &_| !reported_ids.contains(id) && Some(*id) != removed_id;
+        let absences = (PEER_IDS.into_iter().filter(is_absent)).map(|replica_id| {
+            let node_id = NodeId(replica_id.0);
+            (
+                Member {
+                    replica_id,
+                    node_id,
+                },
+                Absence::Temporary,
+            )
+        });
         let evidence = Evidence {
             is_disk_current: !state.lacks_boot_record,
             has_all_voters: true,
@@ -230,12 +305,18 @@ impl Search {
             absences: absences.collect(),
             reported_ids,
         };
-        if list_waived_voters(&evidence)
-            .iter()
-            .eq(evidence.absences.keys())
+        let (rollback, has_waiver) = (state.process.rollback, !evidence.absences.is_empty());
+        if (list_waived_voters(&evidence).iter()).eq(evidence.absences.keys())
+            && !(has_waiver && rollback == Rollback::Detected)
         {
+            self.has_waived_on_first_start |= has_waiver && !state.disk.has_replica;
+            self.has_waived_after_acceptance |= has_waiver && rollback == Rollback::Accepted;
+            self.has_relied_on_removed_recipient |= has_waiver
+                && state.lacks_boot_record
+                && (fence.zip(removed_id))
+                    .is_some_and(|(fence, id)| fence.recipient_ids.contains(&id));
             self.has_lost_write |= state.write_peer_id.is_some() && !has_write;
-            if state.lacks_boot_record && !evidence.absences.is_empty() {
+            if state.lacks_boot_record && has_waiver {
                 (self.used_recipient_counts).extend(fence.map(|fence| fence.recipient_ids.len()));
             }
             self.add_successor(state, |next| {
@@ -251,6 +332,8 @@ fn no_schedule_loses_a_write_and_both_kinds_of_fence_end_a_wait() {
     println!("{} states", search.visited_states.len());
     assert!(!search.has_lost_write);
     assert_eq!(search.used_recipient_counts, BTreeSet::from([0, 1]));
+    assert!(search.has_waived_on_first_start && search.has_waived_after_acceptance);
+    assert!(search.has_relied_on_removed_recipient);
 }
 
 #[test]
@@ -260,6 +343,9 @@ fn omitting_any_rule_loses_a_write() {
         Rule::RebootedReplicaCommitsFirst,
         Rule::RestartedProcessEnforcesFences,
         Rule::EvidenceIsConfirmed,
+        Rule::LastReplicaIdIsFromCurrentMap,
+        Rule::RejectionClearsBootRecord,
+        Rule::RemovedRecipientReports,
     ] {
         assert!(
             Search::explore_states(Some(rule)).has_lost_write,

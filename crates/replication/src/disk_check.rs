@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use liveshard_model::{ClusterVersion, NodeId, ReplicaId};
-use liveshard_raft::{Absence, Body, Configuration, Evidence, Member, Message, list_waived_voters};
+use liveshard_raft::{
+    Absence, Body, Configuration, Evidence, Member, Message, Raft, list_waived_voters,
+};
 
 use crate::{Group, Replication, checkpoint::read_log_end, driver::Driver};
 
@@ -17,9 +19,9 @@ pub trait MapEvidence: Send + Sync + 'static {
     /// Whether the local replica `member` may rely on the removal of `node_id`.
     fn is_node_removed(&self, member: Member, node_id: NodeId) -> bool;
 
-    /// Returns the other nodes with a member of the shard of the local replica `member`, including
-    /// the target and the losing replica of a transfer.
-    fn list_shard_peers(&self, member: Member) -> Vec<NodeId>;
+    /// Returns the other members of the shard of the local replica `member`, including the target
+    /// and the losing replica of a transfer.
+    fn list_shard_peers(&self, member: Member) -> Vec<Member>;
 
     /// Whether no peer that may be up can supply a newer map.
     fn has_newest_map(&self) -> bool;
@@ -119,6 +121,7 @@ impl Replication {
             let (raft, waived_voters) = (&mut driver.raft, list_waived_voters(&evidence));
             let mut required_ids = evidence.recipient_ids.unwrap_or_default();
             required_ids.retain(|id| waived_voters.iter().all(|voter| voter.replica_id != *id));
+            self.request_reports_of_former_voters(group.0.member, raft, &required_ids);
             raft.reset_waivers(required_ids);
             for voter in raft.list_awaited_voters() {
                 if waived_voters.contains(&voter)
@@ -134,6 +137,25 @@ impl Replication {
         });
     }
 
+    /// The losing replica of a transfer runs until no fence has it as a recipient.
+    fn request_reports_of_former_voters(
+        &self,
+        member: Member,
+        raft: &mut Raft,
+        recipient_ids: &BTreeSet<ReplicaId>,
+    ) {
+        let Some(map) = (self.0.map_evidence.get()).filter(|_| !recipient_ids.is_empty()) else {
+            return;
+        };
+        for peer in map.list_shard_peers(member) {
+            if recipient_ids.contains(&peer.replica_id)
+                && !raft.get_newest_configuration().has_voter(peer)
+            {
+                raft.request_missing_report(peer);
+            }
+        }
+    }
+
     fn collect_evidence(&self, group: &Group, Driver { raft, fences, .. }: &Driver) -> Evidence {
         let (member, configuration) = (group.0.member, raft.get_newest_configuration());
         Evidence {
@@ -144,7 +166,7 @@ impl Replication {
             voter_count: (configuration.voters.len()).max(configuration.incoming_voters.len()),
             recipient_ids: (fences.state.get_confirmed_fence())
                 .map(|fence| fence.recipient_ids.clone()),
-            reported_ids: raft.list_reported_voters(),
+            reported_ids: raft.list_reported_replicas(),
             absences: (raft.list_awaited_voters().into_iter())
                 .filter_map(|voter| Some((voter, self.classify_absence(group, voter)?)))
                 .collect(),
@@ -182,6 +204,7 @@ impl Replication {
         (self.0.map_evidence.get().into_iter())
             .filter(|_| !stamps.is_replica_intact(member.replica_id))
             .flat_map(|map| map.list_shard_peers(member))
+            .map(|peer| peer.node_id)
             .filter(|&id| !stamps.has_verdict(id) && !self.is_node_removed(member, id))
             .collect()
     }

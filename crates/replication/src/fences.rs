@@ -82,6 +82,12 @@ impl Group {
         (self.select_recipients(&self.0.driver.lock(), is_stopping)).is_some()
     }
 
+    /// Whether the replica runs beside a dead voter, and the shard map records no fence of it.
+    pub fn lacks_recorded_fence(&self) -> bool {
+        let driver = &self.0.driver.lock();
+        driver.fences.state.get_confirmed_fence().is_none() && self.is_fence_useful(driver, false)
+    }
+
     /// Excludes the voters that are down, or all voters if `is_stopping`. Only a metadata command
     /// ends the exclusion.
     pub fn add_fence(&self, is_stopping: bool) {
@@ -117,23 +123,28 @@ impl Group {
         sequence <= (self.0.context.stamps.recorded_sequence).load(Ordering::SeqCst)
     }
 
-    fn select_recipients(&self, driver: &Driver, is_stopping: bool) -> Option<BTreeSet<ReplicaId>> {
+    fn is_fence_useful(&self, driver: &Driver, is_stopping: bool) -> bool {
         let (context, raft) = (&self.0.context, &driver.raft);
         let configuration = raft.get_configuration();
         let is_dead = |node_id| has_been_down_for(context, node_id, MIN_FENCED_DOWNTIME);
         // A smaller group has no quorum without a voter.
-        let is_useful = configuration.voters.len() >= 3
+        configuration.voters.len() >= 3
             && !context.options.assumes_current_disk
             && !driver.is_stopped
             && driver.has_completed_disk_check()
             && (is_stopping
                 || (configuration.voters.len() <= MAX_FENCED_VOTER_COUNT
                     && raft.has_live_quorum()
-                    && (configuration.list_voters()).any(|voter| is_dead(voter.node_id))));
-        let recipient_ids = is_useful.then(|| match is_stopping {
-            true => BTreeSet::new(),
-            false => raft.list_peer_voters().live_ids,
-        });
+                    && (configuration.list_voters()).any(|voter| is_dead(voter.node_id))))
+    }
+
+    fn select_recipients(&self, driver: &Driver, is_stopping: bool) -> Option<BTreeSet<ReplicaId>> {
+        let recipient_ids = self
+            .is_fence_useful(driver, is_stopping)
+            .then(|| match is_stopping {
+                true => BTreeSet::new(),
+                false => driver.raft.list_peer_voters().live_ids,
+            });
         recipient_ids.filter(|ids| driver.fences.state.accepts_candidate(ids))
     }
 

@@ -1,5 +1,7 @@
 //! Reboots beside a dead node in a cluster whose metadata group records fences (G8).
 
+use std::time::Duration;
+
 use liveshard_fault_tests::{
     GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT,
     checkers::{REBOOT_TIMEOUT, check_reboot_beside_dead_host, check_service_returns},
@@ -9,6 +11,7 @@ use tokio::time::sleep;
 
 use super::{
     old_disk::{assert_remains_unavailable, write_key},
+    removals::{list_free_hosts, request_move},
     *,
 };
 
@@ -137,6 +140,39 @@ fn image_with_a_released_fence_is_no_evidence() {
             restore_undetected(&cluster, &old, &image);
             assert_remains_unavailable(&workload, [&old, &lagging]).await;
             witness.restart_process();
+            workload.finish_and_check().await;
+        });
+    }
+}
+
+#[test]
+fn voter_loses_power_at_the_end_of_a_move_beside_a_dead_one() {
+    for (is_target_rebooted, is_retired) in itertools::iproduct!([false, true], [false, true]) {
+        run_seeds(async |simulation| {
+            let (cluster, workload, [retained, source, dead]) = start_cluster(&simulation).await;
+            let target = list_free_hosts(&cluster).remove(0);
+            workload.start_clients(1);
+            dead.machine.cut_power();
+            sleep(REBOOT_TIMEOUT).await;
+            request_move(&source, &target).await;
+            let has_ended = || {
+                let shard = &cluster.get_collection(NAME).shards[0];
+                shard.find_replica(target.get_node_id()).is_some()
+                    && (!is_retired || shard.transfer.is_none())
+            };
+            while !has_ended() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            let rebooted = if is_target_rebooted {
+                &target
+            } else {
+                &retained
+            };
+            rebooted.machine.cut_power();
+            sleep(2 * REBOOT_TIMEOUT).await;
+            rebooted.restart_process();
+            check_service_returns(&workload, rebooted).await;
+            dead.restart_process();
             workload.finish_and_check().await;
         });
     }

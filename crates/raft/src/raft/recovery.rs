@@ -139,11 +139,11 @@ impl Raft {
         }
     }
 
-    /// Returns the voters of the newest configuration that have reported since this start.
-    pub fn list_reported_voters(&self) -> BTreeSet<ReplicaId> {
-        (self.get_newest_configuration().list_voters())
-            .filter(|voter| (self.recovery.iter()).any(|recovery| recovery.has_report(*voter)))
-            .map(|voter| voter.replica_id)
+    /// Returns the replicas that have reported since this start.
+    pub fn list_reported_replicas(&self) -> BTreeSet<ReplicaId> {
+        (self.recovery.iter())
+            .flat_map(|recovery| (recovery.reports.keys()).filter(|key| recovery.has_report(**key)))
+            .map(|member| member.replica_id)
             .collect()
     }
 
@@ -192,7 +192,8 @@ impl Raft {
         self.send_message(member, Body::ReportRequest { nonce: self.nonce });
     }
 
-    pub(super) fn request_missing_report(&mut self, member: Member) {
+    /// The replica itself asks only the voters, and the replicas that have reported before.
+    pub fn request_missing_report(&mut self, member: Member) {
         if self
             .recovery
             .as_ref()

@@ -9,12 +9,13 @@ use liveshard_replica::{ShardReplica, to_member};
 use liveshard_replication::{Change, ChangeStep, Decision, GroupStatus, Member, Stage};
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Command, NodeState, Replica, Shard, TransferEvent, TransferStage};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{context::Context, stalls::abort_stalled_cutovers};
 
 /// The preferred leader must stay connected for one to two times this long before it takes over.
 const HANDOVER_DELAY_MS: u64 = 10_000;
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Step {
@@ -152,8 +153,14 @@ async fn execute_step(
             };
             runtime.pass_failpoint(failpoint).await;
             if event == TransferEvent::Complete {
+                cluster.wait_for_fence(replica.get_group()).await;
                 // The reports from which the controller started a drop may be seconds old.
                 cluster.confirm_replica_drop(replica.get_key()).await?;
+            } else if !cluster.wait_for_current_recipients(replica.get_key()).await {
+                // A restarted voter may need the losing replica, unless the shard has a quorum.
+                let (groups, deadline) = ([replica.get_group()], Instant::now() + QUORUM_TIMEOUT);
+                let barrier = context.replication.wait_for_read_barrier(&groups, deadline);
+                barrier.await.remove(0)?;
             }
             let command = Command::AdvanceTransfer {
                 shard_key: replica.get_key(),
