@@ -38,20 +38,25 @@ pub enum Absence {
     SoleVoter,
 }
 
+impl Evidence {
+    /// Whether a fence makes the report of `voter` unnecessary, even if the disk is old.
+    pub fn is_voter_fenced(&self, voter: Member) -> bool {
+        self.recipient_ids.as_ref().is_some_and(|ids| {
+            ids.is_empty()
+                || (self.has_all_voters
+                    && self.voter_count <= MAX_FENCED_VOTER_COUNT
+                    && !ids.contains(&voter.replica_id)
+                    && ids.is_subset(&self.reported_ids))
+        })
+    }
+}
+
 /// Returns the voters without whose reports the replica may continue.
 pub fn list_waived_voters(evidence: &Evidence) -> BTreeSet<Member> {
-    let recipient_ids = evidence.recipient_ids.as_ref();
-    let has_forgotten_nothing =
-        evidence.is_disk_current || recipient_ids.is_some_and(BTreeSet::is_empty);
-    let is_excluded = |voter: Member| {
-        evidence.voter_count <= MAX_FENCED_VOTER_COUNT
-            && recipient_ids.is_some_and(|ids| {
-                !ids.contains(&voter.replica_id) && ids.is_subset(&evidence.reported_ids)
-            })
-    };
     let is_waived = |voter, absence| {
-        has_forgotten_nothing
-            || (evidence.has_all_voters && (absence != Absence::Temporary || is_excluded(voter)))
+        evidence.is_disk_current
+            || evidence.is_voter_fenced(voter)
+            || (evidence.has_all_voters && absence != Absence::Temporary)
     };
     (evidence.absences.iter())
         .filter(|(voter, absence)| is_waived(**voter, **absence))

@@ -62,7 +62,7 @@ impl Replication {
     pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
         let mut node_ids = BTreeSet::new();
         for group in self.list_groups() {
-            node_ids.extend(group.find_awaited_witness());
+            node_ids.extend(self.list_silent_witnesses(&group));
             let is_removed = |node_id| self.is_node_removed(group.0.member, node_id);
             if self.lacks_verdicts_without(&group, is_removed) {
                 let context = &self.0.context;
@@ -119,15 +119,17 @@ impl Replication {
         group.step_driver(|driver| {
             let evidence = self.collect_evidence(group, driver);
             let (raft, waived_voters) = (&mut driver.raft, list_waived_voters(&evidence));
-            let mut required_ids = evidence.recipient_ids.unwrap_or_default();
+            let mut required_ids = evidence.recipient_ids.clone().unwrap_or_default();
             required_ids.retain(|id| waived_voters.iter().all(|voter| voter.replica_id != *id));
             self.request_reports_of_former_voters(group.0.member, raft, &required_ids);
             raft.reset_waivers(required_ids);
             for voter in raft.list_awaited_voters() {
                 if waived_voters.contains(&voter)
-                    && (self.0.context.stamps).request_waiver(voter.node_id, |id| {
-                        self.is_node_removed(group.0.member, id)
-                    })
+                    && (self.0.context.stamps).request_waiver(
+                        voter.node_id,
+                        evidence.is_voter_fenced(voter),
+                        |id| self.is_node_removed(group.0.member, id),
+                    )
                 {
                     raft.waive_node(voter.node_id);
                 } else if evidence.has_all_voters {
@@ -156,10 +158,11 @@ impl Replication {
         }
     }
 
-    fn collect_evidence(&self, group: &Group, Driver { raft, fences, .. }: &Driver) -> Evidence {
+    fn collect_evidence(&self, group: &Group, driver: &Driver) -> Evidence {
+        let Driver { raft, fences, .. } = driver;
         let (member, configuration) = (group.0.member, raft.get_newest_configuration());
         Evidence {
-            is_disk_current: fences.is_stop_confirmed
+            is_disk_current: group.is_stop_confirmed(driver)
                 || self.0.context.stamps.is_replica_intact(member.replica_id),
             has_all_voters: (self.0.map_evidence.get())
                 .is_none_or(|map| map.has_all_voters(member, configuration)),

@@ -3,12 +3,15 @@
 
 use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
 
-use liveshard_model::{ClusterVersion, Fence, NodeId, ReplicaId};
-use liveshard_raft::{FencePlan, FenceState, LogId, MAX_FENCED_VOTER_COUNT};
+use liveshard_model::{Fence, NodeId, ReplicaId};
+use liveshard_raft::{FencePlan, FenceState, LogId, MAX_FENCED_VOTER_COUNT, VoterStop};
 use liveshard_wal::WalSequence;
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, Replication, checkpoint::encode_hard_state, context::Context, driver::Driver};
+use crate::{
+    Group, checkpoint::encode_hard_state, context::Context, driver::Driver,
+    witnessed_stops::WitnessedStop,
+};
 
 /// A shorter outage of a voter, such as a reconnection, causes no metadata command.
 const MIN_FENCED_DOWNTIME: Duration = Duration::from_secs(2);
@@ -18,15 +21,9 @@ const MIN_FENCED_DOWNTIME: Duration = Duration::from_secs(2);
 pub(crate) struct StoredFences {
     fences: Vec<Fence>,
     witnessed_stop: Option<WitnessedStop>,
-}
-
-/// A fence without recipients for three nodes, whose metadata group has no quorum while one is dead
-/// and another restarts. The third node takes its role: the fence holds until that node hears a
-/// later process.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct WitnessedStop {
-    process_id: u64,
-    witness_id: NodeId,
+    /// Version 3 of the hard state stores it after the other fields.
+    #[serde(skip)]
+    pub voter_stop: Option<VoterStop>,
 }
 
 #[derive(Default)]
@@ -34,7 +31,10 @@ pub(crate) struct Fences {
     pub state: FenceState,
     /// Whether a witness has confirmed that no process ran between the stop and this one.
     pub is_stop_confirmed: bool,
-    witnessed_stop: Option<WitnessedStop>,
+    pub witnessed_stop: Option<WitnessedStop>,
+    pub voter_stop: Option<VoterStop>,
+    /// The `voter_stop` from which this process has started, once it no longer holds.
+    pub released_voter_stop: Option<VoterStop>,
     /// The WAL record that holds the newest fence.
     sequence: WalSequence,
 }
@@ -44,6 +44,7 @@ impl Fences {
         Self {
             state: FenceState::new(stored.fences, may_lack_fence),
             witnessed_stop: stored.witnessed_stop,
+            voter_stop: stored.voter_stop,
             ..Self::default()
         }
     }
@@ -52,13 +53,14 @@ impl Fences {
         StoredFences {
             fences: self.state.get_stored_fences().to_vec(),
             witnessed_stop: self.witnessed_stop,
+            voter_stop: self.voter_stop.clone(),
         }
     }
 
     pub fn compute_recipients(&self) -> Option<BTreeSet<ReplicaId>> {
-        match self.witnessed_stop {
-            Some(_) => Some(BTreeSet::new()),
-            None => self.state.compute_recipients(),
+        match self.witnessed_stop.is_some() || self.voter_stop.is_some() {
+            true => Some(BTreeSet::new()),
+            false => self.state.compute_recipients(),
         }
     }
 }
@@ -70,13 +72,6 @@ impl Driver {
 }
 
 impl Group {
-    /// Returns the node that must hear this process before the replica can be part of a quorum.
-    pub fn find_awaited_witness(&self) -> Option<NodeId> {
-        let stop = self.0.driver.lock().fences.witnessed_stop?;
-        let process_id = self.0.context.stamps.get_own_stamp().process_id;
-        (stop.process_id != process_id).then_some(stop.witness_id)
-    }
-
     /// Whether [`Self::add_fence`] would add one.
     pub fn needs_fence(&self, is_stopping: bool) -> bool {
         (self.select_recipients(&self.0.driver.lock(), is_stopping)).is_some()
@@ -148,7 +143,7 @@ impl Group {
         recipient_ids.filter(|ids| driver.fences.state.accepts_candidate(ids))
     }
 
-    fn update_fences(&self, update: impl FnOnce(&mut Driver)) {
+    pub(crate) fn update_fences(&self, update: impl FnOnce(&mut Driver)) {
         self.step_driver(|driver| {
             let previous = driver.fences.to_stored();
             update(driver);
@@ -164,56 +159,6 @@ impl Group {
     }
 }
 
-impl Replication {
-    /// In a cluster of three nodes, one of which is dead, lets the next process continue without
-    /// that one. The groups acknowledge nothing afterwards.
-    pub async fn write_witnessed_stop(&self) {
-        let context = &self.0.context;
-        // A peer that is only restarting may be the one with which the next process must continue.
-        let (dead_ids, live_ids): (Vec<_>, Vec<_>) = (context.transport.list_peers().into_iter())
-            .partition(|&node_id| {
-                has_been_down_for(context, node_id, context.options.rebuild_delay)
-            });
-        if let ([_], &[witness_id]) = (&dead_ids[..], &live_ids[..])
-            && !context.transport.get_peer_status(witness_id).is_down
-            && context.runtime.get_cluster_version() >= ClusterVersion::V2
-        {
-            let stop = WitnessedStop {
-                process_id: context.stamps.get_own_stamp().process_id,
-                witness_id,
-            };
-            for group in self.list_groups() {
-                group.update_fences(|driver| {
-                    if driver.has_completed_disk_check() {
-                        driver.fences.witnessed_stop.get_or_insert(stop);
-                    }
-                });
-            }
-            let wal = &context.wal;
-            wal.wait_until_durable(wal.get_submitted_sequence()).await;
-        }
-    }
-
-    /// Ends the stop of an earlier process once its witness has heard this one, or is removed.
-    pub(crate) fn release_witnessed_stop(&self, group: &Group) {
-        let stamps = &self.0.context.stamps;
-        let Some(stop) = group.0.driver.lock().fences.witnessed_stop else {
-            return;
-        };
-        if stop.process_id != stamps.get_own_stamp().process_id
-            && (stamps.has_verdict(stop.witness_id)
-                || self.is_node_removed(group.0.member, stop.witness_id))
-        {
-            let previous_id = stamps.find_previous_process_id(stop.witness_id);
-            group.update_fences(|Driver { fences, .. }| {
-                fences.witnessed_stop = None;
-                fences.is_stop_confirmed = previous_id == Some(stop.process_id);
-            });
-        }
-    }
-}
-
-fn has_been_down_for(context: &Context, node_id: NodeId, duration: Duration) -> bool {
-    let status = context.transport.get_peer_status(node_id);
-    status.is_down && (status.last_heard.unwrap_or(context.stamps.start_time)).elapsed() >= duration
+pub(crate) fn has_been_down_for(context: &Context, node_id: NodeId, duration: Duration) -> bool {
+    context.stamps.downtimes.find_downtime(node_id) >= Some(duration)
 }

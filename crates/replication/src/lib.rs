@@ -15,6 +15,7 @@ mod context;
 mod deduplication;
 mod disk_check;
 mod disk_space;
+mod downtimes;
 mod driver;
 mod entry_memory;
 mod error;
@@ -30,6 +31,7 @@ mod status;
 mod stored_log;
 mod truncation;
 mod unapplied_commands;
+mod witnessed_stops;
 
 pub use checkpoint::{InitialState, get_checkpoint_log_id, list_checkpoint_members};
 pub use context::ReplicationOptions;

@@ -31,6 +31,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     ReplicationOptions,
     boot_record::{BootRecord, StartIds},
+    downtimes::Downtimes,
     truncation::Truncation,
 };
 
@@ -145,7 +146,8 @@ pub(crate) struct Stamps {
     transport: Transport,
     wal: Wal,
     options: ReplicationOptions,
-    pub start_time: Instant,
+    start_time: Instant,
+    pub downtimes: Arc<Downtimes>,
     /// `None` if the machine has no usable shared memory.
     pub boot_record: Option<BootRecord>,
     pub opening_replica_ids: Mutex<BTreeSet<ReplicaId>>,
@@ -192,6 +194,7 @@ impl Stamps {
             wal: wal.clone(),
             options: options.clone(),
             start_time: Instant::now(),
+            downtimes: Downtimes::start(runtime, transport),
             boot_record: boot_record.ok(),
             opening_replica_ids: Mutex::default(),
             lost_node_ids: Mutex::default(),
@@ -340,6 +343,7 @@ impl Stamps {
         if !self.accept_stamp(from, announcement.stamp) {
             return;
         }
+        self.downtimes.send_report(from);
         let process_id = announcement.stamp.process_id;
         let heard_ids = self.file.lock().peers[&from].heard_process_ids;
         let verdict = Verdict {
@@ -410,8 +414,14 @@ impl Stamps {
     }
 
     /// Returns whether enough peers have accepted the stamp for a replica to continue without the
-    /// voter on `node_id`. If so, a later rejection of the stamp makes this node rejoin.
-    pub fn request_waiver(&self, node_id: NodeId, is_removed: impl Fn(NodeId) -> bool) -> bool {
+    /// voter on `node_id`. If so, a later rejection of the stamp makes this node rejoin, unless
+    /// `is_fenced`: that evidence also holds for an old disk.
+    pub fn request_waiver(
+        &self,
+        node_id: NodeId,
+        is_fenced: bool,
+        is_removed: impl Fn(NodeId) -> bool,
+    ) -> bool {
         let is_sole_voter = node_id == self.transport.get_node_id();
         let is_down = |&peer_id: &NodeId| self.transport.get_peer_status(peer_id).is_down;
         let is_accepted = self.has_enough_verdicts(is_sole_voter, is_removed)
@@ -426,7 +436,7 @@ impl Stamps {
             return true;
         }
         let is_waived = !self.is_catching_up();
-        verification.has_waived_node |= is_waived;
+        verification.has_waived_node |= is_waived && !is_fenced;
         is_waived
     }
 

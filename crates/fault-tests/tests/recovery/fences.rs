@@ -177,3 +177,48 @@ fn voter_loses_power_at_the_end_of_a_move_beside_a_dead_one() {
         });
     }
 }
+
+/// Only `informed` knows a later log position than that of the image, which has the recorded fence.
+#[test]
+fn late_rejection_keeps_a_required_replica_that_relied_on_its_fence() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start_with_options(&simulation, 9, |options| {
+            options.cluster.policy.rebuild_delay = 10 * RECOVERY_TIMEOUT
+        })
+        .await;
+        let (workload, network) = (load_collection(&cluster, 3).await, simulation.get_network());
+        let group = &cluster.load_latest_map().metadata_group;
+        let is_voter = |host: &Host| group.find_member(host.get_node_id()).is_some();
+        let mut hosts = cluster.list_first_shard_hosts(NAME);
+        hosts.sort_by_key(is_voter);
+        let (old, dead, old_id) = (&hosts[0], &hosts[1], hosts[0].get_node_id());
+        let informed = (list_free_hosts(&cluster)
+            .into_iter()
+            .find(|host| !is_voter(host)))
+        .unwrap();
+        dead.machine.cut_power();
+        sleep(REBOOT_TIMEOUT).await;
+        let mut others = cluster.list_running_hosts();
+        others.retain(|host| host.index != informed.index);
+        let _saves =
+            Vec::from_iter((others.iter()).map(|host| {
+                (host.machine.get_failpoints()).hold_failpoint("replication.save_stamps")
+            }));
+        let image = old.machine.get_disk().save_image();
+        write_key(&workload, old).await;
+        sleep(GUARANTEE_TIMEOUT).await;
+
+        network.isolate_nodes([&informed.machine]);
+        others.iter().for_each(|host| host.machine.kill_process());
+        old.machine.cut_power();
+        old.machine.get_disk().restore_image(&image);
+        others.iter().for_each(Host::restart_process);
+        check_service_returns(&workload, old).await;
+        network.heal_partitions();
+        sleep(RECOVERY_TIMEOUT).await;
+        check_service_returns(&workload, old).await;
+        assert_eq!(old.get_node_id(), old_id);
+        dead.restart_process();
+        workload.finish_and_check().await;
+    });
+}

@@ -28,6 +28,7 @@ mod space_admission;
 mod transfer_progress;
 mod truncated_wal;
 mod unstored_maps;
+mod witnessed_stops;
 
 use std::ops::Range;
 

@@ -1,0 +1,123 @@
+//! Orderly reboots that leave no metadata quorum, so that running nodes confirm the stop (G8).
+
+use futures::future::join_all;
+use liveshard_fault_tests::{
+    GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT,
+    checkers::{check_reboot_beside_dead_host, check_service_returns},
+};
+use tokio::time::sleep;
+
+use super::{
+    old_disk::{power_off_in_order, write_key},
+    *,
+};
+
+#[test]
+fn hosts_reboot_repeatedly_within_the_rebuild_delay_beside_a_dead_one() {
+    run_seeds(async |simulation| {
+        let rebuild_delay = 20 * REBUILD_DELAY;
+        let cluster = TestCluster::start_with_options(&simulation, 3, |options| {
+            options.cluster.policy.rebuild_delay = rebuild_delay;
+            options.replication.rebuild_delay = rebuild_delay;
+        })
+        .await;
+        let workload = load_collection(&cluster, 3).await;
+        let [dead, first, second] = [0, 1, 2].map(|index| cluster.get_host(index));
+        dead.machine.cut_power();
+        sleep(2 * rebuild_delay).await;
+        for host in [&first, &first, &second, &first] {
+            power_off_in_order(host).await;
+            host.restart_process();
+            sleep(GUARANTEE_TIMEOUT).await;
+            write_key(&workload, host).await;
+        }
+        dead.restart_process();
+        finish_without_errors(&workload).await;
+    });
+}
+
+/// Returns the five metadata voters of nine hosts. No voter is replaced during a test.
+async fn start_cluster(simulation: &Simulation) -> (TestCluster, [Host; 5]) {
+    let cluster = TestCluster::start_with_options(simulation, 9, |options| {
+        options.cluster.policy.rebuild_delay = 10 * RECOVERY_TIMEOUT
+    })
+    .await;
+    cluster.wait_for_convergence().await;
+    let voters = &cluster.load_latest_map().metadata_group.voters;
+    let hosts = std::array::from_fn(|index| cluster.find_host(voters[index].node_id).unwrap());
+    (cluster, hosts)
+}
+
+async fn has_metadata_quorum(host: &Host) -> bool {
+    let read =
+        host.run_request(async |node| node.get_cluster().unwrap().read_linearizable_map().await);
+    read.await.is_ok()
+}
+
+#[test]
+fn two_metadata_voters_reboot_in_order_while_a_third_dies() {
+    for first_index in 0..5 {
+        run_seeds(async |simulation| {
+            let (cluster, mut voters) = start_cluster(&simulation).await;
+            voters.rotate_left(first_index);
+            let workload = Workload::create_collection(&cluster, NAME, 9, 3).await;
+            workload.start_clients(1);
+            sleep(GUARANTEE_TIMEOUT).await;
+            let (rebooted, dead) = (&voters[..2], &voters[2]);
+            join_all(rebooted.iter().map(power_off_in_order)).await;
+            dead.machine.cut_power();
+            rebooted.iter().for_each(Host::restart_process);
+            check_service_returns(&workload, &rebooted[0]).await;
+            dead.restart_process();
+            workload.finish_and_check().await;
+        });
+    }
+}
+
+/// Two voters commit a creation with a third that then dies, and return with images from their stops.
+#[test]
+fn images_from_the_stops_of_metadata_voters_are_not_accepted_twice() {
+    run_seeds(async |simulation| {
+        let (cluster, voters) = start_cluster(&simulation).await;
+        let (old, dead, lagging) = (&voters[..2], &voters[2], &voters[3..]);
+        let _saves =
+            Vec::from_iter((cluster.list_hosts().iter()).map(|host| {
+                (host.machine.get_failpoints()).hold_failpoint("replication.save_stamps")
+            }));
+        join_all(old.iter().map(power_off_in_order)).await;
+        let images = Vec::from_iter(old.iter().map(|host| host.machine.get_disk().save_image()));
+        old.iter().for_each(Host::restart_process);
+        sleep(GUARANTEE_TIMEOUT).await;
+        lagging.iter().for_each(|host| host.machine.kill_process());
+        sleep(GUARANTEE_TIMEOUT).await;
+        let workload = Workload::create_collection(&cluster, NAME, 1, 3).await;
+
+        let hosts = cluster.list_hosts();
+        hosts.iter().for_each(|host| host.machine.kill_process());
+        for (host, image) in old.iter().zip(&images) {
+            host.machine.cut_power();
+            host.machine.get_disk().restore_image(image);
+        }
+        (hosts.iter().filter(|host| host.index != dead.index)).for_each(Host::restart_process);
+        sleep(RECOVERY_TIMEOUT).await;
+        assert!(!has_metadata_quorum(&lagging[0]).await);
+        dead.restart_process();
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn one_of_three_metadata_voters_reboots_in_order_while_another_dies() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 4).await;
+        let workload = Workload::create_collection(&cluster, NAME, 4, 3).await;
+        cluster.wait_for_convergence().await;
+        let voters = &cluster.load_latest_map().metadata_group.voters;
+        let [rebooted, dead] =
+            [0, 1].map(|index| cluster.find_host(voters[index].node_id).unwrap());
+        workload.start_clients(1);
+        check_reboot_beside_dead_host(&workload, &rebooted, &dead, true).await;
+        dead.restart_process();
+        workload.finish_and_check().await;
+    });
+}
