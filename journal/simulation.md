@@ -130,7 +130,7 @@ unwinding; the `simulation` profile can.
 
 ## Two open seeds
 
-At `1775145`, 19,998 of 20,000 seeds passed. Neither of the others is diagnosed.
+At `1775145`, 19,998 of 20,000 seeds passed. See `learner-hid-awaited-voter.md` and `checker-did-not-finish.md` for the others.
 
 - 13288: after an old disk beside reboots, a node waits for the replaced peer, and the join waits for the metadata group. Neither ends in 180 s.
 - 18728: the linearizability check had not ended after 7 minutes, and was stopped. `not-shipped/simulation.md` has a similar case.

@@ -22,6 +22,7 @@ import {
  * @property {string[]} critical_racks
  * @property {(Wait & {waiting_peer_ids: number[]})[]} disk_waits
  * @property {(Wait & {unreachable_peer_ids: number[]}) | null} majority_loss
+ * @property {(Wait & {unreachable_peer_ids: number[]}) | null} [quorum_loss]
  */
 
 /** @typedef {{advice: string, remedy: {command: string, risk: string} | null}} Wait */
@@ -107,6 +108,10 @@ function listProblems(overview) {
     ...(overview.majority_loss ? [overview.majority_loss] : []).map(
       (loss) =>
         `Writes are refused without peers ${loss.unreachable_peer_ids.join(", ")}. ${formatAdvice(loss)}`,
+    ),
+    ...(overview.quorum_loss ? [overview.quorum_loss] : []).map(
+      (loss) =>
+        `A quorum is lost without peers ${loss.unreachable_peer_ids.join(", ")}. ${formatAdvice(loss)}`,
     ),
     ...overview.disk_waits.map(
       (wait) =>

@@ -327,6 +327,14 @@ components:
             unreachable_peer_ids: { type: array, items: { type: integer } }
             advice: { type: string }
             remedy: { $ref: "#/components/schemas/Remedy" }
+        quorum_loss:
+          type: [object, "null"]
+          description: The metadata group if it has no reachable majority, or else the first such shard
+          required: [unreachable_peer_ids, advice, remedy]
+          properties:
+            unreachable_peer_ids: { type: array, items: { type: integer } }
+            advice: { type: string }
+            remedy: { $ref: "#/components/schemas/Remedy" }
         critical_racks:
           type: array
           description: The racks whose failure would leave the other nodes without the node majority

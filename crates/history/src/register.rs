@@ -8,9 +8,12 @@
 //!
 //! Values never recur, so the search also rejects a write at once if reads of the value that it
 //! overwrites remain. It is still exponential in the number of concurrent writes, so it first tries
-//! only the order of their log indexes.
+//! only the order of their log indexes, and then one order of the upserts that no read returned.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use itertools::Itertools;
 use porcupine_rs::Model;
@@ -184,6 +187,7 @@ pub(crate) fn check_linearizability(
     let is_linearizable =
         |operations: &[Operation]| has_linearization(operations, &BTreeMap::new());
     if log_indexes.is_some_and(|log_indexes| has_linearization(operations, log_indexes))
+        || has_linearization(operations, &rank_unobserved_upserts(operations))
         || is_linearizable(operations)
     {
         return Ok(());
@@ -199,6 +203,27 @@ pub(crate) fn check_linearizability(
     operations.sort_by_key(|operation| operation.interval.return_time);
     operations.drain(..operations.len().saturating_sub(MAX_REPORTED_OPERATIONS));
     Err(Violation::NotLinearizable { key, operations })
+}
+
+/// Orders the acknowledged upserts that no read returned by their call times. They are usually
+/// interchangeable, and the log index of a request for several shards may be that of another shard.
+fn rank_unobserved_upserts(operations: &[Operation]) -> BTreeMap<u64, u64> {
+    let observed_ids =
+        BTreeSet::from_iter(
+            operations
+                .iter()
+                .filter_map(|operation| match operation.action {
+                    Action::Read(point) => Some(point?.value.upsert_id),
+                    _ => None,
+                }),
+        );
+    (operations.iter())
+        .filter(|operation| {
+            matches!(operation.action, Action::Write(Write::Upsert(id), Outcome::Acknowledged)
+                if !observed_ids.contains(&id))
+        })
+        .map(|operation| (operation.interval.call_time, operation.interval.call_time))
+        .collect()
 }
 
 /// Returns the history as it was known at `end_time`.

@@ -71,6 +71,23 @@ fn log_indexes_order_many_concurrent_writes() {
     assert_eq!(history.find_violations(), []);
 }
 
+/// Without an order of the upserts, the search tries every subset of them before the first read.
+#[test]
+fn many_concurrent_upserts_need_no_log_indexes() {
+    let mut history = History::default();
+    for call_time in 1..100 {
+        history.record_write(
+            create_interval(call_time, 200),
+            0,
+            Upsert(call_time),
+            Acknowledged,
+        );
+    }
+    history.record_read(create_interval(100, 101), [0], []);
+    history.record_count(create_interval(201, 202), vec![0], 1);
+    assert_eq!(history.find_violations(), []);
+}
+
 #[test]
 fn value_with_two_versions_was_applied_twice() {
     let mut history = create_history();

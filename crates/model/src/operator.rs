@@ -102,14 +102,33 @@ pub struct ClusterOverview {
     /// Set while the answering node refuses all writes, because it has no node majority.
     #[serde(default)]
     pub majority_loss: Option<MajorityLoss>,
+    /// The metadata group if it has no reachable majority, or else the first such shard.
+    #[serde(default)]
+    pub quorum_loss: Option<MajorityLoss>,
     /// The racks whose failure would leave the other nodes without the node majority.
     #[serde(default)]
     pub critical_racks: Vec<String>,
 }
 
+impl ClusterOverview {
+    /// Whether every shard and the metadata group accept requests through the answering node.
+    pub fn is_available(&self) -> bool {
+        self.metadata_leader_id.is_some()
+            && self.majority_loss.is_none()
+            && (self.shards.iter()).all(|shard| shard.health != ShardHealth::Unavailable)
+    }
+
+    pub fn iter_remedies_mut(&mut self) -> impl Iterator<Item = &mut Remedy> {
+        let losses = self.majority_loss.iter_mut().chain(&mut self.quorum_loss);
+        (self.disk_waits.iter_mut().map(|wait| &mut wait.remedy))
+            .chain(losses.map(|loss| &mut loss.remedy))
+            .flatten()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MajorityLoss {
-    /// The unreachable peers that count toward the node majority.
+    /// The unreachable peers that count toward the majority.
     pub unreachable_peer_ids: Vec<NodeId>,
     pub advice: String,
     pub remedy: Option<Remedy>,

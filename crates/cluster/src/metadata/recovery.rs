@@ -203,7 +203,10 @@ impl Cluster {
                     && damaged_ids.contains_key(&LogDamage::OutdatedMetadataLog)
             }
         };
-        if 2 * reachable_count > voters.len() && !is_majority_outdated {
+        if 2 * reachable_count > voters.len()
+            && !is_majority_outdated
+            && !self.is_joint_majority_lost(map, reachable_ids).await
+        {
             return Err(Error::InvalidInput(format!(
                 "The metadata group has a majority: {reachable_count} of its {} voters are reachable",
                 voters.len()
@@ -280,6 +283,17 @@ impl Cluster {
             source_node_id: Some(*node_id),
             removed_node_ids: lost_ids,
         })
+    }
+
+    /// Only a commit can abort a joint configuration, and it needs a majority of the new voters too.
+    /// The map does not show whether the group has entered that configuration.
+    async fn is_joint_majority_lost(
+        &self,
+        map: &ShardMap,
+        reachable_ids: &BTreeSet<NodeId>,
+    ) -> bool {
+        !(map.metadata_group).has_majority(|node_id| reachable_ids.contains(&node_id))
+            && self.read_linearizable_map().await.is_err()
     }
 
     /// Fails unless all survivors agree on who the survivors are, and so on one founder.

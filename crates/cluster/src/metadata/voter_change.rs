@@ -48,7 +48,13 @@ async fn run_stage(voter: &Voter, change: &VoterChange) -> Option<TransferEvent>
     match change.stage {
         TransferStage::Running => {
             match timeout(CATCH_UP_TIMEOUT, enter_joint_configuration(voter, change)).await {
-                Ok(result) => result.is_ok().then_some(TransferEvent::Complete),
+                Ok(result) => {
+                    let runtime = &voter.membership.runtime;
+                    runtime
+                        .pass_failpoint("cluster.complete_voter_change")
+                        .await;
+                    result.is_ok().then_some(TransferEvent::Complete)
+                }
                 Err(_) => Some(TransferEvent::Abort {
                     reason: format!("The new voters did not catch up within {CATCH_UP_TIMEOUT:?}"),
                 }),

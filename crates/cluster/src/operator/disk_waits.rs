@@ -10,6 +10,7 @@ use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::quorum_loss::METADATA_RECOVERY;
 use crate::{
     Cluster, Membership, forgotten_voters::AwaitedPeer, log_damage::LogDamage,
     lost_nodes::is_removal_committed,
@@ -127,7 +128,7 @@ impl Cluster {
         }
     }
 
-    /// Never proposes a removal after which a group would still have no majority.
+    /// Proposes a removal after which a shard would have no majority only if nothing else ends the wait.
     fn choose_remedy(&self, map: &ShardMap, node_id: NodeId) -> (String, Option<Remedy>) {
         if self.is_node_reachable(node_id) {
             let advice = "is up. The wait ends when it has opened its replicas. If its log reports a \
@@ -138,39 +139,56 @@ impl Cluster {
             let advice = "is removed. The wait ends when the metadata group has a quorum";
             return (format!("Peer {node_id} {advice}"), None);
         }
+        let is_reachable = |id| self.is_node_reachable(id);
+        let has_voter_majority = map.metadata_group.has_majority(is_reachable);
         let dependent_group = map
-            .find_dependent_shard(node_id, |other_id, _| self.is_node_reachable(other_id))
-            .or_else(|| {
-                (!self.has_reachable_voter_majority()).then(|| "the metadata group".into())
-            });
-        match dependent_group {
-            Some(group) => (
-                format!(
-                    "Start peer {node_id} and all other unreachable peers: {group} has no majority \
-                     without them. To resume the other shards first, restart each waiting peer with \
-                     the flag of this command added to its arguments"
-                ),
-                Some(create_restart_remedy()),
-            ),
-            None => (
+            .find_dependent_shard(node_id, |other_id, _| is_reachable(other_id))
+            .or_else(|| (!has_voter_majority).then(|| "the metadata group".into()));
+        let create_removal = |risk: String| Remedy {
+            command: format!("liveshard remove {node_id} --force"),
+            risk: format!("Peer {node_id} can return only with an empty data directory. {risk}"),
+        };
+        let Some(group) = dependent_group else {
+            return (
                 format!("Start peer {node_id}, which loses nothing. If it is lost, remove it"),
-                Some(Remedy {
-                    command: format!("liveshard remove {node_id} --force"),
-                    risk: format!(
-                        "Peer {node_id} can return only with an empty data directory. {OLD_DISK_RISK}"
-                    ),
-                }),
-            ),
-        }
+                Some(create_removal(OLD_DISK_RISK.into())),
+            );
+        };
+        let (alternative, remedy) = if self.can_collect_verdicts(map) {
+            (
+                "To resume the other shards first, restart each waiting peer with the flag of this \
+                 command added to its arguments",
+                Some(create_restart_remedy()),
+            )
+        } else if has_voter_majority {
+            let risk = format!(
+                "The writes of {group} that no reachable replica has are lost. {OLD_DISK_RISK}"
+            );
+            (
+                "If it is lost, remove it, and then recover that shard",
+                Some(create_removal(risk)),
+            )
+        } else {
+            ("If they are lost, recover the metadata group", None)
+        };
+        let advice = format!(
+            "Start peer {node_id} and all other unreachable peers: {group} has no majority without \
+             them. {alternative}"
+        );
+        (advice, remedy)
+    }
+
+    /// Whether enough nodes are reachable to accept the stamp of a restarted one. Even
+    /// `--assume-current-disk` needs their verdicts.
+    fn can_collect_verdicts(&self, map: &ShardMap) -> bool {
+        let (reachable_ids, absent_ids): (Vec<NodeId>, Vec<NodeId>) = (map.nodes.keys().copied())
+            .filter(|&id| self.is_node_reachable(id) || map.is_staying(id))
+            .partition(|&id| self.is_node_reachable(id));
+        absent_ids.len() < reachable_ids.len() + usize::from(map.metadata_group.voters.len() == 1)
     }
 }
 
 fn describe_damage(map: &ShardMap, damage: LogDamage, node_ids: Vec<NodeId>) -> Option<DiskWait> {
-    const RECOVERY: (&str, &str) = (
-        "liveshard recover metadata",
-        "With --accept-data-loss, it removes all unreachable peers, and loses the metadata changes \
-         that no reachable peer has stored",
-    );
     let (advice, (command, risk)) = match damage {
         LogDamage::TruncatedWal => (
             "The WAL has lost its last records. Start the peer with its current data directory, or \
@@ -184,14 +202,14 @@ fn describe_damage(map: &ShardMap, damage: LogDamage, node_ids: Vec<NodeId>) -> 
         LogDamage::UnreadableMetadataCheckpoint => (
             "The file metadata/checkpoint is unreadable. The metadata leader replaces it. If there \
              is none although all other voters run, found a new metadata group",
-            RECOVERY,
+            METADATA_RECOVERY,
         ),
         // A sole voter replaces its log itself.
         LogDamage::OutdatedMetadataLog if map.metadata_group.voters.len() == 1 => return None,
         LogDamage::OutdatedMetadataLog => (
             "The metadata log lacks committed changes. Found a new metadata group from the newest \
              shard map",
-            RECOVERY,
+            METADATA_RECOVERY,
         ),
     };
     Some(DiskWait {

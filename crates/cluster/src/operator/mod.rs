@@ -4,6 +4,7 @@ pub(crate) mod disk_waits;
 mod majority_loss;
 mod overview;
 mod plans;
+mod quorum_loss;
 
 use std::sync::Arc;
 
@@ -21,9 +22,13 @@ impl Cluster {
         let (info, disk_waits) = tokio::join!(self.get_cluster_info(), self.collect_disk_waits());
         let transport = self.membership.transport.clone();
         let has_majority = self.has_node_majority();
-        self.observe_and_plan(self.load_map(), move |planner| ClusterOverview {
+        let (map, has_metadata_leader) = (self.load_map(), info.metadata_leader.is_some());
+        let quorum_loss =
+            quorum_loss::describe_loss(&map, has_metadata_leader, |id| self.is_node_reachable(id));
+        self.observe_and_plan(map, move |planner| ClusterOverview {
+            quorum_loss,
             majority_loss: (!has_majority)
-                .then(|| majority_loss::describe_loss(planner, info.metadata_leader.is_some())),
+                .then(|| majority_loss::describe_loss(planner, has_metadata_leader)),
             ..overview::build_overview(planner, &transport, info.metadata_leader, disk_waits)
         })
         .await

@@ -47,6 +47,7 @@ pub(super) fn build_overview(
         cluster_conflicts: Vec::new(),
         disk_waits,
         majority_loss: None,
+        quorum_loss: None,
         critical_racks: planner.map.list_critical_racks(),
     }
 }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::{NodeId, ReplicaId};
+use liveshard_model::{NodeId, ReplicaId, ShardKey};
 use liveshard_replica::to_member;
 use liveshard_shard_map::Shard;
 use parking_lot::Mutex;
@@ -22,6 +22,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 pub struct LogMonitor {
     cluster: TestCluster,
     lost_node_ids: Arc<Mutex<BTreeSet<NodeId>>>,
+    recovered_shard_keys: Arc<Mutex<BTreeSet<ShardKey>>>,
 }
 
 #[derive(Default)]
@@ -38,6 +39,7 @@ impl LogMonitor {
         let monitor = Self {
             cluster: cluster.clone(),
             lost_node_ids: Arc::default(),
+            recovered_shard_keys: Arc::default(),
         };
         cluster.spawn_task(monitor.clone().sample_logs()).detach();
         monitor
@@ -46,6 +48,16 @@ impl LogMonitor {
     /// Declares that the disk of `node_id` has been replaced by an old or an empty one.
     pub fn record_disk_loss(&self, node_id: NodeId) {
         self.lost_node_ids.lock().insert(node_id);
+    }
+
+    /// Declares that `node_id` has caught up since the loss of its disk, if it had one.
+    pub fn record_disk_repair(&self, node_id: NodeId) {
+        self.lost_node_ids.lock().remove(&node_id);
+    }
+
+    /// Ends the checks of a shard whose operator accepts the loss of committed entries.
+    pub fn record_shard_recovery(&self, shard_key: ShardKey) {
+        self.recovered_shard_keys.lock().insert(shard_key);
     }
 
     pub fn has_lost_disk(&self, node_id: NodeId) -> bool {
@@ -57,6 +69,9 @@ impl LogMonitor {
         let mut records = BTreeMap::<ReplicaId, ShardRecord>::new();
         loop {
             for shard in self.cluster.load_latest_map().iter_shards() {
+                if self.recovered_shard_keys.lock().contains(&shard.key) {
+                    continue;
+                }
                 self.check_shard(
                     shard,
                     records

@@ -1,11 +1,11 @@
-//! Old and empty disks. They are injected only where the cluster and every Raft group keep an intact
-//! majority; any other loss needs an operator who accepts it.
+//! Old and empty disks. They are injected only where every Raft group keeps an intact majority; any
+//! other loss needs an operator who accepts it.
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_model::{Error, NodeId, Service};
+use liveshard_model::{Error, NodeId};
 use liveshard_node::Node;
-use liveshard_shard_map::{Command, JoinNode, JoinToken, Replica, Shard, apply_command};
+use liveshard_shard_map::{Replica, ShardMap};
 use liveshard_simulator::DiskImage;
 use tokio::time::sleep;
 
@@ -105,21 +105,16 @@ impl Run {
                 .values()
                 .flat_map(|restore| restore.replicas.values().cloned()),
         );
-        let lost_count = map
-            .nodes
-            .keys()
-            .filter(|&&id| id == node_id || self.monitor.has_lost_disk(id))
-            .count();
-        2 * lost_count < map.nodes.len()
-            && voter_sets
-                .iter()
-                .all(|voters| self.has_intact_majority(voters, Some(node_id)))
+        (voter_sets.iter()).all(|voters| self.has_intact_majority(voters, Some(node_id)))
     }
 
     fn has_intact_majority(&self, voters: &[Replica], next_lost_id: Option<NodeId>) -> bool {
         let map = self.cluster.load_latest_map();
         let is_lost = |&id: &NodeId| {
-            Some(id) == next_lost_id || self.monitor.has_lost_disk(id) || map.is_node_removed(id)
+            Some(id) == next_lost_id
+                || self.unmounted_node_ids.borrow().contains(&id)
+                || self.monitor.has_lost_disk(id)
+                || map.is_node_removed(id)
         };
         2 * voters
             .iter()
@@ -129,77 +124,34 @@ impl Run {
             < voters.len()
     }
 
-    /// Rebooted metadata voters keep waiting for a node with a lost disk if their map refuses the
-    /// join of its successor. The operator then removes that node. Five voters must tolerate one
-    /// such node without an operator.
-    async fn remove_irreplaceable_nodes(&self) {
-        for host in self.cluster.list_hosts() {
-            let map = self.cluster.load_latest_map();
-            let lost_nodes = Vec::from_iter(
-                (map.nodes.values()).filter(|node| self.monitor.has_lost_disk(node.id)),
-            );
-            if map.metadata_group.voters.len() >= 5 && lost_nodes.len() == 1 {
-                return;
-            }
-            for node in lost_nodes {
-                let node_id = node.id;
-                let join = Command::JoinNode(JoinNode {
-                    join_token: JoinToken(0),
-                    location: node.location.clone(),
-                    predecessor_id: None,
-                    observed_version: map.version,
-                });
-                if apply_command(&map, &join).is_ok() {
-                    continue;
-                }
-                let removal = host.run_request(|node| async move {
-                    match node.get_cluster() {
-                        Some(cluster) if cluster.read_linearizable_map().await.is_err() => {
-                            cluster.remove_node(node_id, true).await
-                        }
-                        _ => Ok(()),
-                    }
-                });
-                let result = removal.await;
-                tracing::info!(%node_id, ?result, "handled a node that cannot be replaced");
-            }
+    /// A collection that is created on fewer than three nodes, after one of them has lost its disk and
+    /// before the cluster knows, never has a majority. Only then does the operator act.
+    pub(super) async fn recover_shards_founded_on_lost_disks(&self) {
+        let lacks_majority = |map: &ShardMap| {
+            (map.collections.values())
+                .filter(|collection| collection.name != COLLECTION_NAME)
+                .flat_map(|collection| &collection.shards)
+                .any(|shard| {
+                    shard.replicas == shard.founding_replicas
+                        && !self.has_intact_majority(&shard.replicas, None)
+                })
+        };
+        // Rebooted metadata voters keep waiting for a node with a lost disk if their map refuses the
+        // join of its successor. Five voters must tolerate one such node.
+        let map = self.cluster.load_latest_map();
+        let lost_count = (map.nodes.keys())
+            .filter(|&&id| self.monitor.has_lost_disk(id))
+            .count();
+        if lacks_majority(&map) && (map.metadata_group.voters.len() < 5 || lost_count > 1) {
+            self.run_proposed_remedies().await;
         }
-    }
-
-    /// A collection that is created on fewer than three nodes, after one of them has lost its disk
-    /// and before the cluster knows, never has a majority. The operator deletes it, and removes the
-    /// lost nodes if the refusal asks for that.
-    pub(super) async fn delete_collections_founded_on_lost_disks(&self) {
-        self.remove_irreplaceable_nodes().await;
         // A creation with an unknown outcome can commit once the metadata group has a leader again.
         let read_map = async |node: Arc<Node>| match node.get_cluster() {
             Some(cluster) => cluster.read_linearizable_map().await,
             None => Err(Error::Unavailable("the node has not joined".into())),
         };
-        let map = self.cluster.retry_request(read_map).await;
-        for collection in map.collections.values() {
-            let lacks_majority = |shard: &Arc<Shard>| {
-                shard.replicas == shard.founding_replicas
-                    && !self.has_intact_majority(&shard.replicas, None)
-            };
-            if collection.name != COLLECTION_NAME && collection.shards.iter().any(lacks_majority) {
-                self.cluster
-                    .retry_request(|node| {
-                        let name = collection.name.clone();
-                        let mut lost_ids = Vec::from_iter(map.nodes.keys().copied());
-                        lost_ids.retain(|&id| self.monitor.has_lost_disk(id));
-                        async move {
-                            let result = node.delete_collection(&name, true).await;
-                            if matches!(&result, Err(error) if error.to_string().contains("liveshard remove")) {
-                                for node_id in lost_ids {
-                                    node.remove_node(node_id, true).await?;
-                                }
-                            }
-                            result
-                        }
-                    })
-                    .await;
-            }
+        if lacks_majority(&*self.cluster.retry_request(read_map).await) {
+            self.run_proposed_remedies().await;
         }
     }
 }

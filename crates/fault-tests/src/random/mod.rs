@@ -5,10 +5,12 @@ mod disk_loss;
 mod faults;
 mod index_changes;
 mod lasting_faults;
+mod lost_nodes;
 mod names;
 mod operator;
 mod partitions;
 mod reboots;
+mod remedies;
 mod removals;
 mod restore_writes;
 mod snapshots;
@@ -137,6 +139,8 @@ struct Run {
     initial_images: Vec<DiskImage>,
     /// The nodes whose removal the operator has requested.
     removed_node_ids: RefCell<BTreeSet<NodeId>>,
+    /// The nodes whose hosts run without their disks. A join may replace them at any time.
+    unmounted_node_ids: RefCell<BTreeSet<NodeId>>,
     /// By host index, the latest node whose disk was replaced.
     displaced_node_ids: RefCell<BTreeMap<usize, NodeId>>,
 }
@@ -210,6 +214,7 @@ impl Run {
             link_block_counts: RefCell::default(),
             held_failpoints: RefCell::default(),
             removed_node_ids: RefCell::default(),
+            unmounted_node_ids: RefCell::default(),
             displaced_node_ids: RefCell::default(),
             simulation,
             scenario,
@@ -248,7 +253,7 @@ impl Run {
         tracing::info!("all faults have ended");
         self.workload.stop_clients().await;
         self.wait_for_all_processes().await;
-        self.delete_collections_founded_on_lost_disks().await;
+        self.recover_shards_founded_on_lost_disks().await;
         self.workload.finish_and_check().await;
         self.check_lasting_fault().await;
         self.check_final_reboot().await;
@@ -256,5 +261,6 @@ impl Run {
             true => self.check_unmounted_disks().await,
             false => self.check_concurrent_removals().await,
         }
+        self.check_lost_nodes().await;
     }
 }

@@ -28,8 +28,11 @@ impl Run {
         tracing::info!(host = host.index, "starting without the disk");
         host.machine.cut_power();
         let image = host.machine.get_disk().save_image();
+        let unmounted_id = host.get_node_id();
+        self.unmounted_node_ids.borrow_mut().insert(unmounted_id);
         host.restart_with_empty_disk();
         self.sleep_fault_duration().await;
+        self.unmounted_node_ids.borrow_mut().remove(&unmounted_id);
         tracing::info!(host = host.index, "starting with the disk");
         host.machine.cut_power();
         match host.find_node_id() {

@@ -1,7 +1,10 @@
 //! The overview names the nodes for which restarted replicas wait, and a remedy (G8).
 
+use std::sync::Arc;
+
 use liveshard_fault_tests::GUARANTEE_TIMEOUT;
 use liveshard_model::{ClusterVersion, DiskWait, Error, OperatorService, Service};
+use liveshard_node::Node;
 use tokio::time::sleep;
 
 use super::*;
@@ -166,6 +169,32 @@ fn removal_ends_the_wait_for_half_of_the_peers() {
         assert_eq!(fetch_waits(&hosts[0]).await.len(), 2);
         run_proposed_removals(&hosts[0], 1).await;
         old_disk::write_key(&workload, &hosts[0]).await;
+    });
+}
+
+#[test]
+fn removal_of_a_needed_peer_is_proposed_if_half_of_the_peers_are_lost() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 4).await;
+        let (workload, hosts) = (load_collection(&cluster, 4).await, cluster.list_hosts());
+        reboot_cluster(&cluster, &hosts[..2]).await;
+        for _ in 0..3 {
+            let Some(wait) = fetch_waits(&hosts[0]).await.pop() else {
+                break;
+            };
+            let (node_id, remedy) = (wait.awaited_peer_id.unwrap(), wait.remedy.unwrap());
+            if remedy.command == format!("liveshard remove {node_id} --force") {
+                assert!(remedy.risk.contains("writes of shard 0"), "{remedy:?}");
+                let removal = async move |node: Arc<Node>| node.remove_node(node_id, true).await;
+                drop(hosts[0].run_request(removal).await);
+            } else {
+                hosts[..2].iter().for_each(restart_with_current_disk);
+            }
+            sleep(5 * GUARANTEE_TIMEOUT).await;
+        }
+        assert_eq!(fetch_waits(&hosts[0]).await, []);
+        majority_loss::recover_shard(&hosts[0], true).await.unwrap();
+        workload.finish_and_check().await;
     });
 }
 

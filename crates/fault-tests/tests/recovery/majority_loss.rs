@@ -8,7 +8,8 @@ use liveshard_fault_tests::{
 };
 use liveshard_history::Write;
 use liveshard_model::{
-    Filter, RecoveryOutcome, Result, Service, ShardId, ShardOperation, WriteRequest,
+    Filter, OperatorService, RecoveryOutcome, Result, Service, ShardId, ShardOperation,
+    WriteRequest,
 };
 use liveshard_node::Exit;
 use liveshard_simulator::wait_until;
@@ -452,4 +453,47 @@ fn survivor_abandons_the_checkpoint_of_a_lost_leader() {
             assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT + 1);
         });
     }
+}
+
+async fn fetch_proposed_recovery(host: &Host) -> Option<String> {
+    let overview = host.run_request(async |node| node.get_overview().await);
+    Some(overview.await.unwrap().quorum_loss?.remedy?.command)
+}
+
+#[test]
+fn status_names_each_recovery_in_order() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        stop_hosts(&hosts[2..]).await;
+        assert_eq!(fetch_proposed_recovery(&hosts[0]).await, None);
+        stop_hosts(&hosts[1..2]).await;
+        let command = fetch_proposed_recovery(&hosts[0]).await;
+        assert_eq!(command.unwrap(), "liveshard recover metadata");
+        recover_metadata(&hosts[0], true).await.unwrap();
+        let command = fetch_proposed_recovery(&hosts[0]).await;
+        assert_eq!(command.unwrap(), "liveshard recover shard products 0");
+        recover_shard(&hosts[0], true).await.unwrap();
+        assert_eq!(fetch_proposed_recovery(&hosts[0]).await, None);
+        workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn metadata_is_recovered_from_a_joint_configuration_whose_new_voters_are_lost() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 1).await;
+        let (workload, founder) = (load_collection(&cluster, 1).await, cluster.get_host(0));
+        let completion =
+            (founder.machine.get_failpoints()).hold_failpoint("cluster.complete_voter_change");
+        let new_hosts = [cluster.add_host(), cluster.add_host()];
+        new_hosts.iter().for_each(Host::restart_process);
+        completion.wait_for_hits(1).await;
+        stop_hosts(&new_hosts).await;
+        drop(completion);
+        let command = fetch_proposed_recovery(&founder).await;
+        assert_eq!(command.unwrap(), "liveshard recover metadata");
+        recover_metadata(&founder, true).await.unwrap();
+        workload.finish_and_check().await;
+    });
 }

@@ -131,15 +131,15 @@ async fn init_cluster(session: &Session, _: NoArguments) -> Result<()> {
 
 async fn show_status(session: &Session, _: NoArguments) -> Result<()> {
     let mut overview = session.fetch_overview().await?;
-    let remedies = (overview.disk_waits.iter_mut()).filter_map(|wait| wait.remedy.as_mut());
-    for remedy in remedies.filter(|remedy| {
+    let is_available = overview.is_available();
+    for remedy in overview.iter_remedies_mut().filter(|remedy| {
         remedy.command.starts_with("liveshard") && !remedy.command.starts_with("liveshard serve")
     }) {
         remedy.command += &format!(" --url {}", session.client.get_origin());
     }
     let status = tables::ClusterStatus::from_overview(overview);
     session.output.print_result(&status, status.to_string())?;
-    if !status.is_available() {
+    if !is_available {
         std::process::exit(UNAVAILABLE_EXIT_STATUS);
     }
     Ok(())

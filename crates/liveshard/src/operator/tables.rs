@@ -43,16 +43,13 @@ pub struct ClusterStatus {
     cluster_conflicts: Vec<String>,
     disk_waits: Vec<DiskWait>,
     majority_loss: Option<MajorityLoss>,
+    quorum_loss: Option<MajorityLoss>,
     critical_racks: Vec<String>,
     /// The number of shards that have each rack as their `critical_rack`.
     rack_dependent_shard_counts: BTreeMap<String, usize>,
 }
 
 impl ClusterStatus {
-    pub fn is_available(&self) -> bool {
-        self.health != ShardHealth::Unavailable && self.metadata_leader_id.is_some()
-    }
-
     pub fn from_overview(overview: ClusterOverview) -> Self {
         let count_nodes =
             |is_match: fn(&&NodeOverview) -> bool| overview.nodes.iter().filter(is_match).count();
@@ -100,6 +97,7 @@ impl ClusterStatus {
             cluster_conflicts: overview.cluster_conflicts,
             disk_waits: overview.disk_waits,
             majority_loss: overview.majority_loss,
+            quorum_loss: overview.quorum_loss,
             critical_racks: overview.critical_racks,
             rack_dependent_shard_counts: BTreeMap::from_iter(
                 (overview.shards.iter())
@@ -176,6 +174,11 @@ impl fmt::Display for ClusterStatus {
                 formatter,
                 "\nWrites:     refused, because there is no node majority without peers [{peer_ids}]"
             )?;
+            write_advice(formatter, &loss.advice, loss.remedy.as_ref())?;
+        }
+        if let Some(loss) = &self.quorum_loss {
+            let peer_ids = loss.unreachable_peer_ids.iter().join(", ");
+            write!(formatter, "\nQuorum:     lost without peers [{peer_ids}]")?;
             write_advice(formatter, &loss.advice, loss.remedy.as_ref())?;
         }
         for wait in &self.disk_waits {

@@ -7,10 +7,7 @@ use itertools::Itertools;
 use liveshard_model::{Error, NodeId, ReplicaId, Result, ShardKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Command, NodeState, Replica, Shard, ShardMap, SnapshotCommand, TransferCause, TransferStage,
-    VoterChange,
-};
+use crate::{Command, NodeState, Replica, Shard, ShardMap, SnapshotCommand, TransferCause};
 
 /// The shard replicas that worked when a removal was planned.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,17 +114,13 @@ fn check_removal(map: &ShardMap, node_id: NodeId, working: &WorkingReplicas) -> 
         )));
     }
     // A leaving node still votes, whereas a replaced one has left at once.
-    let loses_majority = |voters: &Vec<Replica>| {
+    let loses_majority = |voters: Vec<Replica>| {
         let member_count = (voters.iter())
             .filter(|voter| map.nodes.contains_key(&voter.node_id))
             .count();
         voters.iter().any(|voter| voter.node_id == node_id) && 2 * member_count <= voters.len()
     };
-    let group = &map.metadata_group;
-    let new_voters = (group.change.as_ref())
-        .filter(|change| change.stage == TransferStage::Running)
-        .map(VoterChange::compute_new_voters);
-    if loses_majority(&group.voters) || new_voters.iter().any(loses_majority) {
+    if map.metadata_group.iter_voter_sets().any(loses_majority) {
         return Err(Error::InvalidInput(format!(
             "Cannot remove peer {node_id}: the metadata group would lose its majority. Wait until \
              it has replaced its removed voters"
