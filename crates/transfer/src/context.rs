@@ -7,7 +7,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use liveshard_cluster::Cluster;
-use liveshard_model::{NodeId, ReplicaId, ShardKey};
+use liveshard_model::{NodeId, ReplicaId, ShardKey, TransferId};
 use liveshard_replica::{ShardReplica, ShardTable};
 use liveshard_replication::Replication;
 use liveshard_runtime::Runtime;
@@ -33,6 +33,8 @@ pub(crate) struct Context {
     pub restored_replica_ids: Mutex<BTreeSet<ReplicaId>>,
     /// The supervised replicas whose latest attempt to open has ended with an error.
     pub failed_replica_ids: Mutex<BTreeSet<ReplicaId>>,
+    /// The running drops for which this node has verified the files of its replica.
+    pub verified_drop_ids: Mutex<BTreeSet<TransferId>>,
     /// Limits the installs of voters. The controller limits those of transfer targets.
     pub reinstall_permits: Semaphore,
     /// Limits the downloads of restores, each of which buffers chunks of several files.

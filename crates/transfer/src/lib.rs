@@ -11,6 +11,7 @@ mod codebooks;
 mod conditions;
 mod context;
 mod cutover;
+mod drop_verification;
 mod forgotten_transfers;
 mod garbage;
 mod install_activity;

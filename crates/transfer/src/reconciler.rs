@@ -27,6 +27,7 @@ use crate::{
     codebooks::{copy_codebook, delete_unused_codebooks},
     conditions::describe_replicas,
     context::Context,
+    drop_verification,
     garbage::{Supervision, collect_garbage},
     peer::{PeerSource, fetch_codebook_descriptor, start_server},
     restore::RestoreInstaller,
@@ -64,6 +65,7 @@ impl Reconciler {
             table: ArcSwap::default(),
             restored_replica_ids: Mutex::default(),
             failed_replica_ids: Mutex::default(),
+            verified_drop_ids: Mutex::default(),
             stagings: Mutex::default(),
             reinstall_permits: Semaphore::new(MAX_CONCURRENT_REINSTALLS),
             restore_permits: Semaphore::new(crate::restore::compute_max_download_count(&runtime)),
@@ -72,6 +74,7 @@ impl Reconciler {
         });
         start_server(&context);
         start_write_limits(&context);
+        drop_verification::register_handler(&context);
         shard_recovery::register_handler(&context);
         let reporter = context.clone();
         (context.cluster).set_report_source(move || describe_replicas(&reporter));

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use crate::{
     context::Context,
     cutover::follow_map,
+    drop_verification::verify_during_drops,
     forgotten_transfers::detect_forgotten_transfers,
     garbage::wait_for_deletion_version,
     installer::{Installer, find_running_transfer},
@@ -226,6 +227,7 @@ impl Supervisor {
             biased;
             never = detect_forgotten_transfers(&context, replica) => match never {},
             never = follow_map(&context, replica) => match never {},
+            never = verify_during_drops(&context, replica) => match never {},
             never = repair_files(&context, target, replica.get_store(), &needs_checkpoint) => match never {},
             manifest = self.stage_replacement(replica.get_group(), needs_checkpoint.subscribe()) => manifest,
         };

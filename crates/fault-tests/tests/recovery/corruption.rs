@@ -34,7 +34,7 @@ pub async fn start_cluster(
 }
 
 /// Returns the content-named files whose content matches their name, or those where it does not.
-fn list_files(host: &Host, directory: &str, is_intact: bool) -> Vec<PathBuf> {
+pub fn list_files(host: &Host, directory: &str, is_intact: bool) -> Vec<PathBuf> {
     let disk = host.machine.get_disk();
     let mut paths = disk.list_files(directory);
     paths.retain(|path| {

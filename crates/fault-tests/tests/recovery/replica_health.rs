@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::{
     corrupt_wal::{assert_start_is_refused, corrupt_wal},
-    corruption::{corrupt_files_with_magic, get_shard_health, start_cluster},
+    corruption::{corrupt_files_with_magic, get_shard_health, list_files, start_cluster},
     *,
 };
 
@@ -43,6 +43,25 @@ fn lower_replication_factor_drops_the_replica_under_repair() {
             wait_for_replica_count(&cluster, 1).await;
             assert!(!has_replica(&cluster, host));
             assert_eq!(health, ShardHealth::Degraded);
+            finish_without_errors(&workload).await;
+        });
+    }
+}
+
+#[test]
+fn lower_replication_factor_keeps_no_replica_with_undetected_damage() {
+    for host_index in 0..3 {
+        run_seeds(async |simulation| {
+            let (cluster, workload) = start_cluster(&simulation, 3, Duration::ZERO).await;
+            corrupt_files_with_magic(&cluster.get_host(host_index), b"LSRECORD");
+            assert_eq!(
+                get_shard_health(&cluster.get_host(0)).await,
+                ShardHealth::Healthy
+            );
+            cluster.set_replication_factor(NAME, 1).await;
+            wait_for_replica_count(&cluster, 1).await;
+            let kept_host = &cluster.list_first_shard_hosts(NAME)[0];
+            assert!(list_files(kept_host, "replicas", false).is_empty());
             finish_without_errors(&workload).await;
         });
     }

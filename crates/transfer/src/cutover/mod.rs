@@ -11,7 +11,9 @@ use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Command, NodeState, Replica, Shard, TransferEvent, TransferStage};
 use tokio::time::{Instant, sleep};
 
-use crate::{context::Context, stalls::abort_stalled_cutovers};
+use crate::{
+    context::Context, drop_verification::wait_for_verified_majority, stalls::abort_stalled_cutovers,
+};
 
 /// The preferred leader must stay connected for one to two times this long before it takes over.
 const HANDOVER_DELAY_MS: u64 = 10_000;
@@ -144,6 +146,7 @@ async fn execute_step(
                 ChangeStep::EnterJoint(_) => "transfer.enter_joint",
             };
             runtime.pass_failpoint(failpoint).await;
+            wait_for_verified_majority(context, replica.get_key()).await;
             replica.get_group().change_configuration(change).await?;
         }
         Step::AdvanceTransfer(transfer_id, event) => {
