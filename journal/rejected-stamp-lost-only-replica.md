@@ -22,4 +22,4 @@ failure was reproduced. Both ways to remove the file now end in one state change
 **Tests.** `only_replica_continues_although_peers_know_a_later_stamp` and `only_replica_waits_for_the_cancellation_of_its_transfer`.
 
 **Cost and limits.** The node's replicated shards also wait for the operator. It still gives up its id if it is the only
-metadata voter and all its only replicas are in transfers, or if the rejection arrives after a replica has stopped waiting for a voter.
+metadata voter and all its only replicas are in transfers. See `late-rejection-lost-only-replica.md` for a rejection after a waiver.

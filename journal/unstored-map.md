@@ -41,3 +41,11 @@ fix. The sixth rolls back a founder whose peer has stored the start of the move,
 - If two survivors' logs diverge after the newest committed map, nothing shows which branch was committed. The later term is
   taken, and the quarantine keeps the other branch's replicas. No command reattaches them.
 - A survivor that runs release 0.2.0 or earlier reports only its cached map.
+
+## Not fixed: reattaching `orphaned/`
+
+No existing command can do it. A manifest has a vector schema, indexed fields and replica ids, but no collection, name or shard id;
+only the lost map had those. The orphan of a moved replica and that of a lost collection with the same schema are therefore the same
+to `recover shard`, and attaching the wrong one would serve another collection's points. An operator must name the target, which needs
+a new command that also replays the exported log. None was built.
+`replica_that_the_recovered_map_lacks_is_quarantined_with_its_log` shows the state.

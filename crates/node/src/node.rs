@@ -79,6 +79,7 @@ impl Node {
         tokio::select! {
             biased;
             exit = context.cluster.wait_for_exit() => Ok(exit),
+            () = context.replication.wait_for_required_restart() => Ok(Exit::Rejoin),
             never = announce_readiness => never,
         }
     }

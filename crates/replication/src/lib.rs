@@ -22,6 +22,7 @@ mod error;
 mod event_loops;
 mod fences;
 mod group;
+mod late_rejection;
 mod outbox;
 mod replication;
 mod retention;

@@ -6,7 +6,8 @@
 //!
 //! If that peer was unreachable, a group may need the node for its quorum by the time it is told.
 //! The node then continues, and waives no voter until all its replicas have caught up. A node
-//! with an only replica continues too, once an operator has accepted the loss (see `truncation`).
+//! with an only replica continues too, once an operator has accepted the loss (see `truncation`
+//! and `late_rejection`).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -32,6 +33,7 @@ use crate::{
     ReplicationOptions,
     boot_record::{BootRecord, StartIds},
     downtimes::Downtimes,
+    late_rejection::is_rejection_recorded,
     truncation::Truncation,
 };
 
@@ -163,6 +165,8 @@ pub(crate) struct Stamps {
     rollback: Mutex<Option<Rollback>>,
     pub truncation: watch::Sender<Truncation>,
     pub found_behind: CancellationToken,
+    /// Cancelled if a node with an only replica is rejected after a waiver.
+    pub late_rejection: CancellationToken,
 }
 
 impl Stamps {
@@ -206,7 +210,15 @@ impl Stamps {
             rollback: Mutex::default(),
             truncation: watch::Sender::new(truncation),
             found_behind: CancellationToken::new(),
+            late_rejection: CancellationToken::new(),
         });
+        if truncation.is_pending() && is_rejection_recorded(runtime).await {
+            stamps.verification.lock().is_rejected = true;
+            stamps
+                .boot_record
+                .iter()
+                .for_each(BootRecord::clear_intact_replicas);
+        }
         if file.is_behind {
             stamps.found_behind.cancel();
         }
@@ -383,13 +395,19 @@ impl Stamps {
         has_only_replica: impl FnOnce() -> bool,
         has_newest_map: impl FnOnce() -> bool,
     ) {
-        if !self.verification.lock().is_rejected || self.found_behind.is_cancelled() {
+        if !self.verification.lock().is_rejected
+            || self.found_behind.is_cancelled()
+            || self.late_rejection.is_cancelled()
+        {
             return;
         }
         // In the map of an old disk, an only replica may still have peers.
         let has_newest_map = has_newest_map();
         let (has_required_voter, has_only_replica) = (has_required_voter(), has_only_replica());
         let mut verification = self.verification.lock();
+        if verification.has_waived_node && has_only_replica {
+            return self.late_rejection.cancel();
+        }
         if verification.has_waived_node
             || (has_newest_map && !has_required_voter && !has_only_replica)
         {

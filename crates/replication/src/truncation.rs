@@ -12,8 +12,8 @@ use tokio::time::sleep;
 
 use crate::{Member, Replication, ReplicationOptions, boot_record::read_previous_sequences};
 
-/// Keeps the evidence across restarts. Only its existence matters.
-const MARKER_PATH: &str = "wal-truncated";
+/// Keeps the evidence across restarts. Only `late_rejection` reads its content.
+pub(crate) const MARKER_PATH: &str = "wal-truncated";
 const MARKER_FORMAT: FileFormat = FileFormat {
     magic: *b"LVSTRUNC",
     version: 1,
@@ -83,7 +83,7 @@ impl Replication {
         !self.list_only_replicas().is_empty()
     }
 
-    fn list_only_replicas(&self) -> Vec<ReplicaId> {
+    pub(crate) fn list_only_replicas(&self) -> Vec<ReplicaId> {
         (self.0.map_evidence.get()).map_or_else(Vec::new, |map| map.list_only_replicas())
     }
 

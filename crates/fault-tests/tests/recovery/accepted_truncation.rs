@@ -21,6 +21,15 @@ async fn remove_file(host: &Host, path: &str) {
     runtime.get_disk().remove_file(path.as_ref()).await.unwrap();
 }
 
+/// Restarts `hosts` without their records of the log positions of their peers.
+async fn erase_stamps(hosts: &[Host]) {
+    for host in hosts {
+        host.machine.restart_process();
+        remove_file(host, "wal-stamps").await;
+        host.restart_process();
+    }
+}
+
 /// Returns the host of the only replica too.
 async fn start_cluster(
     simulation: &Simulation,
@@ -129,6 +138,36 @@ fn only_replica_continues_although_peers_know_a_later_stamp() {
             replicated.finish_and_check().await;
         });
     }
+}
+
+#[test]
+fn only_replica_survives_a_rejection_that_arrives_after_it_has_served() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, host) = start_cluster(&simulation, 4).await;
+        let replicated = Workload::create_collection(&cluster, "replicated", 4, 3).await;
+        write_key(&replicated, &host).await;
+        let (mut peers, map) = (cluster.list_hosts(), cluster.load_latest_map());
+        peers.retain(|peer| peer.index != host.index);
+        peers.sort_by_key(|peer| map.metadata_group.find_member(peer.get_node_id()).is_none());
+        let witness = peers.pop().unwrap();
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        let image = host.machine.get_disk().save_image();
+        upsert_marked_point(&host).await;
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        witness.machine.kill_process();
+        host.machine.cut_power();
+        erase_stamps(&peers).await;
+        joins::reboot_from_image(&host, &image);
+        wait_until(RECOVERY_TIMEOUT, || {
+            (host.find_replica(get_shard_key(&cluster)))
+                .is_some_and(|replica| replica.get_group().is_active_sole_voter())
+        })
+        .await;
+        witness.restart_process();
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        check_acceptance(&cluster, &workload, &host).await;
+        replicated.finish_and_check().await;
+    });
 }
 
 #[test]
