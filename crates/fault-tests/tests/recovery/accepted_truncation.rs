@@ -330,6 +330,8 @@ fn only_replica_continues_from_the_intact_part_of_a_corrupt_wal() {
             write_key(&replicated, &host).await;
             upsert_marked_point(&host).await;
             write_key(&replicated, &host).await;
+            // Peers can commit that write first, and a damaged last batch counts as a torn one.
+            sleep(GUARANTEE_TIMEOUT / 20).await;
             stop_host(&host.machine);
             damage_marked_batch(&host);
             assert_start_is_refused(&host, "--salvage-corrupt-wal").await;
