@@ -1,6 +1,7 @@
 //! `liveshard serve`: one node.
 
 use std::{
+    cell::Cell,
     io::Write,
     net::{SocketAddr, ToSocketAddrs},
     num::{NonZeroU64, NonZeroUsize},
@@ -242,7 +243,7 @@ async fn serve_until_exit(
     options: &ServeOptions,
     server_options: ServerOptions,
 ) -> Result<Option<Exit>> {
-    let signals = Signals::install_handlers()?;
+    let mut signals = Signals::install_handlers()?;
     let runtime = Runtime::from_host(&options.data_dir)
         .with_context(|| format!("cannot open --data-dir {}", options.data_dir.display()))?;
     let runtime = options.security.secure_network(runtime)?;
@@ -275,16 +276,22 @@ async fn serve_until_exit(
         );
         runtime.spawn_task(serve).await
     };
+    let has_signal = Cell::new(false);
     let stop_on_signal = async {
-        signals
-            .handle_signals(&node, &server, &options.security, *options.shutdown_delay)
+        let delay = signals
+            .wait_for_stop_signal(&server, &options.security, *options.shutdown_delay)
             .await;
+        has_signal.set(true);
+        signals.prepare_shutdown(&node, &server, delay).await;
         shutdown.cancel();
         tokio::time::sleep(DRAIN_TIMEOUT).await;
         tracing::warn!("requests are still running after {DRAIN_TIMEOUT:?}");
     };
     tokio::select! {
-        exit = node.run_until_exit(runtime.clone(), options.to_node_options()) => return Ok(Some(exit?)),
+        exit = node.run_until_exit(runtime.clone(), options.to_node_options()) => {
+            // The new identity is stored, so the next start completes a rejoin.
+            return Ok(Some(exit?).filter(|exit| !(matches!(exit, Exit::Rejoin) && has_signal.get())));
+        }
         result = async { tokio::try_join!(rest, grpc) } => result.map(drop)?,
         () = stop_on_signal => {}
     }

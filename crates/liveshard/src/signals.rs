@@ -23,21 +23,24 @@ impl Signals {
         })
     }
 
-    /// Returns when the listeners must close. SIGINT or a second SIGTERM skips `shutdown_delay`.
-    pub async fn handle_signals(
-        mut self,
-        node: &Node,
+    /// Returns how long the listeners must stay open: `shutdown_delay`, or zero after SIGINT.
+    pub async fn wait_for_stop_signal(
+        &mut self,
         server: &Server,
         security: &SecurityOptions,
         shutdown_delay: Duration,
-    ) {
-        let delay = loop {
+    ) -> Duration {
+        loop {
             tokio::select! {
                 _ = self.terminate.recv() => break shutdown_delay,
                 _ = self.interrupt.recv() => break Duration::ZERO,
                 _ = self.hangup.recv() => reload_certificate(server, security),
             }
-        };
+        }
+    }
+
+    /// Returns when the listeners must close. A second signal skips `delay`.
+    pub async fn prepare_shutdown(&mut self, node: &Node, server: &Server, delay: Duration) {
         tracing::info!(?delay, "handing over leaderships and finishing requests");
         server.disable_keep_alive();
         let wait_for_load_balancers = async {
