@@ -55,10 +55,10 @@ pub(crate) struct CheckpointRequest {
 }
 
 impl CheckpointRequest {
-    /// Returns a copy without waiters, whose view lacks the field indexes of `changes.built_fields`.
-    pub fn omit_built_fields(&self) -> Self {
+    /// Returns a copy without waiters, whose view lacks the field indexes of `paths`.
+    pub fn omit_fields(&self, paths: &BTreeSet<JsonPath>) -> Self {
         let mut view = View::clone(&self.view);
-        (view.field_indexes).retain(|(path, _)| !self.changes.built_fields.contains(&**path));
+        (view.field_indexes).retain(|(path, _)| !paths.contains(&**path));
         Self {
             log_index: self.log_index,
             replication_state: self.replication_state.clone(),

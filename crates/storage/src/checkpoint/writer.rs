@@ -62,7 +62,8 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
 
     // The request holds the only record of its changed rows, so it is retried until it succeeds.
     let (mut request, mut deferred_changes) = (Arc::new(request), None);
-    let mut backoff = Backoff::for_background();
+    let mut omitted_fields = request.changes.built_fields.clone();
+    let (mut backoff, mut was_disk_full) = (Backoff::for_background(), false);
     let checkpoint = loop {
         let error = match write_checkpoint(replica, &request, &mut deferred_changes).await {
             Ok(checkpoint) => break Arc::new(checkpoint),
@@ -70,9 +71,14 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
         };
         // Only a checkpoint frees files, so indexes that do not fit are left to the next one.
         if let Error::DiskFull(_) = error {
-            request = Arc::new(request.omit_built_fields());
+            // An index that is omitted must be saved again as a whole, so new indexes go first.
+            if mem::replace(&mut was_disk_full, true) {
+                let indexes = request.view.field_indexes.iter();
+                omitted_fields.extend(indexes.map(|(path, _)| JsonPath::clone(path)));
+            }
+            request = Arc::new(request.omit_fields(&omitted_fields));
             deferred_changes = Some(RowChanges {
-                built_fields: request.changes.built_fields.clone(),
+                built_fields: omitted_fields.clone(),
                 ..RowChanges::default()
             });
         }

@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
+use liveshard_model::{FieldType, PayloadUpdate, PointChange, TextParams, Tokenizer};
 use liveshard_simulator::{Simulation, run_simulation};
 use liveshard_storage::StorageOptions;
-use tokio::time::sleep;
+use serde_json::json;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     harness::{TestReplica, wait_for_background_work},
-    workload::{Workload, create_deletion, create_price_update, create_schema},
+    workload::{
+        Workload, create_change, create_deletion, create_payload, create_price_update,
+        create_schema, create_targets,
+    },
 };
 
 const MIN_FILE_BYTES: u64 = 64 << 10;
@@ -101,6 +106,42 @@ fn compaction_starts_only_if_its_output_fits() {
         assert_eq!(retries.get_hit_count(), 0);
         disk.set_capacity(None);
         assert!(measure_payload_bytes(&replica).await < initial_bytes * 3 / 4);
+    });
+}
+
+#[test]
+fn checkpoint_omits_a_saved_index_that_has_outgrown_the_disk() {
+    run_simulation(6, async |simulation| {
+        let mut replica = create_replica(&simulation).await;
+        let params = TextParams {
+            tokenizer: Tokenizer::Prefix,
+            lowercase: true,
+            min_token_length: None,
+            max_token_length: None,
+        };
+        let targets = create_targets(None, &[("text", FieldType::Text(params))]);
+        replica.store.set_index_targets(targets);
+        (replica.apply_write(Workload::new(6).generate_padded_upsert(0..100, 0))).await;
+        replica.take_final_checkpoint().await;
+
+        let disk = replica.node.get_disk().clone();
+        disk.set_capacity(Some(disk.get_used_bytes() + 600_000));
+        for id in 0..100 {
+            let words = (0..100).map(|index| format!("{id}x{index}abcdefghijklmno"));
+            let payload = create_payload(json!({"text": Vec::from_iter(words).join(" ")}));
+            let change = PointChange::UpdatePayload(PayloadUpdate::Replace(payload));
+            replica.apply_write(create_change([id], change)).await;
+        }
+        let checkpoint = timeout(Duration::from_secs(60), replica.start_checkpoint());
+        checkpoint.await.unwrap();
+        assert!(replica.context.has_space_claim());
+
+        replica.apply_write(create_deletion(5..100)).await;
+        replica.take_final_checkpoint().await;
+        assert!(!replica.context.has_space_claim());
+        replica.restart_node().await;
+        let view = replica.store.load_view();
+        assert!(view.get_field_index(&"text".parse().unwrap()).is_some());
     });
 }
 

@@ -1,0 +1,19 @@
+# A text index that outgrew the disk blocked all checkpoints
+
+**Found by** an independent, model-run test of nearly full disks.
+
+**How it showed.** 12 MB of text under a prefix index needed over 120 MB of index files. The checkpoint failed every second, also after
+the deletion of all points, and upserts got 507. Backups waited for that replica beside two healthy ones.
+
+**Cause.** A checkpoint is retried with its original view. It omitted a new index that did not fit, but not one that was already saved.
+
+**Fix.** From its second `ENOSPC` on, a checkpoint omits all payload indexes, which also frees their files. They are saved again once
+they fit, and until then the node behaves as below its reserve.
+
+**Rejected.** Admitting writes by their index size needs the tokenizer on the leader before the commit. Replacing the request with a
+newer view helps only after deletions, and the log stays pinned until then.
+
+**Test.** `checkpoint_omits_a_saved_index_that_has_outgrown_the_disk`.
+
+**Cost.** After a disk was full for two attempts, the replica's payload indexes are written again as a whole. A restart or a restore
+from such a checkpoint builds them again.
