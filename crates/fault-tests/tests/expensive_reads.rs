@@ -257,3 +257,27 @@ fn large_reads_that_wait_for_each_other_across_nodes_are_restarted() {
         assert_eq!(hosts.iter().map(get_reserved_bytes).max(), Some(0));
     });
 }
+
+#[test]
+fn write_by_filter_searches_a_few_shards_at_a_time() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 1).await;
+        let workload = Workload::create_collection(&cluster, NAME, 100, 1).await;
+        workload.load_static_points(300).await;
+        let host = cluster.get_host(0);
+        let failpoint = (host.machine.get_failpoints()).hold_failpoint("node.read_views");
+        let request = WriteRequest::Change {
+            selector: PointSelector::Filter(Filter::default()),
+            change: PointChange::Delete,
+        };
+        let write = host.run_request(async |node| node.write_points(NAME, request).await);
+        let (result, ()) = futures::join!(write, async move {
+            sleep(Duration::from_millis(500)).await;
+            // The node also reads its own statistics.
+            let hit_count = failpoint.get_hit_count();
+            assert!((32..38).contains(&hit_count), "{hit_count}");
+        });
+        result.unwrap();
+        assert_eq!(workload.count_keys(&host, None).await, Ok(0));
+    });
+}

@@ -118,7 +118,8 @@ impl<'a> BoundFilter<'a> {
         let max_row_count = superset_len.unwrap_or(row_count).min(row_count);
         let dense_cost_ns = self.expression.estimate_cost_ns(max_row_count, word_count);
         let (superset_len, cost_ns) = match superset_len {
-            Some(len) if len * ROW_TEST_COST_NS < dense_cost_ns => {
+            // Overlapping conditions repeat rows, so the length can be any multiple of `row_count`.
+            Some(len) if len <= row_count && len * ROW_TEST_COST_NS < dense_cost_ns => {
                 (superset_len, len * ROW_TEST_COST_NS)
             }
             _ => (None, dense_cost_ns),

@@ -3,12 +3,15 @@
 
 use std::collections::BTreeMap;
 
-use liveshard_model::{FieldType, JsonObject, JsonPath, MatchValue, flatten_values, limits};
-use liveshard_rows::{Row, RowSet};
+use liveshard_model::{FieldType, JsonObject, JsonPath, MatchValue, flatten_values};
+use liveshard_rows::Row;
 use serde_json::Value;
 use uuid::Uuid;
 
-use crate::{FieldIndex, Term, ValueRules, field_values::encode_value};
+use crate::{
+    FieldIndex, Term, ValueRules,
+    field_values::{Key, encode_value},
+};
 
 pub struct TermCount {
     pub term: Term,
@@ -18,17 +21,19 @@ pub struct TermCount {
 }
 
 impl FieldIndex {
+    /// The mean number of values of the rows that have one.
+    pub fn compute_mean_value_count(&self) -> f64 {
+        self.postings.count_pairs(&(Key::MIN..=Key::MAX)) as f64
+            / self.get_row_count().max(1) as f64
+    }
+
     /// Returns the counts of the terms of `rows`, and the rows that are not counted because the
-    /// index lacks one of their values under `rules`. Stops early once the counts exceed
-    /// `limits::FACET_VALUE_COUNT`.
-    pub fn count_terms(&self, rows: &RowSet, rules: ValueRules) -> (Vec<TermCount>, RowSet) {
-        let (mut counts, mut uncounted_rows) = (BTreeMap::new(), RowSet::default());
-        for row in rows.iter() {
-            if counts.len() > limits::FACET_VALUE_COUNT.max {
-                break;
-            }
+    /// index lacks one of their values under `rules`.
+    pub fn count_terms(&self, rows: &[Row], rules: ValueRules) -> (Vec<TermCount>, Vec<Row>) {
+        let (mut counts, mut uncounted_rows) = (BTreeMap::new(), Vec::new());
+        for &row in rows {
             if self.partial_rows.contains(row) || self.get_incompatible_rows(rules).contains(row) {
-                uncounted_rows.insert(row);
+                uncounted_rows.push(row);
                 continue;
             }
             for &key in self.get_keys(row) {

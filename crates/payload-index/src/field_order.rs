@@ -67,17 +67,18 @@ impl FieldOrder {
         let (mut low, mut high) = (start_rank, Rank::MAX);
         while low < high {
             let middle = low.midpoint(high);
-            if index
-                .postings
-                .count_pairs(&self.to_keys(&(start_rank..=middle)))
-                < value_count
-            {
+            if self.count_values(index, &(start_rank..=middle)) < value_count {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
         low
+    }
+
+    /// Returns the number of values in `ranks`, which must not be empty.
+    pub fn count_values(self, index: &FieldIndex, ranks: &RangeInclusive<Rank>) -> usize {
+        index.postings.count_pairs(&self.to_keys(ranks))
     }
 
     /// Returns the distinct rows that have a value in `ranks`, which must not be empty.

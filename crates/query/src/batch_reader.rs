@@ -3,7 +3,10 @@
 use liveshard_index::Candidate;
 use liveshard_model::{Payload, Result, estimate_json_tree_bytes};
 use liveshard_rows::RowSet;
-use liveshard_runtime::request_scope::{TemporaryMemory, reserve_temporary_memory};
+use liveshard_runtime::request_scope::{
+    BufferMemory, TemporaryMemory, announce_cost, is_request_expensive, reserve_buffer_memory,
+    reserve_temporary_memory,
+};
 use liveshard_storage::{StoredVector, VectorColumn, View};
 
 use crate::Views;
@@ -15,11 +18,16 @@ const MAX_BATCH_ROW_COUNT: usize = 192;
 /// Each thread parses one payload at a time, so the tree of a smaller one needs no reservation.
 const MIN_RESERVED_PAYLOAD_BYTES: usize = 16 << 10;
 
-/// Splits a sequence of rows into batches, and yields to other tasks between them.
+/// The approximate cost of parsing one byte of a payload.
+const PARSING_COST_NS: f64 = 5.0;
+
+/// Splits a sequence of rows into batches, and yields to other tasks between them. The memory of a
+/// batch stays reserved until the next one is taken.
 pub(crate) struct Batches<'a> {
     rows: Box<dyn Iterator<Item = Candidate> + Send + 'a>,
     is_first: bool,
     parsing_memory: TemporaryMemory,
+    buffer_memory: BufferMemory,
 }
 
 impl<'a> Batches<'a> {
@@ -28,6 +36,7 @@ impl<'a> Batches<'a> {
             rows: Box::new(rows.fuse()),
             is_first: true,
             parsing_memory: TemporaryMemory::default(),
+            buffer_memory: BufferMemory::default(),
         }
     }
 
@@ -36,6 +45,7 @@ impl<'a> Batches<'a> {
         &mut self,
         get_byte_count: impl Fn(Candidate) -> usize,
     ) -> Option<Vec<Candidate>> {
+        (self.parsing_memory, self.buffer_memory) = Default::default();
         let mut batch = Vec::with_capacity(self.rows.size_hint().0.min(MAX_BATCH_ROW_COUNT));
         let mut byte_count = 0;
         while batch.len() < MAX_BATCH_ROW_COUNT
@@ -65,10 +75,41 @@ impl<'a> Batches<'a> {
         else {
             return Ok(None);
         };
-        let payloads = read_payloads(views, &batch).await?;
-        self.parsing_memory = TemporaryMemory::default();
-        self.parsing_memory = reserve_parsing_memory(&payloads).await?;
+        let payloads = self.read_payloads_for_parsing(views, &batch).await?;
         Ok(Some(batch.into_iter().zip(payloads).collect()))
+    }
+
+    /// Like [`read_payloads`], with the memory for the payloads and for parsing them. `batch` must
+    /// be the last one taken, and not yet read.
+    pub async fn read_payloads_for_parsing(
+        &mut self,
+        views: &Views,
+        batch: &[Candidate],
+    ) -> Result<Vec<Payload>> {
+        let byte_count = batch.iter().map(|&row| get_payload_len(views, row)).sum();
+        announce_cost(byte_count as f64 * PARSING_COST_NS).await;
+        self.buffer_memory = reserve_buffer_memory(byte_count).await?;
+        let payloads = read_payloads(views, batch).await?;
+        self.parsing_memory = reserve_parsing_memory(&payloads).await?;
+        Ok(payloads)
+    }
+
+    /// Like [`read_vectors`], with the memory for the vectors of a scan. `batch` must be the last
+    /// one taken, and not yet read.
+    pub async fn read_vectors_for_scoring(
+        &mut self,
+        views: &Views,
+        name: &str,
+        batch: &[Candidate],
+    ) -> Result<Vec<StoredVector>> {
+        // An ordinary search holds its vectors only for one disk read, and must not queue for them.
+        if is_request_expensive() {
+            let column = views[batch[0].shard_index].get_vector_column(name);
+            let dimension = column.map_or(0, |column| column.get_params().dimension);
+            self.buffer_memory =
+                reserve_buffer_memory(batch.len() * dimension * size_of::<f32>()).await?;
+        }
+        read_vectors(views, name, batch).await
     }
 }
 

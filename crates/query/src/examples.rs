@@ -16,11 +16,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     SearchRequest, Views,
-    batch_reader::{Batches, iterate_all_rows, read_vectors},
+    batch_reader::{Batches, iterate_all_rows},
     compare_ranks,
     mmr::convert_to_similarity,
     retrieve::read_records,
-    search::{find_lowest_ids, rank_points},
+    search::{RANK_BYTES, find_lowest_ids, rank_points},
     selection::Selection,
 };
 
@@ -119,7 +119,7 @@ async fn search_near_anchors(
         let (mut ids, mut max_other_score) = (BTreeSet::new(), f32::NEG_INFINITY);
         for anchor in &anchors {
             let search = request.build_search(anchor.clone(), depth);
-            let neighbors = rank_points(runtime, views, search).await?;
+            let (neighbors, _memory) = rank_points(runtime, views, search).await?;
             ids.extend(neighbors.iter().map(|neighbor| neighbor.id));
             if let Some(last) = neighbors.get(depth - 1) {
                 max_other_score = max_other_score.max(request.compute_max_score(last.score));
@@ -154,13 +154,17 @@ async fn score_matches(
     let inputs = request.examples.iterate_inputs();
     let compared_byte_count: usize = inputs.map(|vector| size_of_val(&**vector)).sum();
     announce_cost(compared_byte_count as f64 * COMPARED_BYTE_COST_NS).await;
+    let match_count: usize = rows.iter().map(|rows| rows.len()).sum();
+    let _ranking = reserve_temporary_memory(request.limit.min(match_count) * RANK_BYTES).await?;
     let mut best = Vec::new();
     let retain_best = |best: &mut Vec<(_, _)>| {
         best.sort_unstable_by(|left, right| compare_ranks(Distance::Dot, left.0, right.0));
         best.truncate(request.limit);
     };
     while let Some(batch) = batches.take_batch(|_| compared_byte_count).await {
-        let vectors = read_vectors(views, &request.vector_name, &batch).await?;
+        let vectors = batches
+            .read_vectors_for_scoring(views, &request.vector_name, &batch)
+            .await?;
         for (candidate, vector) in batch.into_iter().zip(vectors) {
             let score = request.compute_example_score(&vector);
             if request

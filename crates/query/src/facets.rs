@@ -1,15 +1,15 @@
 //! The number of matching points per value of a payload field.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use itertools::Itertools;
 use liveshard_index::Candidate;
 use liveshard_model::{FacetHit, FieldType, Filter, JsonPath, MatchValue, Result, limits};
-use liveshard_payload_index::{Term, ValueRules, extract_facet_values};
-use liveshard_rows::RowSet;
+use liveshard_payload_index::{FieldIndex, Term, ValueRules, extract_facet_values};
+use liveshard_rows::{Row, RowSet};
 use liveshard_runtime::{
     Runtime,
-    request_scope::{reserve_memory, reserve_temporary_memory},
+    request_scope::{TemporaryMemory, announce_cost, reserve_memory},
 };
 
 use crate::{
@@ -18,12 +18,17 @@ use crate::{
     selection::Selection,
 };
 
-/// The approximate cost of counting the indexed values of one row.
+/// The approximate cost of counting one indexed value.
 const COUNTING_COST_NS: f64 = 50.0;
 /// The approximate memory of one term in `Samples`.
 const SAMPLE_BYTES: usize = 256;
+/// A chunk of rows ends with the row that reaches this many values.
+const CHUNK_VALUE_COUNT: usize = 4_096;
 
 pub type FacetCounts = BTreeMap<MatchValue, u64>;
+
+/// For each term, one of its rows and its count.
+type TermTotals = BTreeMap<Term, (Candidate, u64)>;
 
 /// For each row whose payload must be read, the terms that it resolves, with their counts.
 type Samples = BTreeMap<Candidate, Vec<(Term, u64)>>;
@@ -41,23 +46,14 @@ pub async fn count_facet_values(
 ) -> Result<FacetCounts> {
     let selection = Selection::new(runtime, views, filter.clone()).await?;
     let mut rows = selection.find_matching_rows().await?;
-    let cost_ns = rows.iter().map(RowSet::len).sum::<usize>() as f64 * COUNTING_COST_NS;
-    let job_key = key.clone();
-    let job = move |selection: &Selection| {
-        (
-            count_indexed_rows(&selection.views, &job_key, field_type, rules, &mut rows),
-            rows,
-        )
-    };
-    let (term_counts, uncounted_rows) = selection.run_job(cost_ns, job).await;
-    let term_counts = term_counts?;
-    let _samples = reserve_temporary_memory(term_counts.len() * SAMPLE_BYTES).await?;
-    let cost_ns = term_counts.len() as f64 * COUNTING_COST_NS;
-    let samples = selection
-        .run_job(cost_ns, |_| select_samples(term_counts))
-        .await;
+    let indexes = Vec::from_iter(views.iter().map(|view| {
+        (view.get_field_index(key)).filter(|index| index.get_field_type() == field_type)
+    }));
+    let (totals, _samples) = count_indexed_rows(&selection, &indexes, rules, &mut rows).await?;
+    let cost_ns = totals.len() as f64 * COUNTING_COST_NS;
+    let samples = selection.run_job(cost_ns, |_| select_samples(totals)).await;
 
-    let uncounted_candidates = iterate_all_rows(&uncounted_rows);
+    let uncounted_candidates = iterate_all_rows(&rows);
     let mut batches = Batches::new(samples.keys().copied().chain(uncounted_candidates));
     let mut counts = FacetCounts::new();
     while counts.len() <= limits::FACET_VALUE_COUNT.max
@@ -91,40 +87,66 @@ pub fn estimate_facet_bytes(value: &MatchValue) -> usize {
     4 * size_of::<FacetHit>() + 2 * text_bytes
 }
 
-/// Returns the terms of each shard, with one of their rows and their counts. Leaves in `rows` those
-/// that no index could count.
-fn count_indexed_rows(
-    views: &Views,
-    key: &JsonPath,
-    field_type: FieldType,
+/// Also returns the memory of the totals as `Samples`. Leaves in `shard_rows` those that no index
+/// could count.
+async fn count_indexed_rows(
+    selection: &Arc<Selection>,
+    indexes: &[Option<&FieldIndex>],
     rules: ValueRules,
-    rows: &mut [RowSet],
-) -> Result<Vec<(Term, Candidate, u64)>> {
-    let mut term_counts = Vec::new();
-    for (shard_index, (view, rows)) in views.iter().zip_eq(rows).enumerate() {
-        let Some(index) = view
-            .get_field_index(key)
-            .filter(|index| index.get_field_type() == field_type)
-        else {
+    shard_rows: &mut [RowSet],
+) -> Result<(TermTotals, TemporaryMemory)> {
+    let value_counts = (indexes.iter().zip_eq(&*shard_rows))
+        .filter_map(|(index, rows)| Some((*index)?.compute_mean_value_count() * rows.len() as f64));
+    let cost_ns = value_counts.sum::<f64>() * COUNTING_COST_NS;
+    announce_cost(cost_ns).await;
+    let (mut totals, mut memory) = (TermTotals::new(), TemporaryMemory::default());
+    for (shard_index, uncounted_rows) in shard_rows.iter_mut().enumerate() {
+        let Some(index) = indexes[shard_index] else {
             continue;
         };
-        let counts;
-        (counts, *rows) = index.count_terms(rows, rules);
-        limits::FACET_VALUE_COUNT.check_value(counts.len())?;
-        term_counts.extend(counts.into_iter().map(|count| {
-            let row = count.sample_row;
-            (count.term, Candidate { shard_index, row }, count.row_count)
-        }));
+        let rows = std::mem::take(uncounted_rows);
+        let mut rows = rows.iter();
+        while let Some((chunk, value_count)) = take_chunk(&mut rows, index) {
+            (memory.resize_to((totals.len() + value_count) * SAMPLE_BYTES)).await?;
+            let index = index.clone();
+            let job = move |_: &Selection| {
+                let (counts, skipped_rows) = index.count_terms(&chunk, rules);
+                for count in counts {
+                    let row = count.sample_row;
+                    let total = totals.entry(count.term);
+                    total.or_insert((Candidate { shard_index, row }, 0)).1 += count.row_count;
+                }
+                (totals, skipped_rows)
+            };
+            let cost_ns = value_count as f64 * COUNTING_COST_NS;
+            let skipped_rows;
+            (totals, skipped_rows) = selection.run_job(cost_ns, job).await;
+            uncounted_rows.extend(skipped_rows);
+            limits::FACET_VALUE_COUNT.check_value(totals.len())?;
+            tokio::task::yield_now().await;
+        }
     }
-    Ok(term_counts)
+    memory.resize_to(totals.len() * SAMPLE_BYTES).await?;
+    Ok((totals, memory))
+}
+
+/// Returns the next rows, and an upper bound of the number of their values.
+fn take_chunk(
+    rows: &mut impl Iterator<Item = Row>,
+    index: &FieldIndex,
+) -> Option<(Vec<Row>, usize)> {
+    let (mut chunk, mut value_count) = (Vec::new(), 0);
+    while value_count < CHUNK_VALUE_COUNT
+        && let Some(row) = rows.next()
+    {
+        value_count += index.get_key_count(row).max(1);
+        chunk.push(row);
+    }
+    (value_count > 0).then_some((chunk, value_count))
 }
 
 /// The terms of each sample are sorted.
-fn select_samples(term_counts: Vec<(Term, Candidate, u64)>) -> Samples {
-    let mut totals = BTreeMap::new();
-    for (term, candidate, row_count) in term_counts {
-        totals.entry(term).or_insert((candidate, 0)).1 += row_count;
-    }
+fn select_samples(totals: TermTotals) -> Samples {
     let mut samples = Samples::new();
     for (term, (candidate, total)) in totals {
         samples.entry(candidate).or_default().push((term, total));

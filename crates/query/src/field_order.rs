@@ -2,25 +2,36 @@
 
 use std::{cmp::Ordering, collections::BinaryHeap, ops::RangeInclusive, sync::Arc};
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use liveshard_index::Candidate;
 use liveshard_model::{
     ClusterVersion, FieldType, Filter, JsonPath, OrderBy, PointId, Projection, Record, Result,
 };
-use liveshard_payload_index::{FieldIndex, FieldOrder, FieldValues, Rank, extract_values};
-use liveshard_rows::Row;
-use liveshard_runtime::{Runtime, request_scope::reserve_temporary_memory};
+use liveshard_payload_index::{
+    FieldIndex, FieldOrder, FieldValues, ROW_TEST_COST_NS, Rank, extract_values,
+};
+use liveshard_rows::{Row, RowSet};
+use liveshard_runtime::{
+    Runtime,
+    request_scope::{TemporaryMemory, reserve_temporary_memory},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Views,
     batch_reader::{Batches, iterate_all_rows},
     retrieve::read_records,
-    selection::{MAX_INLINE_COST_NS, Selection},
+    selection::{LOOKAHEAD_COPY_COUNT, MAX_LOOKAHEAD_COUNT, Selection},
 };
 
 /// The approximate cost of testing and sorting one value.
 const VALUE_COST_NS: f64 = 100.0;
+/// The approximate cost of skipping one value of a row.
+const SKIP_COST_NS: f64 = 2.0;
+/// The approximate cost of `FieldOrder::find_end_rank`.
+const RANK_SEARCH_COST_NS: f64 = 3_000.0;
+/// The memory of one result before its record is read: in a growing vector, merged, and as a row.
+const MATCH_BYTES: usize = 3 * size_of::<Entry>();
 
 /// What a coordinator sends to each node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,7 +77,7 @@ pub async fn order_points(
                 .cloned()
         })
         .collect();
-    let mut entries = scan_payloads(
+    let (mut entries, _scanned_memory) = scan_payloads(
         &selection,
         indexes.as_deref(),
         &order_by.key,
@@ -75,8 +86,10 @@ pub async fn order_points(
         *limit,
     )
     .await?;
+    let mut memory = TemporaryMemory::default();
     if let Some(indexes) = indexes {
-        let indexed_entries =
+        let indexed_entries;
+        (indexed_entries, memory) =
             traverse_indexes(&selection, indexes, order, start_rank, *limit).await?;
         entries = itertools::merge(entries, indexed_entries)
             .dedup()
@@ -84,6 +97,8 @@ pub async fn order_points(
             .collect();
     }
     let candidates: Vec<_> = entries.iter().map(|(_, _, candidate)| *candidate).collect();
+    entries.shrink_to_fit();
+    (memory.resize_to(size_of_val(&*entries) + size_of_val(&*candidates))).await?;
     let mut records = read_records(views, &candidates, &request.projection).await?;
     for (record, (rank, _, _)) in records.iter_mut().zip_eq(entries) {
         record.order_value = Some(order.decode_rank(rank));
@@ -91,106 +106,174 @@ pub async fn order_points(
     Ok(records)
 }
 
-/// Tests consecutive ranges of ranks, of growing size, until `limit` entries match.
+/// Tests consecutive runs of entries, of growing length, until `limit` match. Also returns the memory
+/// of the matches.
 async fn traverse_indexes(
     selection: &Arc<Selection>,
     indexes: Arc<[FieldIndex]>,
     order: FieldOrder,
-    start_rank: Rank,
+    mut start_rank: Rank,
     limit: usize,
-) -> Result<Vec<Entry>> {
-    let mut matches = Vec::new();
-    let (mut next_rank, mut value_count) = (Some(start_rank), limit);
-    while matches.len() < limit
-        && let Some(start_rank) = next_rank
-    {
-        let (job_indexes, indexes) = (indexes.clone(), indexes.clone());
+) -> Result<(Vec<Entry>, TemporaryMemory)> {
+    let shard_count = indexes.len().max(1);
+    let mut traversal = Traversal {
+        rejected_rows: vec![RowSet::default(); indexes.len()],
+        indexes,
+        order,
+        last_entry: None,
+    };
+    let (mut matches, mut memory) = (Vec::new(), TemporaryMemory::default());
+    let mut value_count = limit;
+    while matches.len() < limit {
+        value_count = value_count.min(MAX_LOOKAHEAD_COUNT.div_ceil(shard_count));
         let job = move |selection: &Selection| {
-            collect_rows(selection, &job_indexes, order, start_rank, value_count)
+            let round = traversal.plan_round(selection, start_rank, value_count);
+            (traversal, round)
         };
-        // A range includes all ties of its last rank, and those can be all rows.
-        let cost_ns = match selection.binding_cost_ns + selection.row_count as f64 * VALUE_COST_NS {
-            max_cost_ns @ ..=MAX_INLINE_COST_NS => max_cost_ns,
-            _ => f64::INFINITY,
+        let round;
+        (traversal, round) =
+            (selection.run_job(shard_count as f64 * RANK_SEARCH_COST_NS, job)).await;
+        let (end_rank, max_entry_count) = (*round.ranks.end(), round.max_entry_count);
+        let byte_count = LOOKAHEAD_COPY_COUNT * max_entry_count * size_of::<Entry>();
+        let _entries = reserve_temporary_memory(byte_count).await?;
+        let cost_ns = round.cost_ns;
+        let job = move |selection: &Selection| {
+            let entries = traversal.select_entries(selection, &round);
+            (traversal, entries)
         };
-        let (rows, ranks) = selection.run_job(cost_ns, job).await;
-        let (row_count, end_rank) = (rows.iter().map(Vec::len).sum::<usize>(), *ranks.end());
-        let _entries = reserve_temporary_memory(2 * row_count * size_of::<Entry>()).await?;
-        let job =
-            move |selection: &Selection| sort_entries(selection, &indexes, order, rows, ranks);
-        let entries = selection
-            .run_job(row_count as f64 * VALUE_COST_NS, job)
-            .await;
+        let entries;
+        (traversal, entries) = selection.run_job(cost_ns, job).await;
         let missing_count = limit - matches.len();
-        matches.extend(
-            selection
-                .take_matches(&entries, |(_, _, candidate)| candidate, missing_count)
-                .await?,
-        );
-        next_rank = end_rank.checked_add(1);
-        value_count *= 4;
-    }
-    Ok(matches)
-}
-
-/// Returns a range from `start_rank`, and each shard's rows in it that the indexes do not rule out.
-/// The range has `value_count` values in some shard, or is unbounded if sorting all matches costs
-/// less.
-fn collect_rows(
-    selection: &Selection,
-    indexes: &[FieldIndex],
-    order: FieldOrder,
-    start_rank: Rank,
-    value_count: usize,
-) -> (Vec<Vec<Row>>, RangeInclusive<Rank>) {
-    let sorting_cost_ns = selection.estimate.materialization_cost_ns
-        + selection.estimate.possible_count * VALUE_COST_NS;
-    let mut ranks = start_rank..=Rank::MAX;
-    let rows: Vec<Vec<Row>> =
-        if sorting_cost_ns < (value_count * indexes.len()) as f64 * VALUE_COST_NS {
-            let matches = selection.find_possible_matches().into_iter();
-            matches
-                .map(|matches| matches.possible_rows.iter().collect())
-                .collect()
-        } else {
-            let end_ranks = indexes
-                .iter()
-                .map(|index| order.find_end_rank(index, start_rank, value_count));
-            ranks = start_rank..=end_ranks.fold(Rank::MAX, Rank::min);
-            let filters = selection.bind_lazily();
-            let find_rows = |(shard_index, index)| {
-                let mut rows = order.find_rows(index, &ranks);
-                rows.retain(|&row| filters.get_filter(shard_index).is_possible_match(row));
-                rows
-            };
-            indexes.iter().enumerate().map(find_rows).collect()
+        let new_matches =
+            (selection.take_matches(&entries, |(_, _, candidate)| candidate, missing_count))
+                .await?;
+        (memory.resize_to((matches.len() + new_matches.len()) * MATCH_BYTES)).await?;
+        matches.extend(&new_matches);
+        start_rank = match (entries.get(max_entry_count - 1), end_rank.checked_add(1)) {
+            _ if matches.len() == limit => break,
+            (Some(&(rank, _, _)), _) | (None, Some(rank)) => rank,
+            (None, None) => break,
         };
-    (rows, ranks)
+        traversal.record_tests(&entries, &new_matches);
+        value_count *= 4;
+        tokio::task::yield_now().await;
+    }
+    Ok((matches, memory))
 }
 
-fn sort_entries(
-    selection: &Selection,
-    indexes: &[FieldIndex],
+/// The state of `traverse_indexes` between its rounds.
+struct Traversal {
+    indexes: Arc<[FieldIndex]>,
     order: FieldOrder,
-    rows: Vec<Vec<Row>>,
+    /// The entries up to this one are tested.
+    last_entry: Option<Entry>,
+    /// The rows of each shard whose payloads do not match.
+    rejected_rows: Vec<RowSet>,
+}
+
+struct Round {
     ranks: RangeInclusive<Rank>,
-) -> Vec<Entry> {
-    let mut entries = Vec::new();
-    for (shard_index, rows) in rows.into_iter().enumerate() {
-        for row in rows {
-            let id = selection.views[shard_index].get_id(row);
-            let (index, candidate) = (&indexes[shard_index], Candidate { shard_index, row });
-            let to_entry = |rank| ranks.contains(&rank).then_some((rank, id, candidate));
-            if selection.cluster_version >= ClusterVersion::V2 {
-                entries.extend(order.iterate_row_ranks(index, row).filter_map(to_entry));
-            } else if !index.get_outdated_rows().contains(row) {
-                let values = index.get_row_values(row);
-                entries.extend(iterate_ranks(selection, order, values).filter_map(to_entry));
-            }
+    /// Whether the rows are enumerated from the filter, and not from `ranks`.
+    sorts_matches: bool,
+    /// Not 0. `ranks` can have any number of entries, since it includes all ties of its last rank.
+    max_entry_count: usize,
+    /// The estimated cost of `Traversal::select_entries`.
+    cost_ns: f64,
+}
+
+impl Traversal {
+    /// The range from `start_rank` has `value_count` values in some shard, or is unbounded if
+    /// sorting all matches costs less.
+    fn plan_round(&self, selection: &Selection, start_rank: Rank, value_count: usize) -> Round {
+        let (indexes, order, estimate) = (&self.indexes, self.order, selection.estimate);
+        let values_per_row =
+            (indexes.iter().map(FieldIndex::compute_mean_value_count)).fold(1.0, f64::max);
+        let sorting_cost_ns = estimate.materialization_cost_ns
+            + estimate.possible_count * values_per_row * VALUE_COST_NS;
+        let entry_count = value_count * indexes.len();
+        let sorts_matches = sorting_cost_ns < entry_count as f64 * VALUE_COST_NS;
+        let end_ranks =
+            (indexes.iter()).map(|index| order.find_end_rank(index, start_rank, value_count));
+        let ranks = match sorts_matches {
+            true => start_rank..=Rank::MAX,
+            false => start_rank..=end_ranks.fold(Rank::MAX, Rank::min),
+        };
+        let ranked_count: usize = (indexes
+            .iter()
+            .map(|index| order.count_values(index, &ranks)))
+        .sum();
+        let matching_cost_ns = VALUE_COST_NS + values_per_row * SKIP_COST_NS;
+        let traversal_cost_ns = selection.binding_cost_ns
+            + ranked_count as f64
+                * (ROW_TEST_COST_NS as f64 + selection.get_selectivity() * matching_cost_ns);
+        Round {
+            ranks,
+            sorts_matches,
+            max_entry_count: entry_count.min(ranked_count) + 1,
+            cost_ns: if sorts_matches {
+                sorting_cost_ns
+            } else {
+                traversal_cost_ns
+            },
         }
     }
-    entries.sort_unstable();
-    entries
+
+    /// Returns the first untested entries of `round` that the indexes do not rule out, sorted.
+    fn select_entries(&self, selection: &Selection, round: &Round) -> Vec<Entry> {
+        let filters = selection.bind_lazily();
+        let matches = (round.sorts_matches).then(|| selection.find_possible_matches());
+        let find_candidates = |shard_index: usize| {
+            let mut rows: Vec<Row> = match &matches {
+                Some(matches) => matches[shard_index].possible_rows.iter().collect(),
+                None => (self.order).find_rows(&self.indexes[shard_index], &round.ranks),
+            };
+            rows.retain(|&row| {
+                !self.rejected_rows[shard_index].contains(row)
+                    && (round.sorts_matches
+                        || filters.get_filter(shard_index).is_possible_match(row))
+            });
+            (rows.into_iter()).map(move |row| Candidate { shard_index, row })
+        };
+        let find_entries = |candidate: Candidate| {
+            let id = selection.views[candidate.shard_index].get_id(candidate.row);
+            self.iterate_row_ranks(selection, candidate)
+                .filter(|rank| round.ranks.contains(rank))
+                .map(move |rank| (rank, id, candidate))
+        };
+        (0..self.indexes.len())
+            .flat_map(find_candidates)
+            .flat_map(find_entries)
+            .filter(|&entry| Some(entry) > self.last_entry)
+            .k_smallest_relaxed(round.max_entry_count)
+            .collect()
+    }
+
+    fn iterate_row_ranks(
+        &self,
+        selection: &Selection,
+        Candidate { shard_index, row }: Candidate,
+    ) -> impl Iterator<Item = Rank> {
+        let index = &self.indexes[shard_index];
+        if selection.cluster_version >= ClusterVersion::V2 {
+            return Either::Left(self.order.iterate_row_ranks(index, row));
+        }
+        let values = match index.get_outdated_rows().contains(row) {
+            true => FieldValues::default(),
+            false => index.get_row_values(row),
+        };
+        Either::Right(iterate_ranks(selection, self.order, values))
+    }
+
+    /// `matches` must be all matches of `entries`, in the same order.
+    fn record_tests(&mut self, entries: &[Entry], matches: &[Entry]) {
+        let mut matches = matches.iter().peekable();
+        for entry @ (_, _, candidate) in entries {
+            if matches.next_if_eq(&entry).is_none() {
+                self.rejected_rows[candidate.shard_index].insert(candidate.row);
+            }
+            self.last_entry = Some(*entry);
+        }
+    }
 }
 
 /// In cluster version 1, omits the values that nodes of release 0.1.0 omit from their shards.
@@ -206,7 +289,7 @@ fn iterate_ranks(
 }
 
 /// Returns the first entries of the rows whose values `indexes` may lack: the outdated rows, or
-/// all rows while an index is still being built.
+/// all rows while an index is still being built. Also returns their memory.
 async fn scan_payloads(
     selection: &Arc<Selection>,
     indexes: Option<&[FieldIndex]>,
@@ -214,13 +297,13 @@ async fn scan_payloads(
     order: FieldOrder,
     start_rank: Rank,
     limit: usize,
-) -> Result<Vec<Entry>> {
+) -> Result<(Vec<Entry>, TemporaryMemory)> {
     if indexes.is_some_and(|indexes| {
         indexes
             .iter()
             .all(|index| index.get_outdated_rows().is_empty())
     }) {
-        return Ok(Vec::new());
+        return Ok(Default::default());
     }
     let mut rows = selection.find_matching_rows().await?;
     for (rows, index) in rows.iter_mut().zip(indexes.unwrap_or_default()) {
@@ -231,12 +314,15 @@ async fn scan_payloads(
             .collect();
     }
     let mut batches = Batches::new(iterate_all_rows(&rows));
-    let mut entries = BinaryHeap::new();
+    let (mut entries, mut memory) = (BinaryHeap::new(), TemporaryMemory::default());
     while let Some(batch) = batches.read_next_payloads(&selection.views).await? {
         for (candidate, payload) in batch {
             let id = selection.views[candidate.shard_index].get_id(candidate.row);
             let values = extract_values(key, order.field_type, &payload.to_object());
-            for rank in iterate_ranks(selection, order, values).filter(|&rank| rank >= start_rank) {
+            let ranks = Vec::from_iter(iterate_ranks(selection, order, values));
+            let entry_count = limit.min(entries.len() + ranks.len());
+            memory.resize_to(entry_count * MATCH_BYTES).await?;
+            for rank in ranks.into_iter().filter(|&rank| rank >= start_rank) {
                 entries.push((rank, id, candidate));
                 if entries.len() > limit {
                     entries.pop();
@@ -244,7 +330,7 @@ async fn scan_payloads(
             }
         }
     }
-    Ok(entries.into_sorted_vec())
+    Ok((entries.into_sorted_vec(), memory))
 }
 
 /// Compares two records of the results of one `OrderRequest`.

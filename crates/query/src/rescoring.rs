@@ -7,12 +7,8 @@ use liveshard_model::{Distance, PointId, Result, ScoredRecord, SearchEffort};
 use liveshard_runtime::request_scope::{announce_cost, reserve_temporary_memory};
 
 use crate::{
-    SearchRequest,
-    batch_reader::{Batches, read_vectors},
-    candidates::CandidateSet,
-    estimate_errors::ErrorSample,
-    manhattan::DistanceSample,
-    selection::Selection,
+    SearchRequest, batch_reader::Batches, candidates::CandidateSet, estimate_errors::ErrorSample,
+    manhattan::DistanceSample, selection::Selection,
 };
 
 /// The approximate cost per candidate of a large sort.
@@ -83,7 +79,9 @@ pub(crate) async fn rescore_candidates(
     let mut scored_count = 0;
     let mut batches = Batches::new(candidates.iterate_candidates());
     while let Some(batch) = batches.take_batch(|_| size_of_val(&*request.vector)).await {
-        let vectors = read_vectors(views, &request.vector_name, &batch).await?;
+        let vectors = batches
+            .read_vectors_for_scoring(views, &request.vector_name, &batch)
+            .await?;
         // In a loop of its own, the cache misses of the lookups overlap.
         let ids: Vec<_> = batch
             .iter()

@@ -9,15 +9,18 @@ use liveshard_model::{
     limits::{RESULT_BYTE_COUNT, ResultSize, estimate_record_overhead},
 };
 use liveshard_payload_index::RowSource;
-use liveshard_runtime::request_scope::{announce_cost, reserve_memory};
+use liveshard_runtime::request_scope::{announce_cost, reserve_memory, reserve_temporary_memory};
 
 use crate::{
     Views,
-    batch_reader::{Batches, get_payload_len, read_payloads, read_vectors, reserve_parsing_memory},
+    batch_reader::{Batches, get_payload_len, read_payloads, read_vectors},
 };
 
 /// Bounds the id lookups between two yields.
 const MAX_LOOKUP_COUNT: usize = 4_096;
+
+/// The approximate memory of one id during the lookups.
+const LOOKUP_BYTES: usize = 96;
 
 /// The approximate cost of comparing one path of a payload selector with one byte of a payload.
 const PATH_COST_NS: f64 = 0.3;
@@ -28,6 +31,7 @@ pub async fn retrieve_points(
     ids: &[PointId],
     projection: &Projection,
 ) -> Result<Vec<Record>> {
+    let mut memory = reserve_temporary_memory(ids.len() * LOOKUP_BYTES).await?;
     let mut candidates = Vec::new();
     let mut seen_ids = BTreeSet::new();
     for (chunk_index, chunk) in ids
@@ -44,6 +48,8 @@ pub async fn retrieve_points(
                 .filter_map(|&id| find_point(views, id)),
         );
     }
+    drop(seen_ids);
+    memory.resize_to(size_of_val(&*candidates)).await?;
     read_records(views, &candidates, projection).await
 }
 
@@ -117,16 +123,15 @@ pub(crate) async fn read_records(
         }));
         let records = &mut records[batch_offset..];
         if has_payload {
-            let payloads = read_payloads(views, &batch).await?;
-            let mut _parsing_memory = None;
-            if let Some(path_count) = path_count {
-                let byte_count: usize = payloads
-                    .iter()
-                    .map(|payload| payload.as_bytes().len())
-                    .sum();
-                announce_cost((path_count * byte_count) as f64 * PATH_COST_NS).await;
-                _parsing_memory = Some(reserve_parsing_memory(&payloads).await?);
-            }
+            let payloads = match path_count {
+                Some(path_count) => {
+                    let byte_count: usize =
+                        batch.iter().map(|&row| get_payload_len(views, row)).sum();
+                    announce_cost((path_count * byte_count) as f64 * PATH_COST_NS).await;
+                    batches.read_payloads_for_parsing(views, &batch).await?
+                }
+                None => read_payloads(views, &batch).await?,
+            };
             for (record, payload) in records.iter_mut().zip_eq(payloads) {
                 record.payload = projection.payload.project_payload(&payload);
             }

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use liveshard_model::{Filter, Projection, Record, Result};
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Runtime, request_scope::reserve_temporary_memory};
 use rand::{
     SeedableRng,
     rngs::SmallRng,
@@ -14,6 +14,9 @@ use crate::{Views, batch_reader::iterate_all_rows, retrieve::read_records, selec
 
 /// The approximate cost of skipping one matching row.
 const SKIP_COST_NS: f64 = 2.0;
+/// The approximate cost and memory of choosing one row.
+const CHOICE_COST_NS: f64 = 60.0;
+const CHOICE_BYTES: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub struct SampleRequest {
@@ -42,6 +45,7 @@ pub async fn sample_points(
     let rows = selection.find_matching_rows().await?;
     let match_count = rows.iter().map(|rows| rows.len()).sum();
     let sample_size = request.limit.min(match_count);
+    let mut memory = reserve_temporary_memory(sample_size * CHOICE_BYTES).await?;
     let mut generator = create_generator(runtime);
     let choose_rows = move |_: &Selection| {
         let mut matches = iterate_all_rows(&rows).enumerate();
@@ -54,9 +58,9 @@ pub async fn sample_points(
         candidates.shuffle(&mut generator);
         candidates
     };
-    let candidates = selection
-        .run_job(match_count as f64 * SKIP_COST_NS, choose_rows)
-        .await;
+    let cost_ns = match_count as f64 * SKIP_COST_NS + sample_size as f64 * CHOICE_COST_NS;
+    let candidates = selection.run_job(cost_ns, choose_rows).await;
+    memory.resize_to(size_of_val(&*candidates)).await?;
     Ok(PartialSample {
         records: read_records(views, &candidates, &request.projection).await?,
         match_count,

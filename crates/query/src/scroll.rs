@@ -8,14 +8,17 @@ use std::{
 use itertools::Itertools;
 use liveshard_index::Candidate;
 use liveshard_model::{Filter, PointId, Record, Result, ScrollRequest};
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{
+    Runtime,
+    request_scope::{TemporaryMemory, reserve_temporary_memory},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Views,
     batch_reader::iterate_shard_rows,
     retrieve::read_records,
-    selection::{MAX_INLINE_COST_NS, Selection},
+    selection::{LOOKAHEAD_COPY_COUNT, MAX_INLINE_COST_NS, MAX_LOOKAHEAD_COUNT, Selection},
 };
 
 /// Approximate costs per row: of a step in id order with its filter test, and of selecting the
@@ -23,8 +26,8 @@ use crate::{
 const TRAVERSAL_COST_NS: f64 = 80.0;
 const SELECTION_COST_NS: f64 = 20.0;
 
-/// Bounds the memory of a scroll whose filter rejects many rows on their payloads.
-const MAX_LOOKAHEAD_COUNT: usize = 1 << 16;
+/// The first round takes at most this many points more than the estimated matches.
+const SURPLUS_POINT_COUNT: usize = 1_024;
 
 /// One node's part of a `ScrollPage`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,15 +45,16 @@ pub async fn scroll_points(
 ) -> Result<PartialPage> {
     let selection = Selection::new(runtime, views, request.filter.clone()).await?;
     let start = request.start_id.map_or(Bound::Unbounded, Bound::Included);
-    let points = find_matching_points(&selection, start, request.limit + 1).await?;
-    let candidates: Vec<_> = points
-        .iter()
-        .take(request.limit)
-        .map(|(_, candidate)| *candidate)
+    let (points, mut memory) = find_matching_points(&selection, start, request.limit + 1).await?;
+    let next_start_id = points.get(request.limit).map(|(id, _)| *id);
+    let mut candidates: Vec<_> = (points.into_iter().take(request.limit))
+        .map(|(_, candidate)| candidate)
         .collect();
+    candidates.shrink_to_fit();
+    memory.resize_to(size_of_val(&*candidates)).await?;
     Ok(PartialPage {
         records: read_records(views, &candidates, &request.projection).await?,
-        next_start_id: points.get(request.limit).map(|(id, _)| *id),
+        next_start_id,
     })
 }
 
@@ -64,32 +68,36 @@ pub async fn find_matching_ids(
     limit: usize,
 ) -> Result<Vec<PointId>> {
     let selection = Selection::new(runtime, views, filter.clone()).await?;
-    let points = find_matching_points(&selection, start, limit).await?;
+    let (points, _memory) = find_matching_points(&selection, start, limit).await?;
     Ok(points.into_iter().map(|(id, _)| id).collect())
 }
 
+/// Also returns the memory of the points, with room for one copy.
 async fn find_matching_points(
     selection: &Arc<Selection>,
     mut start: Bound<PointId>,
     limit: usize,
-) -> Result<Vec<LocatedPoint>> {
-    let mut matches = Vec::new();
-    let mut point_count = limit;
+) -> Result<(Vec<LocatedPoint>, TemporaryMemory)> {
+    let (mut matches, mut memory) = (Vec::new(), TemporaryMemory::default());
+    let mut point_count = limit
+        .min(selection.estimate.possible_count as usize + SURPLUS_POINT_COUNT)
+        .min(MAX_LOOKAHEAD_COUNT);
     while matches.len() < limit {
+        let byte_count = point_count.min(selection.row_count) * size_of::<LocatedPoint>();
+        let _points = reserve_temporary_memory(LOOKAHEAD_COPY_COUNT * byte_count).await?;
         let points = find_possible_points(selection, start, point_count).await;
         let missing_count = limit - matches.len();
-        matches.extend(
-            selection
-                .take_matches(&points, |(_, candidate)| candidate, missing_count)
-                .await?,
-        );
+        let new_matches =
+            (selection.take_matches(&points, |(_, candidate)| candidate, missing_count)).await?;
+        (memory.resize_to(2 * (size_of_val(&*matches) + size_of_val(&*new_matches)))).await?;
+        matches.extend(new_matches);
         let Some(&(last_id, _)) = points.get(point_count - 1) else {
             break;
         };
         start = Bound::Excluded(last_id);
         point_count = (point_count * 4).min(MAX_LOOKAHEAD_COUNT);
     }
-    Ok(matches)
+    Ok((matches, memory))
 }
 
 /// Returns the first `point_count` points from `start` that the indexes do not rule out.

@@ -8,7 +8,10 @@ use liveshard_model::{
     SearchEffort, Vector, VectorName,
 };
 use liveshard_rows::RowSet;
-use liveshard_runtime::{Runtime, request_scope::reserve_temporary_memory};
+use liveshard_runtime::{
+    Runtime,
+    request_scope::{TemporaryMemory, reserve_temporary_memory},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -25,7 +28,7 @@ use crate::{
 const VERIFICATION_COST_NS: f64 = 2_000.0;
 
 /// The approximate memory of the candidates for one position of a ranking.
-const RANK_BYTES: usize = 256;
+pub(crate) const RANK_BYTES: usize = 256;
 
 /// A Manhattan search first asks the index for this many rows per result.
 const FIRST_DEPTH_FACTOR: usize = 2;
@@ -60,20 +63,18 @@ pub async fn search_points(
     request: SearchRequest,
 ) -> Result<Vec<ScoredRecord>> {
     let projection = request.projection.clone();
-    read_hits(
-        views,
-        &rank_points(runtime, views, request).await?,
-        &projection,
-    )
-    .await
+    let (best, _memory) = rank_points(runtime, views, request).await?;
+    read_hits(views, &best, &projection).await
 }
 
-/// Like [`search_points`], but reads no records.
+/// Like [`search_points`], but reads no records. Also returns the memory of the ranking.
 pub(crate) async fn rank_points(
     runtime: &Runtime,
     views: &Views,
     mut request: SearchRequest,
-) -> Result<Vec<ScoredCandidate>> {
+) -> Result<(Vec<ScoredCandidate>, TemporaryMemory)> {
+    let row_count = views.iter().map(|view| view.get_live_rows().len()).sum();
+    let mut memory = reserve_temporary_memory(request.limit.min(row_count) * RANK_BYTES).await?;
     // Every point has the score 0, which the index's estimates do not show.
     if request.distance.is_similarity() && request.vector.iter().all(|&value| value == 0.0) {
         let ids = find_lowest_ids(
@@ -87,13 +88,14 @@ pub(crate) async fn rank_points(
         request.effort = SearchEffort::Exact;
     }
     let selection = Selection::new(runtime, views, std::mem::take(&mut request.filter)).await?;
-    let _ranking =
-        reserve_temporary_memory(request.limit.min(selection.row_count) * RANK_BYTES).await?;
     let request = Arc::new(request);
-    match rank_then_verify(&selection, &request).await? {
-        Some(best) => Ok(best),
-        None => verify_then_rank(&selection, &request).await,
-    }
+    let mut best = match rank_then_verify(&selection, &request).await? {
+        Some(best) => best,
+        None => verify_then_rank(&selection, &request).await?,
+    };
+    best.shrink_to_fit();
+    memory.resize_to(size_of_val(&*best)).await?;
+    Ok((best, memory))
 }
 
 /// Returns the lowest `limit` ids of the matches of `filter` that have the vector `vector_name`.
@@ -149,6 +151,8 @@ async fn rank_then_verify(
         {
             return Ok(None);
         }
+        let extra_count = depth.min(selection.row_count).saturating_sub(request.limit);
+        let _ranking = reserve_temporary_memory(extra_count * RANK_BYTES).await?;
         let ranking = rank_rows(selection, request, None, depth).await?;
         let matches = selection
             .take_matches(&ranking, |scored| scored.candidate, request.limit)

@@ -39,6 +39,11 @@ const SHARD_MATERIALIZATION_COST_NS: f64 = 4_500.0;
 /// The approximate cost of binding one condition or match value to one shard.
 const TERM_COST_NS: f64 = 100.0;
 
+/// Bounds the items that one round of an ordered read passes to `take_matches`.
+pub(crate) const MAX_LOOKAHEAD_COUNT: usize = 1 << 16;
+/// The memory of such a round as a multiple of its items: their selection, and the matches.
+pub(crate) const LOOKAHEAD_COPY_COUNT: usize = 4;
+
 /// Bounds the rows that `take_matches` tests without yielding.
 const MAX_CHUNK_LEN: usize = 4_096;
 
@@ -229,16 +234,17 @@ impl Selection {
         Ok(matches)
     }
 
-    fn select_unverified(&self, candidates: Vec<Candidate>) -> Vec<Candidate> {
+    /// The result is distinct, although `order_by` tests a row once per value.
+    fn select_unverified(&self, mut candidates: Vec<Candidate>) -> Vec<Candidate> {
         let filters = self.bind_lazily();
+        candidates.retain(|candidate| {
+            filters
+                .get_filter(candidate.shard_index)
+                .is_unverified(candidate.row)
+        });
+        candidates.sort_unstable();
+        candidates.dedup();
         candidates
-            .into_iter()
-            .filter(|candidate| {
-                filters
-                    .get_filter(candidate.shard_index)
-                    .is_unverified(candidate.row)
-            })
-            .collect()
     }
 
     /// Applies the reference evaluation to the next batch, and returns its rows that do not match.

@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, ops::Deref, sync::Arc};
 
 use itertools::Itertools;
 use liveshard_model::{Result, ScoredRecord, SearchEffort};
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Runtime, request_scope::TemporaryMemory};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -77,7 +77,7 @@ pub async fn search_shard_groups(
     let depth = request.scope.map_or(request.limit, |scope| scope.limit);
     // Each hit, and whether it is the last of a truncated ranking.
     let mut ranking = Vec::<(ScoredCandidate, bool)>::new();
-    let mut first_shard_index = 0;
+    let (mut first_shard_index, mut memory) = (0, TemporaryMemory::default());
     for group in views.get_groups(request.effort) {
         let share = shard_count.map_or(1.0, |count| group.len() as f64 / f64::from(count));
         let limit = reduce_limit(depth, share);
@@ -85,7 +85,9 @@ pub async fn search_shard_groups(
             limit,
             ..request.clone()
         };
-        let hits = rank_points(runtime, group, group_request).await?;
+        let (hits, _hit_memory) = rank_points(runtime, group, group_request).await?;
+        let hit_count = request.limit.min(ranking.len() + hits.len());
+        (memory.resize_to(hit_count * size_of::<(ScoredCandidate, bool)>())).await?;
         let hits = hits.into_iter().zip(1..).map(|(mut hit, hit_count)| {
             hit.candidate.shard_index += first_shard_index;
             (hit, hit_count == limit && limit < request.limit)

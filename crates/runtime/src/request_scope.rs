@@ -9,7 +9,7 @@ use std::{
     future::poll_fn,
     pin::{Pin, pin},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll},
@@ -18,7 +18,10 @@ use std::{
 use futures::future::BoxFuture;
 use liveshard_model::{Error, Result};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::Instant,
+};
 
 use crate::{Executor, Pool, Runtime, memory_budget::Reservation};
 
@@ -28,6 +31,8 @@ const MAX_ORDINARY_RUN_TIME_NS: u64 = 20_000_000;
 const MAX_ORDINARY_BYTES: usize = 4 << 20;
 /// Less temporary memory is not worth its accounting.
 const MIN_TEMPORARY_BYTES: usize = 64 << 10;
+/// The size of the read buffers that the concurrent scans of one client's request share.
+const MAX_BUFFER_BYTES: usize = 3 << 20;
 
 tokio::task_local!(static CURRENT_SCOPE: Arc<RequestScope>);
 
@@ -40,6 +45,8 @@ pub struct RequestScope {
     client_count: usize,
     admit_memory: Option<AdmitMemory>,
     reservation: Mutex<Reservation>,
+    /// One permit per byte of a read buffer.
+    buffer_permits: OnceLock<Arc<Semaphore>>,
     run_time_ns: AtomicU64,
     /// The running steps, unfinished jobs and waits for memory.
     activity_count: AtomicUsize,
@@ -73,6 +80,7 @@ impl RequestScope {
             client_count: client_count.max(1),
             admit_memory,
             reservation: Mutex::default(),
+            buffer_permits: OnceLock::new(),
             run_time_ns: AtomicU64::default(),
             activity_count: AtomicUsize::default(),
             finished_activity_count: AtomicUsize::default(),
@@ -246,6 +254,14 @@ impl RequestScope {
         (budget.wait_for_bytes(&self.reservation, byte_count, self.admit_memory.is_some())).await
     }
 
+    /// A buffer of more than `MAX_BUFFER_BYTES` takes the permits of one client.
+    async fn admit_buffer(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
+        let create_permits = || Arc::new(Semaphore::new(MAX_BUFFER_BYTES * self.client_count));
+        let permits = self.buffer_permits.get_or_init(create_permits).clone();
+        let permit_count = byte_count.min(MAX_BUFFER_BYTES) as u32;
+        permits.acquire_many_owned(permit_count).await.ok()
+    }
+
     fn release_memory(&self, byte_count: usize) {
         let (budget, mut reservation) = (self.runtime.get_memory_budget(), self.reservation.lock());
         let retained_bytes = reservation.get_byte_count().saturating_sub(byte_count);
@@ -281,6 +297,22 @@ pub async fn reserve_memory(byte_count: usize) -> Result<()> {
 #[derive(Default)]
 pub struct TemporaryMemory(Option<(Arc<RequestScope>, usize)>);
 
+impl TemporaryMemory {
+    /// Like [`reserve_memory`] for the difference to `byte_count`, or releases the surplus.
+    pub async fn resize_to(&mut self, byte_count: usize) -> Result<()> {
+        let reserved_bytes = self.0.as_ref().map_or(0, |(_, byte_count)| *byte_count);
+        if let Some((scope, reserved_bytes)) = &mut self.0
+            && byte_count < *reserved_bytes
+        {
+            scope.release_memory(std::mem::replace(reserved_bytes, byte_count) - byte_count);
+        } else if byte_count >= MIN_TEMPORARY_BYTES && byte_count > reserved_bytes {
+            reserve_memory(byte_count - reserved_bytes).await?;
+            self.0 = RequestScope::find_current().zip(Some(byte_count));
+        }
+        Ok(())
+    }
+}
+
 impl Drop for TemporaryMemory {
     fn drop(&mut self) {
         if let Some((scope, byte_count)) = &self.0 {
@@ -291,13 +323,30 @@ impl Drop for TemporaryMemory {
 
 /// Like [`reserve_memory`], until the result is dropped.
 pub async fn reserve_temporary_memory(byte_count: usize) -> Result<TemporaryMemory> {
-    if byte_count < MIN_TEMPORARY_BYTES {
-        return Ok(TemporaryMemory(None));
+    let mut memory = TemporaryMemory::default();
+    memory.resize_to(byte_count).await?;
+    Ok(memory)
+}
+
+/// The reservation of one read buffer.
+#[derive(Default)]
+pub struct BufferMemory {
+    _memory: TemporaryMemory,
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+/// Like [`reserve_temporary_memory`], but first waits for other buffers of the request, so that its
+/// size does not grow with the number of its scans. The caller must hold no other buffer.
+pub async fn reserve_buffer_memory(byte_count: usize) -> Result<BufferMemory> {
+    if byte_count >= MIN_TEMPORARY_BYTES
+        && let Some(scope) = RequestScope::find_current()
+    {
+        // Boxed, so that this does not enlarge the future of every read.
+        let _permit = Box::pin(scope.admit_buffer(byte_count)).await;
+        let _memory = reserve_temporary_memory(byte_count).await?;
+        return Ok(BufferMemory { _memory, _permit });
     }
-    reserve_memory(byte_count).await?;
-    Ok(TemporaryMemory(
-        RequestScope::find_current().zip(Some(byte_count)),
-    ))
+    Ok(BufferMemory::default())
 }
 
 /// Like [`reserve_memory`], for memory that is already allocated and must count during the wait.

@@ -3,14 +3,15 @@
 use std::{collections::VecDeque, ops::Bound, sync::Arc, time::Duration};
 
 use liveshard_model::{ClusterVersion, Condition, Filter, PointChange, PointId, ShardId};
+use liveshard_shard_map::count_serialized_bytes;
 use liveshard_storage::ShardWrite;
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
 use super::requests::ShardWriter;
 use crate::{
     context::Context,
     read::{FindIds, FindVersions, read_shards},
-    target::{Target, TargetResult},
+    target::{Target, TargetError, TargetResult},
 };
 
 const MIN_BATCH_POINT_COUNT: usize = 16;
@@ -24,13 +25,27 @@ const TARGET_APPLY_DURATION: Duration = Duration::from_millis(10);
 const MAX_REPEATED_FILTER_BYTES: usize = 4 << 10;
 /// Each search for matches prepares the filter again, so it returns one id per this many of its bytes.
 const FILTER_BYTES_PER_MATCH: usize = 16;
+/// The coordinator reserves the read buffer of each search for matches on a node that is short of memory.
+const MAX_CONCURRENT_SEARCH_COUNT: usize = 32;
 
 /// The parts of the request that all shards share.
 pub(super) struct FilteredChange {
-    pub filter: Filter,
+    filter: Filter,
     /// The serialized size of `filter`.
-    pub filter_bytes: usize,
-    pub change: PointChange,
+    filter_bytes: usize,
+    change: PointChange,
+    search_permits: Semaphore,
+}
+
+impl FilteredChange {
+    pub fn new(filter: Filter, change: PointChange) -> Arc<Self> {
+        Arc::new(Self {
+            filter_bytes: count_serialized_bytes(&filter),
+            filter,
+            change,
+            search_permits: Semaphore::new(MAX_CONCURRENT_SEARCH_COUNT),
+        })
+    }
 }
 
 /// The progress of one shard, from which a write continues after a stale map.
@@ -90,17 +105,16 @@ impl FilteredWrite {
         if let [write] = writes {
             return Self::new(write.request.clone());
         }
-        let requests = writes.iter().map(|write| &write.request);
         let conditions =
-            (requests.clone()).map(|request| Condition::Filter(request.filter.clone()));
-        Self::new(Arc::new(FilteredChange {
-            filter: Filter {
-                should: conditions.collect(),
-                ..Filter::default()
-            },
-            filter_bytes: requests.map(|request| request.filter_bytes).sum(),
-            change: writes[0].request.change.clone(),
-        }))
+            (writes.iter()).map(|write| Condition::Filter(write.request.filter.clone()));
+        let filter = Filter {
+            should: conditions.collect(),
+            ..Filter::default()
+        };
+        Self::new(FilteredChange::new(
+            filter,
+            writes[0].request.change.clone(),
+        ))
     }
 
     /// Returns the next matches without changing them, or `None` after the last.
@@ -138,6 +152,23 @@ impl FilteredWrite {
     }
 
     async fn find_matches(
+        &mut self,
+        context: &Context,
+        target: &Target,
+        shard_id: ShardId,
+        start: Bound<PointId>,
+    ) -> TargetResult<()> {
+        let request = self.request.clone();
+        let _permit = request.search_permits.acquire().await;
+        let result = self.read_matches(context, target, shard_id, start).await;
+        // The write fails anyway, and its unavailable shards must not time out one after another.
+        if let Err(TargetError::Failed(_)) = result {
+            request.search_permits.close();
+        }
+        result
+    }
+
+    async fn read_matches(
         &mut self,
         context: &Context,
         target: &Target,

@@ -1,9 +1,6 @@
 //! Validates a client's write and splits it into a sequence of steps per shard.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use liveshard_model::{
     Error, Filter, PayloadSchema, Point, PointChange, PointId, PointSelector, Projection, Result,
@@ -229,11 +226,7 @@ impl Planner<'_> {
         let shared_bytes = estimate_filter_bytes(&filter) + count_serialized_bytes(&change);
         let shard_count = MAX_CONCURRENT_COPY_BYTES / (COPIES_PER_SHARD * shared_bytes);
         work.concurrent_shard_count = shard_count.clamp(1, work.concurrent_shard_count);
-        let request = Arc::new(FilteredChange {
-            filter_bytes: count_serialized_bytes(&filter),
-            filter,
-            change,
-        });
+        let request = FilteredChange::new(filter, change);
         for shard in shards {
             let steps = work.steps.entry(shard.key.shard_id).or_default();
             steps.push_back(Step::Filtered(FilteredWrite::new(request.clone())));

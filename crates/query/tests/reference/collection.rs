@@ -255,6 +255,14 @@ impl Collection {
         .await;
     }
 
+    /// Afterwards, reads take vectors and payloads from files.
+    pub async fn save_checkpoints(&self) {
+        for store in &self.stores {
+            let checkpoint = store.start_checkpoint(self.log_index, Default::default());
+            checkpoint.await.unwrap();
+        }
+    }
+
     /// Returns the matching points in id order, with all their parts.
     pub fn find_expected_records(&self, filter: &Filter) -> Vec<Record> {
         self.points

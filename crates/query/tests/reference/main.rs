@@ -2,6 +2,7 @@
 
 mod collection;
 mod fields;
+mod isolation;
 mod manhattan;
 mod projected_tails;
 mod rankings;
