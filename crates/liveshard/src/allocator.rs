@@ -1,6 +1,6 @@
 //! The process's memory allocator. `journal/memory.md` compares the alternatives.
 
-use std::ffi::c_char;
+use std::{ffi::c_char, ptr::null_mut};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -15,3 +15,12 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 // SAFETY: the pointer refers to a static string.
 static ALLOCATOR_OPTIONS: &c_char =
     unsafe { &*c"thp:always,oversize_threshold:131072,narenas:4,tcache_max:65536".as_ptr() };
+
+/// Returns the unused pages of all arenas to the kernel.
+pub fn purge_arenas() {
+    // 4096 is `MALLCTL_ARENAS_ALL`.
+    let name = c"arena.4096.purge".as_ptr();
+    // SAFETY: `name` is a static string, and this control reads and writes no value.
+    let status = unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), null_mut(), 0) };
+    assert_eq!(status, 0, "jemalloc supports arena.<i>.purge");
+}

@@ -41,6 +41,7 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<()> {
+    liveshard_runtime::set_allocator_purge(allocator::purge_arenas);
     match settings::parse_command()? {
         Command::Serve(options) => serve::run_server(*options),
         Command::Operator(command) => operator::run_operator_command(command),

@@ -30,7 +30,7 @@ pub use disk::{
 };
 pub use failpoints::{Failpoint, Failpoints};
 pub use file_format::FileFormat;
-pub use host::bind_listener;
+pub use host::{bind_listener, set_allocator_purge};
 pub use network::{Connection, Listener, Network, ReadHalf, WriteHalf};
 pub use quota::{QuotaAwareDisk, QuotaProbe};
 pub use rate_limiter::RateLimiter;

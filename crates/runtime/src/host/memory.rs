@@ -1,6 +1,11 @@
 //! The memory that the process can still allocate.
 
-use std::{fs, path::Path, sync::LazyLock};
+use std::{
+    fs,
+    path::Path,
+    sync::{LazyLock, OnceLock},
+    time::{Duration, Instant},
+};
 
 use procfs::{
     Current, Meminfo, ProcessCGroup,
@@ -14,6 +19,31 @@ static CGROUP_MOUNTS: LazyLock<Vec<MountInfo>> = LazyLock::new(|| {
         .filter(|mount| mount.fs_type.starts_with("cgroup"))
         .collect()
 });
+
+/// A shorter job cannot have filled much memory.
+const MIN_PURGED_JOB_DURATION: Duration = Duration::from_millis(50);
+/// More than all arenas keep of the largest parsed payloads.
+const PURGE_THRESHOLD_BYTES: u64 = 4 << 30;
+
+static ALLOCATOR_PURGE: OnceLock<fn()> = OnceLock::new();
+
+/// Registers the function that returns the allocator's freed memory to the kernel.
+pub fn set_allocator_purge(purge: fn()) {
+    ALLOCATOR_PURGE.get_or_init(|| purge);
+}
+
+/// The allocator keeps freed memory for seconds, in an arena that the thread of the next job may not
+/// use. Without a purge, consecutive jobs would take as much memory as concurrent ones.
+pub(super) fn run_and_release_memory(job: impl FnOnce()) {
+    let start_time = Instant::now();
+    job();
+    if start_time.elapsed() >= MIN_PURGED_JOB_DURATION
+        && let Some(purge) = ALLOCATOR_PURGE.get()
+        && read_available_memory_bytes() < PURGE_THRESHOLD_BYTES
+    {
+        purge();
+    }
+}
 
 /// Returns 0 if `/proc` cannot be read.
 pub(super) fn read_available_memory_bytes() -> u64 {

@@ -19,8 +19,8 @@ use std::{io, path::Path, sync::Arc};
 
 use rustix::process::{Resource, getrlimit};
 
-pub use self::network::bind_listener;
 use self::{disk::HostDisk, network::HostNetwork, platform::HostPlatform};
+pub use self::{memory::set_allocator_purge, network::bind_listener};
 use crate::{Failpoints, QuotaAwareDisk, Runtime};
 
 impl Runtime {

@@ -15,7 +15,7 @@ use tokio::{runtime::Handle, task::AbortHandle};
 
 use super::{
     cpu_limit::{CpuLimit, take_thread_cpu_time},
-    memory::read_available_memory_bytes,
+    memory::{read_available_memory_bytes, run_and_release_memory},
     shared_memory::SharedMemory,
     thread_pool::{ThreadPool, ThreadPriority, run_and_yield},
 };
@@ -138,6 +138,7 @@ impl Platform for HostPlatform {
     }
 
     fn submit_job(&self, pool: Pool, job: Job) {
+        let job: Job = Box::new(|| run_and_release_memory(job));
         match pool {
             Pool::Query => self.query_pool.submit_job(job),
             Pool::Apply => self.apply_pool.submit_job(job),
