@@ -5,7 +5,11 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::{Error, JsonObject, Result, json_text::visit_children, limits};
+use crate::{
+    Error, JsonObject, Result,
+    json_text::{Position, visit_children},
+    limits,
+};
 
 /// Starts with a `PathStep::Key`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -33,11 +37,17 @@ impl JsonPath {
         values
     }
 
-    /// Like `find_values`, given the JSON text of the path's top-level key. Parses no other value.
-    pub fn parse_values(&self, top_level_text: &str) -> Vec<Value> {
-        let mut values = Vec::new();
-        parse_selected_values(top_level_text, &self.steps[1..], &mut values);
-        values
+    /// Visits what `flatten_values` gives for `find_values`, and `None` for each null that it omits.
+    /// `top_level_text` is the JSON value of the path's first key. An element is parsed only as far
+    /// as an index reads it: an inner array is empty, and an object has only its coordinates.
+    pub fn visit_elements(&self, top_level_text: &str, mut visit: impl FnMut(Option<&Value>)) {
+        visit_selected_texts(top_level_text, &self.steps[1..], &mut |text| {
+            if text.starts_with('[') {
+                visit_children(text, |_, child| visit(Some(&parse_element(child))));
+            } else {
+                visit(Some(&parse_element(text)).filter(|value| !value.is_null()));
+            }
+        });
     }
 
     pub fn validate(&self) -> Result<()> {
@@ -65,15 +75,33 @@ fn collect_values<'a>(value: &'a Value, steps: &[PathStep], values: &mut Vec<&'a
     }
 }
 
-fn parse_selected_values(text: &str, steps: &[PathStep], values: &mut Vec<Value>) {
+fn visit_selected_texts(text: &str, steps: &[PathStep], visit: &mut impl FnMut(&str)) {
     let Some((step, steps)) = steps.split_first() else {
-        return values.push(text.parse().expect("a payload holds valid JSON"));
+        return visit(text);
     };
     visit_children(text, |position, child| {
         if position.is_selected_by(step) {
-            parse_selected_values(child, steps, values);
+            visit_selected_texts(child, steps, visit);
         }
     });
+}
+
+fn parse_element(text: &str) -> Value {
+    if text.starts_with('[') {
+        return Value::Array(Vec::new());
+    } else if !text.starts_with('{') {
+        return text.parse().expect("a payload holds valid JSON");
+    }
+    let mut object = JsonObject::new();
+    visit_children(text, |position, child| {
+        if let Position::Key(key) = position
+            && matches!(&*key, "lat" | "lon")
+            && !child.starts_with('{')
+        {
+            object.insert(key.into_owned(), parse_element(child));
+        }
+    });
+    Value::Object(object)
 }
 
 fn is_unquoted_key_character(character: char) -> bool {

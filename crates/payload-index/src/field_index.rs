@@ -83,7 +83,7 @@ impl FieldIndex {
         }
     }
 
-    /// The rows from `FieldValues::from_v1` whose values must be extracted again.
+    /// The rows from `FieldValues::from_v1` or `defer_terms`, whose values must be extracted again.
     pub fn get_outdated_rows(&self) -> &RowSet {
         &self.v1_rows
     }

@@ -86,6 +86,17 @@ impl FieldValues {
         self.terms.len()
     }
 
+    /// Drops the terms and marks the row as outdated, so that readers use its payload instead.
+    pub fn defer_terms(&mut self) {
+        (self.terms, self.v1_keys) = (Vec::new(), Vec::new());
+        (self.flags.is_partial, self.flags.rules) = (true, Some(ValueRules::V1));
+    }
+
+    /// Whether the terms must be extracted from the payload again.
+    pub fn is_outdated(&self) -> bool {
+        self.flags.rules == Some(ValueRules::V1)
+    }
+
     /// Ignores `v1_keys`, which a loaded row lacks.
     pub fn has_same_stored_form(&self, other: &Self) -> bool {
         (&self.terms, self.flags) == (&other.terms, other.flags)
@@ -116,49 +127,100 @@ pub fn extract_values(path: &JsonPath, field_type: FieldType, payload: &JsonObje
 
 /// Encodes the `values` at a path for an index of type `field_type`.
 pub fn encode_values(field_type: FieldType, values: &[&Value]) -> FieldValues {
-    let (mut terms, mut deduplication_threshold) = (Vec::new(), 1 << 16);
-    let mut flags = RowFlags {
-        is_null: values.iter().any(|value| value.is_null()),
-        ..RowFlags::default()
-    };
-    let mut v1_keys = Vec::new();
-    for element in flatten_values(values) {
-        flags.is_populated = true;
-        flags.is_null |= element.is_null();
+    let mut encoder = ValueEncoder::new(field_type, |_| true);
+    encoder.values.flags.is_null = values.iter().any(|value| value.is_null());
+    flatten_values(values).for_each(|element| encoder.add_element(element));
+    encoder.into_values()
+}
+
+/// Like `extract_values`, for the JSON `text` of the first key of `path`. Defers the terms once
+/// `can_hold_terms` refuses their number, which it receives as it grows.
+pub fn encode_value_text(
+    path: &JsonPath,
+    field_type: FieldType,
+    text: Option<&str>,
+    can_hold_terms: impl FnMut(usize) -> bool,
+) -> FieldValues {
+    let mut encoder = ValueEncoder::new(field_type, can_hold_terms);
+    if let Some(text) = text {
+        path.visit_elements(text, |element| match element {
+            Some(element) => encoder.add_element(element),
+            None => encoder.values.flags.is_null = true,
+        });
+    }
+    encoder.into_values()
+}
+
+struct ValueEncoder<F> {
+    field_type: FieldType,
+    values: FieldValues,
+    /// A long text has far more tokens than distinct terms.
+    deduplication_threshold: usize,
+    can_hold_terms: F,
+}
+
+impl<F: FnMut(usize) -> bool> ValueEncoder<F> {
+    fn new(field_type: FieldType, can_hold_terms: F) -> Self {
+        Self {
+            field_type,
+            values: FieldValues::default(),
+            deduplication_threshold: 1 << 16,
+            can_hold_terms,
+        }
+    }
+
+    fn add_element(&mut self, element: &Value) {
+        let field_type = self.field_type;
+        self.values.flags.is_populated = true;
+        self.values.flags.is_null |= element.is_null();
+        if self.values.is_outdated() {
+            return;
+        }
         if let (FieldType::Text(params), Value::String(text)) = (field_type, element) {
             params.visit_document_tokens(text, |token| {
-                // A long text has far more tokens than distinct terms.
-                if terms.len() >= deduplication_threshold {
-                    terms.sort_unstable();
-                    terms.dedup();
-                    deduplication_threshold = deduplication_threshold.max(2 * terms.len());
+                if !self.values.is_outdated() {
+                    self.add_term(Term::from_string(token));
                 }
-                terms.push(Term::from_string(token));
             });
         } else if let Some(term) = encode_value(field_type, element) {
-            terms.push(term);
             if !has_same_v1_term(field_type, element, term) {
-                flags.rules = Some(ValueRules::V2);
+                self.values.flags.rules = Some(ValueRules::V2);
             } else if matches!(
                 field_type,
                 FieldType::Integer | FieldType::Float | FieldType::Datetime
             ) {
-                v1_keys.push(term.key);
+                self.values.v1_keys.push(term.key);
             }
+            self.add_term(term);
         } else {
-            flags.is_partial |= !element.is_null();
+            self.values.flags.is_partial |= !element.is_null();
         }
     }
-    terms.sort_unstable();
-    terms.dedup();
-    if flags.rules.is_none() {
-        v1_keys = Vec::new();
+
+    fn add_term(&mut self, term: Term) {
+        self.values.terms.push(term);
+        if self.values.terms.len() >= self.deduplication_threshold {
+            self.deduplicate_terms();
+        }
     }
-    v1_keys.sort_unstable();
-    FieldValues {
-        terms,
-        flags,
-        v1_keys,
+
+    fn deduplicate_terms(&mut self) {
+        let terms = &mut self.values.terms;
+        terms.sort_unstable();
+        terms.dedup();
+        self.deduplication_threshold = self.deduplication_threshold.max(2 * terms.len());
+        if !(self.can_hold_terms)(terms.len()) {
+            self.values.defer_terms();
+        }
+    }
+
+    fn into_values(mut self) -> FieldValues {
+        self.deduplicate_terms();
+        if self.values.flags.rules.is_none() {
+            self.values.v1_keys = Vec::new();
+        }
+        self.values.v1_keys.sort_unstable();
+        self.values
     }
 }
 

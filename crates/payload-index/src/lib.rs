@@ -27,7 +27,7 @@ pub use compiled_filter::CompiledFilter;
 pub use facets::{TermCount, extract_facet_values};
 pub use field_index::FieldIndex;
 pub use field_order::{FieldOrder, Rank};
-pub use field_values::{FieldValues, Term, encode_values, extract_values};
+pub use field_values::{FieldValues, Term, encode_value_text, encode_values, extract_values};
 pub use filter_size::{FilterSize, estimate_path_bytes};
 pub use row_test::{ROW_TEST_COST_NS, RowSource};
 pub use value_rules::{FieldValuesV1, ValueRules};

@@ -341,6 +341,23 @@ fn generate_filter() -> impl Strategy<Value = Filter> {
 
 proptest! {
     #[test]
+    fn text_has_the_values_of_its_tree(schema in generate_schema(), payload in generate_payload()) {
+        let payload = Payload::from_object(&payload);
+        for (path, field_type) in schema {
+            let PathStep::Key(key) = &path.steps[0] else {
+                unreachable!("a path starts with a key");
+            };
+            let text = payload.find_value_texts(&[key])[0];
+            let mut expected = extract_values(&path, field_type, &payload.to_object());
+            assert_eq!(encode_value_text(&path, field_type, text, |_| true), expected);
+            if expected.get_term_count() > 0 {
+                expected.defer_terms();
+            }
+            assert_eq!(encode_value_text(&path, field_type, text, |count| count == 0), expected);
+        }
+    }
+
+    #[test]
     fn indexes_never_contradict_the_reference(
         schema in generate_schema(),
         other_schema in generate_schema(),
@@ -360,12 +377,15 @@ proptest! {
         for (row, payload) in writes {
             shard.set_payload(row / 2, payload);
         }
-        // Loads the indexes again, as a restart does. Some rows have the format of release 0.1.0.
+        // Loads the indexes again, as a restart does. Some rows have the format of release 0.1.0, or no terms.
         for index in shard.indexes.values_mut() {
             let field_type = index.get_field_type();
             let mut rows = Vec::from_iter((0..80).map(|row| (row, index.get_row_values(row))));
             for (_, values) in rows.iter_mut().step_by(3) {
                 *values = FieldValues::from_v1(values.clone().into_v1(), field_type);
+            }
+            for (_, values) in rows.iter_mut().step_by(5).filter(|(_, values)| values.get_term_count() > 0) {
+                values.defer_terms();
             }
             *index = FieldIndex::new(field_type);
             index.insert_rows(&rows);

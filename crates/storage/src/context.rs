@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::{
-    CodebookStore, StorageOptions, memtable_budget::MemtableBudget, working_memory::WorkingMemory,
+    CodebookStore, StorageOptions, memtable_budget::MemtableBudget, term_budget::TermBudget,
+    working_memory::WorkingMemory,
 };
 
 /// One per node: the codebooks, the memory budget and the limits on background work.
@@ -48,6 +49,7 @@ impl StorageContext {
             memtable_budget: Arc::new(MemtableBudget::new(
                 (options.memtable_budget_bytes).min(share_bytes),
             )),
+            term_budget: Arc::new(TermBudget::new(runtime.clone())),
             small_write_memory: WorkingMemory::new(share_bytes / 4),
             slow_write_memory: WorkingMemory::new(share_bytes / 8),
             write_memory: WorkingMemory::new(share_bytes / 2),

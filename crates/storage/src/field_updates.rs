@@ -1,12 +1,12 @@
 //! Brings field indexes up to date with changed payloads.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_model::{FieldType, JsonPath, PathStep, Payload};
-use liveshard_payload_index::{FieldIndex, FieldValues, encode_values};
+use liveshard_payload_index::{FieldIndex, FieldValues, encode_value_text};
 use liveshard_rows::Row;
 
-use crate::view::FieldIndexes;
+use crate::{term_budget::TermBudget, view::FieldIndexes};
 
 /// The approximate costs of adding or removing one posting, and of parsing one byte of a payload.
 const POSTING_COST_NS: usize = 300;
@@ -36,13 +36,15 @@ impl FieldUpdate {
 pub(crate) fn apply_field_updates(
     field_indexes: &mut FieldIndexes,
     updates: impl IntoIterator<Item = FieldUpdate>,
+    budget: &Arc<TermBudget>,
 ) {
-    apply_field_updates_with(field_indexes, updates, FieldIndex::set_row_values);
+    apply_field_updates_with(field_indexes, updates, budget, FieldIndex::set_row_values);
 }
 
 pub(crate) fn apply_field_updates_with(
     field_indexes: &mut FieldIndexes,
     updates: impl IntoIterator<Item = FieldUpdate>,
+    budget: &Arc<TermBudget>,
     set_row_values: fn(&mut FieldIndex, Row, &FieldValues),
 ) {
     if field_indexes.is_empty() {
@@ -66,21 +68,22 @@ pub(crate) fn apply_field_updates_with(
                 continue;
             }
             for (path, index) in indexes {
-                let values = encode_value_text(path, index.get_field_type(), text);
+                let mut reservation = budget.create_reservation();
+                let values = encode_value_text(path, index.get_field_type(), text, |term_count| {
+                    reservation.try_cover_terms(term_count)
+                });
                 set_row_values(index, update.row, &values);
             }
         }
     }
 }
 
-/// `text` is the JSON value of the first key of `path`, if the payload has that key.
-pub(crate) fn encode_value_text(
-    path: &JsonPath,
-    field_type: FieldType,
-    text: Option<&str>,
-) -> FieldValues {
-    let values = text.map(|text| path.parse_values(text)).unwrap_or_default();
-    encode_values(field_type, &Vec::from_iter(&values))
+/// Returns the JSON value of the first key of `path`, if `payload` has that key.
+pub(crate) fn find_field_text<'a>(path: &JsonPath, payload: &'a Payload) -> Option<&'a str> {
+    match &path.steps[0] {
+        PathStep::Key(key) => payload.find_value_texts(&[key])[0],
+        _ => None,
+    }
 }
 
 /// A text index can have one posting per byte.
@@ -109,9 +112,31 @@ pub(crate) fn estimate_indexing_cost_ns(
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
+    use liveshard_simulator::run_simulation;
 
     use super::*;
+
+    /// Returns the peak of the allocated bytes.
+    fn measure_update(indexes: &mut FieldIndexes, update: FieldUpdate) -> u64 {
+        run_simulation(1, async |simulation| {
+            let budget = Arc::new(TermBudget::new(simulation.add_node("a").get_runtime()));
+            allocation_counter::measure(|| apply_field_updates(indexes, [update], &budget))
+                .bytes_max
+        })
+    }
+
+    #[test]
+    fn objects_and_inner_arrays_at_the_indexed_path_are_not_parsed() {
+        let object = serde_json::json!({"x": {"x": 1}, "lat": {"lat": [1]}});
+        let elements = serde_json::json!([vec![&object; 5_000], {"x": vec![&object; 5_000]}, 7]);
+        let text = serde_json::json!({"offers": [{"x": elements}]}).to_string();
+        let path = Arc::new("offers[].x".parse().unwrap());
+        let mut indexes = vec![(path, FieldIndex::new(FieldType::Integer))];
+        let update = FieldUpdate::new(0, Payload::from_stored_bytes(text.into()));
+        let peak_bytes = measure_update(&mut indexes, update);
+        assert_eq!(indexes[0].1.get_key_count(0), 1);
+        assert!(peak_bytes < 100_000, "{peak_bytes}");
+    }
 
     #[test]
     fn values_beside_the_indexed_path_are_not_parsed() {
@@ -120,10 +145,9 @@ mod tests {
         let variants = [1, 2].map(|sku| serde_json::json!({"sku": sku, "stock": vec![0; 100_000]}));
         let text = serde_json::json!({"variants": variants}).to_string();
         let update = FieldUpdate::new(0, Payload::from_stored_bytes(text.into()));
-        let allocations =
-            allocation_counter::measure(|| apply_field_updates(&mut indexes, [update]));
+        let peak_bytes = measure_update(&mut indexes, update);
         assert_eq!(indexes[0].1.get_key_count(0), 2);
-        assert!(allocations.bytes_max < 100_000, "{allocations:?}");
+        assert!(peak_bytes < 100_000, "{peak_bytes}");
     }
 
     #[test]
@@ -142,7 +166,7 @@ mod tests {
                 r#"{"stock":1,"price":1}"#.into(),
             )),
         };
-        apply_field_updates(&mut indexes, [update]);
+        measure_update(&mut indexes, update);
         assert!(
             indexes
                 .iter()

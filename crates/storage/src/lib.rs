@@ -31,6 +31,7 @@ mod store;
 mod store_files;
 mod store_transactions;
 mod store_writes;
+mod term_budget;
 mod transaction;
 mod vector_column;
 mod view;

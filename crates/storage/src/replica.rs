@@ -76,19 +76,6 @@ impl Replica {
             .await
     }
 
-    /// `submit_update` under `field_index_permit`.
-    pub async fn submit_field_update<T: Send + 'static>(
-        self: &Arc<Self>,
-        update: impl FnOnce(&mut State) -> T + Send + 'static,
-    ) -> T {
-        let replica = self.clone();
-        let task = async move {
-            let _permit = replica.field_index_permit.acquire().await;
-            replica.update_state(update)
-        };
-        self.get_runtime().spawn_task(task).await
-    }
-
     /// Returns the newest view. During a long write, the published one can have rows that have
     /// since been reused.
     pub async fn fetch_applied_view(self: &Arc<Self>) -> Arc<View> {

@@ -167,7 +167,10 @@ impl ReplicaStore {
         _reservation: Reservation<'_>,
         log_index: u64,
     ) {
-        let runtime = self.replica.get_runtime();
+        let (runtime, budget) = (
+            self.replica.get_runtime(),
+            &self.replica.context.term_budget,
+        );
         runtime.pass_failpoint("storage.apply_step").await;
         let _permit = self.replica.field_index_permit.acquire().await;
         self.write_progress.fetch_add(1, Relaxed);
@@ -181,7 +184,7 @@ impl ReplicaStore {
             }
             let cost_ns = estimate_indexing_cost_ns(&state.view.field_indexes, &updates);
             if cost_ns <= MAX_INLINE_COST_NS {
-                apply_field_updates(&mut state.get_view_mut().field_indexes, updates);
+                apply_field_updates(&mut state.get_view_mut().field_indexes, updates, budget);
                 return;
             }
             state.entry_indexing_cost_ns += cost_ns;
@@ -200,8 +203,9 @@ impl ReplicaStore {
                 cost_ns += estimate_indexing_cost_ns(&indexes, std::slice::from_ref(&update));
                 job_updates.push(update);
             }
+            let budget = budget.clone();
             let job = move || {
-                apply_field_updates_with(&mut indexes, job_updates, set_row_values);
+                apply_field_updates_with(&mut indexes, job_updates, &budget, set_row_values);
                 indexes
             };
             indexes = runtime.run_apply_job(cost_ns, job).await;

@@ -37,6 +37,8 @@ pub struct View {
     pub(crate) columns: Vec<Arc<VectorColumn>>,
     pub(crate) targets: Arc<IndexTargets>,
     pub(crate) log_index: u64,
+    /// The outdated rows of `field_indexes` wait for memory, so nothing may wait for them.
+    pub(crate) lacks_term_memory: bool,
 }
 
 impl View {
@@ -153,7 +155,7 @@ impl View {
 
     pub(crate) fn is_indexing(&self) -> bool {
         self.iterate_missing_fields().next().is_some()
-            || self.iterate_outdated_fields().next().is_some()
+            || !self.lacks_term_memory && self.iterate_outdated_fields().next().is_some()
             || self.iterate_stale_columns().next().is_some()
     }
 

@@ -6,12 +6,13 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use liveshard_index::PostingSegment;
-use liveshard_model::{JsonPath, PathStep, Payload, Result};
+use liveshard_model::{JsonPath, Payload, Result};
+use liveshard_payload_index::encode_value_text;
 use liveshard_rows::Row;
 
 use super::{Manifest, row_table::TableKey};
 use crate::{
-    PostingGroup, VectorColumn, View, field_updates::encode_value_text, maintenance::encode_rows,
+    PostingGroup, VectorColumn, View, field_updates::find_field_text, maintenance::encode_rows,
     records::ReadPriority, replica::Replica,
 };
 
@@ -81,11 +82,8 @@ fn compare_fields(view: &View, row: Row, payload: &Payload, paths: &mut BTreeSet
         if index.get_outdated_rows().contains(row) {
             continue;
         }
-        let text = match &path.steps[0] {
-            PathStep::Key(key) => payload.find_value_texts(&[key])[0],
-            _ => None,
-        };
-        let expected = encode_value_text(path, index.get_field_type(), text);
+        let text = find_field_text(path, payload);
+        let expected = encode_value_text(path, index.get_field_type(), text, |_| true);
         if !index.get_row_values(row).has_same_stored_form(&expected) {
             paths.insert(JsonPath::clone(path));
         }

@@ -26,6 +26,7 @@ use crate::{
     records::{Extent, Layout, LayoutSnapshot, RecordFile, RecordLog},
     replica::Replica,
     state::State,
+    term_budget::TermBudget,
 };
 
 const PARALLEL_FOOTER_READS: usize = 16;
@@ -253,6 +254,7 @@ fn create_empty_view(manifest: &Manifest) -> View {
             .collect(),
         targets: Arc::default(),
         log_index: manifest.log_index,
+        lacks_term_memory: false,
     }
 }
 
@@ -353,11 +355,12 @@ async fn load_field_table(
             FieldIndex::new(field_type),
             RoaringBitmap::new(),
             Vec::new(),
+            context.term_budget.clone(),
         ),
         load_field_file,
     )
     .await;
-    policy.filter_result(result.map(|(key, mut files, (index, _, weights))| {
+    policy.filter_result(result.map(|(key, mut files, (index, _, weights, _))| {
         for (file, weight) in files.iter_mut().zip(weights) {
             file.mean_row_weight = weight as f64 / file.valid_rows.len().max(1) as f64;
         }
@@ -367,14 +370,20 @@ async fn load_field_table(
 
 /// Appends the weight of the file's valid rows to `file_weights`.
 fn load_field_file(
-    (index, loaded_rows, file_weights): &mut (FieldIndex, RoaringBitmap, Vec<u64>),
+    (index, loaded_rows, file_weights, budget): &mut (
+        FieldIndex,
+        RoaringBitmap,
+        Vec<u64>,
+        Arc<TermBudget>,
+    ),
     content: Bytes,
     obsolete_rows: &RoaringBitmap,
 ) -> io::Result<RoaringBitmap> {
     let (mut rows, mut file_weight) = (RoaringBitmap::new(), 0);
     let (mut batch, mut batch_end_weight) = (Vec::new(), FIELD_BATCH_WEIGHT);
+    let mut reservations = Vec::new();
     for entry in decode_field_file(&content, index.get_field_type())? {
-        let (row, values) = entry?;
+        let (row, mut values) = entry?;
         if obsolete_rows.contains(row) {
             continue;
         }
@@ -384,10 +393,16 @@ fn load_field_file(
         )?;
         rows.insert(row);
         file_weight += compute_row_weight(values.get_term_count());
+        let mut reservation = budget.create_load_reservation();
+        match reservation.try_cover_terms(values.get_term_count()) {
+            true => reservations.push(reservation),
+            false => values.defer_terms(),
+        }
         batch.push((row, values));
         if file_weight >= batch_end_weight {
             index.insert_rows(&batch);
             batch.clear();
+            reservations.clear();
             batch_end_weight = file_weight + FIELD_BATCH_WEIGHT;
         }
     }

@@ -103,13 +103,14 @@ async fn index_rows(
         Pass::Scan => (ReadPriority::Bulk, Pool::Background),
         Pass::CatchUp | Pass::ThrottlingCatchUp => (ReadPriority::Foreground, Pool::Apply),
     };
+    let budget = replica.context.term_budget.clone();
     let remove_rows = move || {
         let (live_rows, removed_rows): (Vec<_>, Vec<_>) =
             (rows.iter()).partition(|&row| view.get_live_rows().contains(row));
         let updates = removed_rows
             .into_iter()
             .map(|row| FieldUpdate::new(row, Payload::default()));
-        apply_field_updates(&mut indexes, updates);
+        apply_field_updates(&mut indexes, updates, &budget);
         (indexes, view.payloads.sort_rows(live_rows))
     };
     let (mut indexes, rows) = runtime.run_blocking(pool, remove_rows).await;
@@ -126,8 +127,9 @@ async fn index_rows(
         let updates: Vec<_> = (batch.iter().zip(records))
             .map(|(&row, record)| FieldUpdate::new(row, Payload::from_stored_bytes(record)))
             .collect();
+        let budget = replica.context.term_budget.clone();
         let job = move || {
-            apply_field_updates(&mut indexes, updates);
+            apply_field_updates(&mut indexes, updates, &budget);
             indexes
         };
         indexes = runtime.run_blocking(pool, job).await;

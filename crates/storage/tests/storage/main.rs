@@ -1,6 +1,7 @@
 //! Runs the replica store on the simulator and compares it with an in-memory reference.
 
 mod corrupt_records;
+mod deferred_terms;
 mod disk_usage;
 mod field_conversion;
 mod files;

@@ -1,0 +1,107 @@
+//! Keeps the terms of payload indexes from exhausting a node's memory. A row whose terms do not fit
+//! is stored without them, and readers use its payload. See `journal/index-terms-exhausted-memory.md`.
+
+use std::{sync::Arc, time::Duration};
+
+use liveshard_model::ClusterVersion;
+use liveshard_runtime::Runtime;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// The peak memory of a term that no other row has, while it is encoded, inserted or saved.
+const TERM_BYTES: u64 = 96;
+/// So few terms take about as much memory as the rest of their point.
+const MAX_UNRESERVED_TERM_COUNT: usize = 32;
+const MAX_HEADROOM_BYTES: u64 = 2 << 30;
+/// The available memory is read again after this time, or after reservations of this size.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_UNSAMPLED_BYTES: u64 = 8 << 20;
+
+pub(crate) struct TermBudget {
+    runtime: Runtime,
+    /// The available memory that new terms leave to requests, memtables and other temporary uses.
+    headroom_bytes: u64,
+    usage: Mutex<Usage>,
+}
+
+#[derive(Default)]
+struct Usage {
+    /// The sum of all `TermReservation`s, whose memory may not be allocated yet.
+    reserved_bytes: u64,
+    sample_time: Option<Instant>,
+    /// The available memory at `sample_time`, without the `reserved_bytes` of that time.
+    sampled_bytes: u64,
+    /// The growth of all reservations since `sample_time`.
+    unsampled_bytes: u64,
+}
+
+/// Covers terms until they are in their index, where they no longer count as available memory.
+pub(crate) struct TermReservation {
+    budget: Arc<TermBudget>,
+    headroom_bytes: u64,
+    byte_count: u64,
+}
+
+impl TermBudget {
+    pub fn new(runtime: Runtime) -> Self {
+        Self {
+            headroom_bytes: MAX_HEADROOM_BYTES.min(runtime.get_available_memory_bytes() / 8 * 3),
+            usage: Mutex::default(),
+            runtime,
+        }
+    }
+
+    /// Returns an empty reservation for the terms of one row.
+    pub fn create_reservation(self: &Arc<Self>) -> TermReservation {
+        TermReservation {
+            budget: self.clone(),
+            headroom_bytes: self.headroom_bytes,
+            byte_count: 0,
+        }
+    }
+
+    /// Leaves less headroom, so that a start loads all terms that the node had.
+    pub fn create_load_reservation(self: &Arc<Self>) -> TermReservation {
+        let mut reservation = self.create_reservation();
+        reservation.headroom_bytes /= 2;
+        reservation
+    }
+}
+
+impl TermReservation {
+    /// Grows to `term_count` terms if they fit.
+    pub fn try_cover_terms(&mut self, term_count: usize) -> bool {
+        let runtime = &self.budget.runtime;
+        let added_bytes = (term_count as u64 * TERM_BYTES).saturating_sub(self.byte_count);
+        // The files of cluster version 1 cannot mark every row as outdated.
+        if term_count <= MAX_UNRESERVED_TERM_COUNT
+            || added_bytes == 0
+            || runtime.get_cluster_version() < ClusterVersion::V2
+        {
+            return true;
+        }
+        let mut usage = self.budget.usage.lock();
+        if usage.unsampled_bytes + added_bytes > MAX_UNSAMPLED_BYTES
+            || (usage.sample_time).is_none_or(|time| time.elapsed() >= SAMPLE_INTERVAL)
+        {
+            let available_bytes = runtime.get_available_memory_bytes();
+            usage.sampled_bytes = available_bytes.saturating_sub(usage.reserved_bytes);
+            (usage.sample_time, usage.unsampled_bytes) = (Some(Instant::now()), 0);
+        }
+        if usage.unsampled_bytes + added_bytes + self.headroom_bytes > usage.sampled_bytes {
+            return false;
+        }
+        usage.unsampled_bytes += added_bytes;
+        usage.reserved_bytes += added_bytes;
+        self.byte_count += added_bytes;
+        true
+    }
+}
+
+impl Drop for TermReservation {
+    fn drop(&mut self) {
+        if self.byte_count > 0 {
+            self.budget.usage.lock().reserved_bytes -= self.byte_count;
+        }
+    }
+}
