@@ -102,6 +102,41 @@ fn payload_for_too_many_listed_points_is_refused_before_it_is_proposed() {
 }
 
 #[test]
+fn large_update_filter_on_a_large_payload_is_refused_before_it_is_proposed() {
+    run_simulation(1, async |simulation| {
+        let host = start_cluster(&simulation, 1).await.get_host(0);
+        let large_point = create_text_point(0, "x".repeat(1 << 20));
+        (write_points(&host, WriteRequest::Upsert(vec![large_point])).await).unwrap();
+        let (key, predicate) = ("text".parse().unwrap(), Predicate::IsNull);
+        let filter = Some(Filter {
+            should: vec![Condition::Field { key, predicate }; 2_048],
+            ..Filter::default()
+        });
+        let batches = (host.machine.get_failpoints()).count_hits("replication.apply_batch");
+        for (key, is_refused) in [(0, true), (1, false)] {
+            let points = vec![create_point(key, key)];
+            let upsert = WriteRequest::ConditionalUpsert {
+                points: points.clone(),
+                condition: UpsertCondition {
+                    allows_insert: true,
+                    update_filter: filter.clone(),
+                },
+            };
+            let filter = filter.clone();
+            for request in [upsert, WriteRequest::UpdateVectors { points, filter }] {
+                let result = write_points(&host, request).await;
+                let limit_name = limits::UPDATE_FILTER_SCAN_BYTE_COUNT.name;
+                match is_refused {
+                    true => assert!(result.unwrap_err().to_string().contains(limit_name)),
+                    false => assert!(result.is_ok(), "{result:?}"),
+                }
+                assert_eq!(batches.get_hit_count() == 0, is_refused);
+            }
+        }
+    });
+}
+
+#[test]
 fn leader_that_makes_progress_on_a_long_write_acknowledges_it() {
     run_simulation(1, async |simulation| {
         let cluster = start_cluster(&simulation, 3).await;

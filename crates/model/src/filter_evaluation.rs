@@ -111,6 +111,23 @@ impl Filter {
             .sum()
     }
 
+    /// The most passes that `matches_point` makes over the values of a payload. A set of ids or
+    /// match values needs only a lookup per value.
+    pub fn count_passes(&self) -> usize {
+        let count_condition_passes = |condition: &Condition| match condition {
+            Condition::Field { predicate, .. } => match predicate {
+                Predicate::MatchText { text, .. } => 1 + text.split_whitespace().count(),
+                Predicate::Geo(area) => 1 + area.count_vertices(),
+                _ => 1,
+            },
+            Condition::HasId(_) | Condition::HasVector(_) | Condition::Slice(_) => 1,
+            Condition::Nested { filter, .. } | Condition::Filter(filter) => {
+                1 + filter.count_passes()
+            }
+        };
+        self.iterate_conditions().map(count_condition_passes).sum()
+    }
+
     /// Whether the result depends on the vectors that a point has.
     pub(crate) fn has_vector_condition(&self) -> bool {
         self.iterate_conditions().any(|condition| match condition {

@@ -147,6 +147,13 @@ pub const FILTER_TERM_COUNT: Limit = Limit::new(
     0,
     1 << 20,
 );
+/// Every replica evaluates an `update_filter` after the commit, and cannot interrupt it within a point.
+pub const UPDATE_FILTER_SCAN_BYTE_COUNT: Limit = Limit::new(
+    "the product of the number of conditions, words and vertices in update_filter and the size in \
+     bytes of a payload that it tests",
+    0,
+    1 << 31,
+);
 pub const MATCH_TEXT_BYTE_COUNT: Limit = Limit::new("the size of match.text in bytes", 0, 65_536);
 
 pub const PATH_BYTE_COUNT: Limit = Limit::new("the size of a JSON path in bytes", 0, 4_096);

@@ -45,6 +45,8 @@ pub enum Pool {
     Query,
     /// Long steps of log entries. Reads wait for them, so they must not queue behind other reads.
     Apply,
+    /// Low-priority threads for the indivisible steps of log entries that would occupy `Apply`.
+    SlowApply,
     /// Low-priority threads, which replace `Query` in the [`RequestScope`] of an expensive request.
     Expensive,
     /// Low-priority threads for index builds, merges and training.

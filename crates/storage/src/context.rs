@@ -17,9 +17,10 @@ pub struct StorageContext {
     pub(crate) runtime: Runtime,
     pub(crate) options: StorageOptions,
     pub(crate) memtable_budget: Arc<MemtableBudget>,
+    pub(crate) term_budget: Arc<TermBudget>,
     /// For the running steps of ordinary writes, which must not wait for a large one.
     pub(crate) small_write_memory: WorkingMemory,
-    /// For steps of that size that take long.
+    /// For steps that take long, unless they exceed `write_memory`.
     pub(crate) slow_write_memory: WorkingMemory,
     /// For the other running steps.
     pub(crate) write_memory: WorkingMemory,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use liveshard_model::{
-    Payload, PayloadUpdate, PointChange, PointId, Result, estimate_json_tree_bytes, limits,
+    Filter, Payload, PayloadUpdate, PointChange, PointId, Result, estimate_json_tree_bytes, limits,
 };
 use liveshard_rows::Row;
 use liveshard_runtime::{Pool, Runtime, request_scope::reserve_temporary_memory};
@@ -22,6 +22,20 @@ impl ShardWrite {
     /// dimensions of the collection's vectors.
     pub fn may_exceed_limits(&self, total_dimension: usize) -> bool {
         self.has_merge(|_| true) || self.may_exceed_vector_limit(total_dimension)
+    }
+
+    /// Whether some payload would exceed `limits::UPDATE_FILTER_SCAN_BYTE_COUNT`. Only
+    /// `check_write_limits` enforces that limit.
+    pub fn has_large_update_filter(&self) -> bool {
+        let filter = match self {
+            Self::ConditionalUpsert { condition, .. } => &condition.update_filter,
+            Self::UpdateVectors { filter, .. } => filter,
+            Self::Batch(writes) => return writes.iter().any(Self::has_large_update_filter),
+            Self::WithValueLimit(write) => return write.has_large_update_filter(),
+            Self::Upsert(_) | Self::Change { .. } | Self::ChangeVersions { .. } => return false,
+        };
+        filter.as_ref().map_or(0, Filter::count_passes) * limits::MERGED_PAYLOAD_BYTE_COUNT.max
+            > limits::UPDATE_FILTER_SCAN_BYTE_COUNT.max
     }
 
     /// Whether the write sets values in every element of an array.
@@ -166,7 +180,15 @@ async fn evaluate_write(
         // A payload has fewer values than bytes.
         let may_exceed_payload_limit =
             has_repeated_merge || result_bytes + key_bytes > limits::MERGED_PAYLOAD_VALUE_COUNT.max;
-        if !(may_be_missing || may_exceed_payload_limit || counts_vectors) {
+        let may_exceed_filter_limit = items.iter().any(|&item| {
+            transaction.get_update_filter_passes(item) * result_bytes
+                > limits::UPDATE_FILTER_SCAN_BYTE_COUNT.max
+        });
+        if !(may_be_missing
+            || may_exceed_payload_limit
+            || may_exceed_filter_limit
+            || counts_vectors)
+        {
             continue;
         }
         let _payload_memory = reserve_temporary_memory(stored_bytes + result_bytes).await?;
@@ -208,6 +230,9 @@ fn check_point(
         if transaction.get_operation(items[0]).requires_point() && !progress.has_point() {
             return Ok(None);
         }
+        let pass_count = transaction.get_update_filter_passes(items[0]);
+        limits::UPDATE_FILTER_SCAN_BYTE_COUNT
+            .check_value(pass_count * progress.get_payload_bytes())?;
         if let Err((_, WriteOutcome::Rejected(error))) =
             transaction.advance_point(view, items, &mut progress)
         {

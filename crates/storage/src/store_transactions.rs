@@ -9,7 +9,7 @@ use std::{
 use futures::future::try_join_all;
 use liveshard_model::{Payload, Result, limits};
 use liveshard_rows::Row;
-use liveshard_runtime::Backoff;
+use liveshard_runtime::{Backoff, Pool};
 
 use crate::{
     ReplicaStore, ShardWrite, VectorWrite, View, WriteOutcome,
@@ -23,6 +23,8 @@ use crate::{
 /// only to find a failure, and then to apply it.
 const MAX_RETAINED_STEP_COUNT: usize = 8;
 const SORT_COST_NS_PER_POINT: usize = 200;
+/// One operation on one payload is indivisible. With a higher estimate, it runs on `Pool::SlowApply`.
+const MAX_APPLY_JOB_COST_NS: usize = 10 * JOB_COST_NS;
 /// A step is first planned with this instead of `PARSED_SIZE_FACTOR`. It suffices for text.
 const ASSUMED_PARSED_SIZE_FACTOR: usize = 4;
 
@@ -277,7 +279,13 @@ impl ReplicaStore {
         while let Some(first_cost_ns) = staging.estimate_next_cost_ns() {
             let cost_ns = plan.size.cost_ns.min(JOB_COST_NS).max(first_cost_ns);
             let job = move || staging.stage_operations(cost_ns);
-            staging = self.get_runtime().run_apply_job(cost_ns, job).await;
+            let runtime = self.get_runtime();
+            staging = if cost_ns > MAX_APPLY_JOB_COST_NS {
+                runtime.pass_failpoint("storage.slow_operation").await;
+                runtime.run_blocking(Pool::SlowApply, job).await
+            } else {
+                runtime.run_apply_job(cost_ns, job).await
+            };
             self.write_progress.fetch_add(1, Relaxed);
             if self.cancellation.is_cancelled() && !staging.points.is_empty() {
                 return Err(self.create_closed_error());

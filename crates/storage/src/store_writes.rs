@@ -129,12 +129,16 @@ impl ReplicaStore {
         // The memtable copies each record.
         let byte_count =
             2 * size.record_bytes + usize::from(self.is_step_parsed(size)) * size.parsing_bytes;
+        let context = &self.replica.context;
+        let is_slow = size.cost_ns > MAX_SMALL_STEP_COST_NS;
         let memory = match byte_count <= MAX_SMALL_STEP_BYTES {
-            true if size.cost_ns > MAX_SMALL_STEP_COST_NS => {
-                &self.replica.context.slow_write_memory
+            true if is_slow => &context.slow_write_memory,
+            true => &context.small_write_memory,
+            // Two steps that exceed `write_memory` must not run at once.
+            false if is_slow && !context.write_memory.is_exceeded_by(byte_count as u64) => {
+                &context.slow_write_memory
             }
-            true => &self.replica.context.small_write_memory,
-            false => &self.replica.context.write_memory,
+            false => &context.write_memory,
         };
         let added_bytes = adds_records.then_some(size.record_bytes as u64);
         loop {

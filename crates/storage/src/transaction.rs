@@ -116,6 +116,10 @@ impl PointProgress {
         self.point.is_some()
     }
 
+    pub fn get_payload_bytes(&self) -> usize {
+        (self.point.as_ref()).map_or(0, |point| point.payload.as_bytes().len())
+    }
+
     pub fn into_mutation(self, view: &View, id: PointId) -> Option<StagedMutation> {
         self.is_changed
             .then(|| create_mutation(view, id, self.stored, self.point))
@@ -189,7 +193,7 @@ impl Transaction {
             position: (operation_index, index),
         }));
         self.has_filter |= filter.is_some();
-        let pass_count = 1 + filter.as_ref().map_or(0, Filter::count_terms);
+        let pass_count = 1 + filter.as_ref().map_or(0, Filter::count_passes);
         self.operations.push(Operation { write, pass_count });
     }
 
@@ -200,6 +204,17 @@ impl Transaction {
 
     pub fn get_operation(&self, item: Item) -> &ShardWrite {
         &self.operations[item.position.0].write
+    }
+
+    /// Returns `Filter::count_passes` of the operation's `update_filter`, or 0 without one.
+    pub fn get_update_filter_passes(&self, item: Item) -> usize {
+        match &self.operations[item.position.0] {
+            Operation {
+                write: ShardWrite::Change { .. },
+                ..
+            } => 0,
+            operation => operation.pass_count - 1,
+        }
     }
 
     pub fn get_item_count(&self) -> usize {
@@ -280,8 +295,7 @@ impl Transaction {
         let items = &items[progress.item_count..];
         let operation_index = items[0].position.0;
         let items = &items[..items.partition_point(|item| item.position.0 == operation_index)];
-        let payload_bytes =
-            (progress.point.as_ref()).map_or(0, |point| point.payload.as_bytes().len());
+        let payload_bytes = progress.get_payload_bytes();
         (
             items,
             self.estimate_point(&items[..1], payload_bytes).cost_ns,

@@ -37,6 +37,10 @@ impl WorkingMemory {
         }
     }
 
+    pub fn is_exceeded_by(&self, byte_count: u64) -> bool {
+        byte_count / UNIT_BYTES > self.unit_count.into()
+    }
+
     pub fn try_reserve_bytes(&self, byte_count: u64) -> Option<Reservation<'_>> {
         let unit_count = self.count_units(byte_count);
         self.units.try_acquire_many(unit_count).ok()

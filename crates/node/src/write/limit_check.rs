@@ -43,6 +43,12 @@ impl ReadOperation for CheckLimits {
     }
 }
 
+/// Whether `work` needs `check_limits` even if it is one entry.
+pub(super) fn has_large_update_filter(work: &PendingWork) -> bool {
+    (work.steps.values().flatten())
+        .any(|step| matches!(step, Step::Write(write) if write.has_large_update_filter()))
+}
+
 /// Evaluates the steps of each shard on its current points.
 pub(super) async fn check_limits(
     context: &Context,
@@ -71,7 +77,10 @@ pub(super) async fn check_limits(
                     (&write.build_unfiltered_write(Vec::new()), false)
                 }
             };
-            if may_miss_point || write.may_exceed_limits(total_dimension) {
+            if may_miss_point
+                || write.may_exceed_limits(total_dimension)
+                || write.has_large_update_filter()
+            {
                 step_count = index + 1;
             }
             // The check of a small payload can then reserve the size of the largest possible result.

@@ -12,7 +12,7 @@ use liveshard_storage::{PointWrite, ShardWrite};
 
 use super::{
     filtered::{FilteredChange, FilteredWrite},
-    limit_check::check_limits,
+    limit_check::{check_limits, has_large_update_filter},
 };
 use crate::{
     codebook::encode_points,
@@ -67,7 +67,7 @@ pub(super) async fn plan_write(
     if !required_ids.is_empty() && (!is_atomic(&work) || has_filter(request)) {
         require_points(context, target, &required_ids).await?;
     }
-    if !is_atomic(&work) {
+    if !is_atomic(&work) || has_large_update_filter(&work) {
         // Boxed, so that this does not enlarge the future of every write.
         Box::pin(check_limits(context, target, &work)).await?;
     }

@@ -35,6 +35,7 @@ pub(super) struct HostPlatform {
     owned_executors: Vec<tokio::runtime::Runtime>,
     query_pool: ThreadPool,
     apply_pool: ThreadPool,
+    slow_apply_pool: ThreadPool,
     expensive_pool: ThreadPool,
     background_pool: ThreadPool,
     core_count: usize,
@@ -55,6 +56,7 @@ impl HostPlatform {
 
         let query_pool = ThreadPool::new("query", core_count, ThreadPriority::Compute)?;
         let apply_pool = ThreadPool::new("apply", core_count, ThreadPriority::Compute)?;
+        let slow_apply_pool = ThreadPool::new("slow-apply", core_count, ThreadPriority::Low)?;
         let expensive_pool = ThreadPool::new("expensive-job", core_count, ThreadPriority::Low)?;
         let background_pool = ThreadPool::new("background", core_count, ThreadPriority::Low)?;
         let control = build_executor("control", 1, ThreadPriority::Responsive)?;
@@ -76,6 +78,7 @@ impl HostPlatform {
             owned_executors: vec![control, handshake, expensive, bulk, transfer],
             query_pool,
             apply_pool,
+            slow_apply_pool,
             expensive_pool,
             background_pool,
             core_count,
@@ -142,6 +145,7 @@ impl Platform for HostPlatform {
         match pool {
             Pool::Query => self.query_pool.submit_job(job),
             Pool::Apply => self.apply_pool.submit_job(job),
+            Pool::SlowApply => self.slow_apply_pool.submit_job(job),
             Pool::Expensive => self.expensive_pool.submit_job(job),
             Pool::Background => self.background_pool.submit_job(job),
         }

@@ -5,7 +5,8 @@ use std::{path::Path, sync::atomic::Ordering::Relaxed, time::Duration};
 use bytes::Bytes;
 use futures::future::join_all;
 use liveshard_model::{
-    Condition, FieldType, PayloadUpdate, PointChange, Predicate, TextMode, TextParams, Tokenizer,
+    Condition, FieldType, Filter, PayloadUpdate, PointChange, PointId, Predicate, TextMode,
+    TextParams, Tokenizer,
 };
 use liveshard_payload_index::CompiledFilter;
 use liveshard_simulator::{SimulatedNode, run_simulation};
@@ -28,7 +29,16 @@ async fn create_stores(
     store_count: u64,
     point_count: u64,
 ) -> Vec<ReplicaStore> {
-    node.set_available_memory_bytes(MEMORY_BYTES);
+    create_stores_with_memory(node, MEMORY_BYTES, store_count, point_count).await
+}
+
+async fn create_stores_with_memory(
+    node: &SimulatedNode,
+    memory_bytes: u64,
+    store_count: u64,
+    point_count: u64,
+) -> Vec<ReplicaStore> {
+    node.set_available_memory_bytes(memory_bytes);
     let context = StorageContext::open(node.get_runtime(), StorageOptions::default())
         .await
         .unwrap();
@@ -225,6 +235,38 @@ fn operations_on_one_point_are_divided_into_jobs() {
         let rows = Vec::from_iter(view.get_live_rows().iter());
         let object = view.read_payloads(&rows).await.unwrap()[0].to_object();
         assert!((0..1_000).all(|index| object.contains_key(&index.to_string())));
+    });
+}
+
+#[test]
+fn slow_operation_holds_neither_a_thread_nor_the_memory_of_other_writes() {
+    run_simulation(1, async |simulation| {
+        let node = simulation.add_node("a");
+        let stores = create_stores_with_memory(&node, 256 << 20, 2, 1).await;
+        let create_text_merge =
+            |byte_count| create_merge(1, json!({"text": "x".repeat(byte_count)}));
+        (stores[0].apply_write(2, create_text_merge(1 << 20)).await).unwrap();
+        let (key, predicate) = ("text".parse().unwrap(), Predicate::IsNull);
+        let slow_write = ShardWrite::Change {
+            ids: vec![PointId::Integer(0)],
+            filter: Some(Filter {
+                should: vec![Condition::Field { key, predicate }; 1_000],
+                ..Filter::default()
+            }),
+            change: PointChange::Delete,
+        };
+        let failpoint = node
+            .get_failpoints()
+            .hold_failpoint("storage.slow_operation");
+        let write_other_store = async {
+            failpoint.wait_for_hits(1).await;
+            stores[1].apply_write(2, create_text_merge(8 << 20)).await
+        };
+        tokio::select! {
+            biased;
+            _ = stores[0].apply_write(3, slow_write) => panic!("the operation did not use `Pool::SlowApply`"),
+            result = write_other_store => assert!(result.is_ok()),
+        }
     });
 }
 
