@@ -101,3 +101,6 @@ writes that follow the files, until [the admission of disk space](disk-space-adm
 - Seed 445: the old files are deleted, but the WAL keeps 397 KB. The checkpoint leaves 1.3 KB free, so WAL commits are suspended,
   and only a commit can release the log.
 - Seed 479 has the same symptom, and was not analyzed.
+
+Seeds 0 to 520 now pass. `outdated_replica_deletes_its_files_if_the_manifest_does_not_fit_beside_them` scripts the loop of seed 404,
+and fails without the headroom. Giving it 4 or 8 KiB more, to script the suspended commits of 445 and 479, only repeated that loop.

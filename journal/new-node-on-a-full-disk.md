@@ -10,8 +10,9 @@ already a member, and stayed down until something restarted it.
 **Wrong turn.** The exit was first judged legitimate, and the simulation got an exception for it. That changed a failing test
 instead of the system, and contradicted the documents, by which a full disk stops no node. The exception is gone.
 
-**Fix.** The node retries opening the WAL while the error is `ENOSPC`, and logs each attempt.
+**Fix.** The node retries opening the WAL while the error is `ENOSPC`, and logs each attempt. That alone was too narrow: seed 550
+then exited at the identity file. It and a founder's first checkpoint are retried too.
 
-**Test.** `new_node_waits_for_the_space_of_its_first_log_file`.
+**Tests.** `new_node_waits_for_the_space_of_its_first_log_file`, `new_node_survives_a_full_disk_at_every_step_of_its_start`.
 
 **Cost.** None. The node is unready while it waits.

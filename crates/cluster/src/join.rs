@@ -11,7 +11,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use liveshard_model::{ClusterId, Error, Result};
-use liveshard_runtime::{Backoff, Runtime};
+use liveshard_runtime::{Backoff, Runtime, retry_on_full_disk};
 use liveshard_shard_map::{JoinNode, ShardMap};
 use liveshard_transport::{Rpc, TrafficClass, Transport};
 use parking_lot::Mutex;
@@ -202,7 +202,7 @@ impl Joiner {
         map.cluster_version = self.options.max_cluster_version;
         let map = Arc::new(map);
         let checkpoint = Checkpoint::from_founding_map(map.clone());
-        checkpoint.write_file(runtime).await?;
+        retry_on_full_disk("found a cluster", || checkpoint.write_file(runtime)).await?;
         Ok(map)
     }
 

@@ -80,10 +80,7 @@ impl Membership {
 
     /// Makes the next start join the cluster of `predecessor`.
     pub(crate) async fn replace_identity(&self, predecessor: Predecessor) {
-        let write = Backoff::for_background().retry_operation(
-            || Identity::begin_incarnation(&self.runtime, Some(predecessor.clone())),
-            |error| error.kind() == std::io::ErrorKind::StorageFull,
-        );
+        let write = Identity::begin_incarnation(&self.runtime, Some(predecessor));
         if let Err(error) = write.await {
             self.runtime
                 .stop_node(format!("cannot write the identity file: {error}"));

@@ -1,6 +1,5 @@
 //! Starts the components of a node, in the order of their dependencies.
 
-use std::io::ErrorKind;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +10,7 @@ use liveshard_cluster::{
 };
 use liveshard_model::{Error, Result};
 use liveshard_replication::{Replication, ReplicationOptions, write_truncation_marker};
-use liveshard_runtime::{Backoff, Runtime};
+use liveshard_runtime::{Runtime, retry_on_full_disk};
 use liveshard_storage::{StorageContext, StorageOptions};
 use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
@@ -72,17 +71,13 @@ impl NodeOptions {
 /// Waits for disk space. A new node has no reserve file to release, and is already a member.
 async fn open_wal(runtime: &Runtime, options: &WalOptions) -> Result<Wal, WalError> {
     runtime.pass_failpoint("node.open_wal").await;
-    let is_disk_full = |error: &WalError| {
-        let is_full =
-            matches!(error, WalError::Io(cause) if cause.kind() == ErrorKind::StorageFull);
-        if is_full {
-            tracing::warn!(%error, "waiting for free disk space to open the WAL");
+    let open = || async {
+        match Wal::open(runtime, options.clone()).await {
+            Err(WalError::Io(error)) => Err(error),
+            result => Ok(result),
         }
-        is_full
     };
-    Backoff::for_bulk_io()
-        .retry_operation(|| Wal::open(runtime, options.clone()), is_disk_full)
-        .await
+    retry_on_full_disk("open the WAL", open).await?
 }
 
 /// The result lacks durable records, so its only replicas wait for an operator, as after a truncation.

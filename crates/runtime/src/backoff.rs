@@ -1,6 +1,6 @@
 //! The retry policy of all crates.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use tokio::time::{Instant, sleep};
 
@@ -90,6 +90,21 @@ impl Backoff {
             self.wait_for_retry().await;
         }
     }
+}
+
+/// Calls `attempt` until it does not fail for lack of disk space. `purpose` completes the log message.
+pub async fn retry_on_full_disk<T, F: Future<Output = io::Result<T>>>(
+    purpose: &str,
+    attempt: impl FnMut() -> F,
+) -> io::Result<T> {
+    let is_disk_full = |error: &io::Error| {
+        let is_full = error.kind() == io::ErrorKind::StorageFull;
+        if is_full {
+            tracing::warn!(%error, "waiting for free disk space to {purpose}");
+        }
+        is_full
+    };
+    (Backoff::for_background().retry_operation(attempt, is_disk_full)).await
 }
 
 #[cfg(test)]

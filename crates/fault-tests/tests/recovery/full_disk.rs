@@ -317,3 +317,24 @@ fn new_node_waits_for_the_space_of_its_first_log_file() {
         finish_without_errors(&load_collection(&cluster, 3).await).await;
     });
 }
+
+/// Space appears block by block, so that each write of the first start meets a full disk.
+#[test]
+fn new_node_survives_a_full_disk_at_every_step_of_its_start() {
+    for host_index in [0, 2] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::new(&simulation, 3);
+            let host = cluster.get_host(host_index);
+            fill_disk(&host);
+            cluster.list_hosts().iter().for_each(Host::restart_process);
+            for block_count in 0..32 {
+                (host.machine.get_disk()).set_capacity(Some(block_count * 4096));
+                sleep(Duration::from_secs(10)).await;
+                assert!(host.machine.is_running(), "{:?}", host.get_exit());
+            }
+            host.machine.get_disk().set_capacity(None);
+            cluster.wait_for_convergence().await;
+            finish_without_errors(&load_collection(&cluster, 3).await).await;
+        });
+    }
+}
