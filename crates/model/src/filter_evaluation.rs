@@ -1,15 +1,31 @@
 //! The reference evaluation of filters. Payload indexes must agree with it on every point.
 
-use std::{borrow::Cow, collections::BTreeSet};
+use std::{borrow::Cow, cell::LazyCell, collections::BTreeSet, convert::Infallible};
 
+use futures::future::BoxFuture;
 use serde_json::{Number, Value};
 use uuid::Uuid;
 
 use crate::{
     Condition, ExactNumber, Filter, GeoPoint, JsonObject, JsonPath, MAX_EXACT_FLOAT_INTEGER,
-    MatchValue, PathStep, PointId, Predicate, Range, TextMode, TextParams, Tokenizer,
-    parse_datetime, parse_datetime_v1,
+    MatchValue, Pacer, PathStep, PointId, Predicate, Range, TextMode, TextParams, Tokenizer,
+    pacing::run_steps, parse_datetime, parse_datetime_v1,
 };
+
+/// The cost of a condition for a [`Pacer`], besides that of the values that it reads.
+const CONDITION_COST: usize = 32;
+
+/// The point that a filter tests.
+#[derive(Clone, Copy)]
+pub struct FilterInput<'a> {
+    pub id: PointId,
+    /// The payload or, within a nested condition, one element.
+    pub payload: &'a JsonObject,
+    /// The approximate size of `payload` as JSON. It only determines when an evaluation yields.
+    pub payload_bytes: usize,
+    /// Tells whether the point has the vector with the given name.
+    pub has_vector: &'a (dyn Fn(&str) -> bool + Sync),
+}
 
 /// Returns the lowercase, hyphenated form if `text` is a UUID, and otherwise `text`. The result is
 /// owned exactly if it differs from `text`.
@@ -69,24 +85,60 @@ impl Filter {
         *self == Self::default()
     }
 
-    /// `has_vector` tells whether the point has the vector with the given name.
+    /// Like [`Self::evaluate_point`], without yielding.
     pub fn matches_point(
         &self,
         id: PointId,
         payload: &JsonObject,
-        has_vector: &dyn Fn(&str) -> bool,
+        has_vector: &(dyn Fn(&str) -> bool + Sync),
     ) -> bool {
-        let is_match = |condition: &Condition| condition.matches_point(id, payload, has_vector);
-        self.must.iter().all(is_match)
-            && (self.should.is_empty() || self.should.iter().any(is_match))
-            && !self.must_not.iter().any(is_match)
-            && self.min_should.as_ref().is_none_or(|clause| {
-                let matches = clause
-                    .conditions
-                    .iter()
-                    .filter(|condition| is_match(condition));
-                matches.count() >= clause.min_count
-            })
+        let input = FilterInput {
+            id,
+            payload,
+            payload_bytes: 0,
+            has_vector,
+        };
+        let pacer = &mut Pacer::default();
+        let Ok(is_match) = run_steps(
+            self.evaluate_point(input, pacer),
+            || Ok::<_, Infallible>(()),
+        );
+        is_match
+    }
+
+    /// Returns whether `input` matches. The cost is the product of the sizes of the filter and the
+    /// payload, which can be minutes, so the evaluation yields through `pacer`.
+    pub async fn evaluate_point(&self, input: FilterInput<'_>, pacer: &mut Pacer) -> bool {
+        let (optional_conditions, min_count) = match &self.min_should {
+            Some(clause) => (&clause.conditions[..], clause.min_count),
+            None => (&[][..], 0),
+        };
+        // Each clause requires a number of its conditions to have one result.
+        let clauses = [
+            (&self.must[..], true, self.must.len()),
+            (&self.should[..], true, self.should.len().min(1)),
+            (&self.must_not[..], false, self.must_not.len()),
+            (optional_conditions, true, min_count),
+        ];
+        for (mut conditions, expected, mut missing_count) in clauses {
+            while missing_count > 0 {
+                if conditions.len() < missing_count {
+                    return false;
+                }
+                let is_match = conditions[0].evaluate_point(input, pacer).await;
+                missing_count -= usize::from(is_match == expected);
+                conditions = &conditions[1..];
+            }
+        }
+        true
+    }
+
+    fn evaluate_recursively<'a>(
+        &'a self,
+        input: FilterInput<'a>,
+        pacer: &'a mut Pacer,
+    ) -> BoxFuture<'a, bool> {
+        Box::pin(self.evaluate_point(input, pacer))
     }
 
     /// The number of conditions, ids, match values, words and vertices, which determines the cost
@@ -169,32 +221,44 @@ pub fn extend_nested_prefix(prefix: &[PathStep], key: &JsonPath) -> Vec<PathStep
 }
 
 impl Condition {
-    fn matches_point(
-        &self,
-        id: PointId,
-        payload: &JsonObject,
-        has_vector: &dyn Fn(&str) -> bool,
-    ) -> bool {
+    async fn evaluate_point(&self, input: FilterInput<'_>, pacer: &mut Pacer) -> bool {
+        let scanned_bytes = match self {
+            Self::Field { .. } | Self::Nested { .. } => input.payload_bytes,
+            _ => 0,
+        };
+        pacer.add_cost(CONDITION_COST + scanned_bytes).await;
         match self {
-            Self::Field { key, predicate } => predicate.matches_values(&key.find_values(payload)),
-            Self::HasId(ids) => ids.contains(&id),
-            Self::Slice(slice) => slice.contains_id(id),
-            Self::HasVector(name) => has_vector(name),
+            Self::Field { key, predicate } => {
+                (predicate.evaluate_values(&key.find_values(input.payload), pacer)).await
+            }
+            Self::HasId(ids) => ids.contains(&input.id),
+            Self::Slice(slice) => slice.contains_id(input.id),
+            Self::HasVector(name) => (input.has_vector)(name),
             Self::Nested { key, filter } => {
                 let steps = extend_nested_prefix(&[], key);
-                JsonPath { steps }
-                    .find_values(payload)
-                    .into_iter()
-                    .filter_map(Value::as_object)
-                    .any(|element| filter.matches_point(id, element, has_vector))
+                let elements = JsonPath { steps }.find_values(input.payload);
+                let payload_bytes = input.payload_bytes / elements.len().max(1);
+                for element in elements {
+                    if let Some(payload) = element.as_object() {
+                        let input = FilterInput {
+                            payload,
+                            payload_bytes,
+                            ..input
+                        };
+                        if filter.evaluate_recursively(input, pacer).await {
+                            return true;
+                        }
+                    }
+                }
+                false
             }
-            Self::Filter(filter) => filter.matches_point(id, payload, has_vector),
+            Self::Filter(filter) => filter.evaluate_recursively(input, pacer).await,
         }
     }
 }
 
 impl Predicate {
-    fn matches_values(&self, values: &[&Value]) -> bool {
+    async fn evaluate_values(&self, values: &[&Value], pacer: &mut Pacer) -> bool {
         let mut elements = flatten_values(values);
         let is_uuid = matches!(self, Self::MatchAnyUuid(_) | Self::MatchExceptUuid(_));
         let contains_value = |operands: &BTreeSet<_>, element| {
@@ -216,6 +280,7 @@ impl Predicate {
                 elements.any(|element| !element.is_null() && !contains_value(operands, element))
             }
             Self::MatchText { text, params, mode } => {
+                pacer.add_cost(text.len()).await;
                 matches_text(*params, *mode, text, elements.filter_map(Value::as_str))
             }
             Self::MatchPrefix(prefix) => elements
@@ -224,9 +289,15 @@ impl Predicate {
             Self::MatchSubstring(substring) => elements
                 .filter_map(Value::as_str)
                 .any(|string| string.contains(substring)),
-            Self::Geo(area) => elements
-                .filter_map(GeoPoint::from_json)
-                .any(|point| area.contains_point(point)),
+            Self::Geo(area) => {
+                for point in Vec::from_iter(elements.filter_map(GeoPoint::from_json)) {
+                    pacer.add_cost(area.count_vertices()).await;
+                    if area.contains_point(point) {
+                        return true;
+                    }
+                }
+                false
+            }
             Self::Range(range) => elements
                 .filter_map(Value::as_f64)
                 .any(|number| range.contains_value(number)),
@@ -268,6 +339,7 @@ fn matches_text<'a>(
     let params = index_params.unwrap_or(UNINDEXED_TEXT_PARAMS);
     let tokens = params.tokenize_query(query);
     let mut found_tokens = BTreeSet::<&String>::new();
+    let contains_phrase = LazyCell::new(|| params.compile_phrase(query, mode));
     strings.any(|string| {
         if index_params.is_none() {
             found_tokens.clear();
@@ -276,9 +348,7 @@ fn matches_text<'a>(
         found_tokens.len() >= mode.count_required_tokens(tokens.len())
             && match mode {
                 TextMode::AllTokens | TextMode::AnyToken => true,
-                TextMode::PhraseV1 | TextMode::Phrase => {
-                    params.contains_phrase(string, query, mode)
-                }
+                TextMode::PhraseV1 | TextMode::Phrase => contains_phrase(string),
             }
     })
 }

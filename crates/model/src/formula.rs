@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 use serde_json::Value;
 
 use crate::{
-    Error, Filter, GeoPoint, JsonObject, JsonPath, Record, Result, flatten_values, parse_datetime,
+    Error, Filter, FilterInput, GeoPoint, JsonObject, JsonPath, Pacer, Record, Result,
+    flatten_values, pacing::run_steps, parse_datetime,
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -139,17 +140,21 @@ impl Expression {
 
 impl Formula {
     /// `record` must have its whole payload, and all vectors if a condition tests them. `scores`
-    /// has one element per prefetch.
-    pub fn compute_score(&self, record: &Record, scores: &[Option<f32>]) -> Result<f32> {
+    /// has one element per prefetch. `check_cancellation` is called between short steps.
+    pub fn compute_score(
+        &self,
+        record: &Record,
+        scores: &[Option<f32>],
+        check_cancellation: fn() -> Result<()>,
+    ) -> Result<f32> {
+        let payload = record.payload.as_ref().expect("the record has its payload");
         let evaluation = Evaluation {
             defaults: &self.defaults,
             record,
-            payload: record
-                .payload
-                .as_ref()
-                .expect("the record has its payload")
-                .to_object(),
+            payload: payload.to_object(),
+            payload_bytes: payload.as_bytes().len(),
             scores,
+            check_cancellation,
         };
         let value = evaluation.evaluate_expression(&self.expression)?;
         if (value as f32).is_infinite() {
@@ -165,19 +170,28 @@ struct Evaluation<'a> {
     defaults: &'a BTreeMap<Variable, Value>,
     record: &'a Record,
     payload: JsonObject,
+    payload_bytes: usize,
     scores: &'a [Option<f32>],
+    check_cancellation: fn() -> Result<()>,
 }
 
 impl Evaluation<'_> {
     fn evaluate_expression(&self, expression: &Expression) -> Result<f64> {
+        (self.check_cancellation)()?;
         match expression {
             Expression::Constant(value) => Ok(*value),
             Expression::Variable(variable, conversion) => self.read_variable(variable, *conversion),
             Expression::Condition(filter) => {
                 let has_vector = |name: &str| self.record.find_vector(name).is_some();
-                Ok(filter
-                    .matches_point(self.record.id, &self.payload, &has_vector)
-                    .into())
+                let input = FilterInput {
+                    id: self.record.id,
+                    payload: &self.payload,
+                    payload_bytes: self.payload_bytes,
+                    has_vector: &has_vector,
+                };
+                let pacer = &mut Pacer::default();
+                run_steps(filter.evaluate_point(input, pacer), self.check_cancellation)
+                    .map(f64::from)
             }
             Expression::Operation(operator, operands) => {
                 self.evaluate_operation(*operator, operands)

@@ -25,19 +25,25 @@ impl TextParams {
     }
 
     /// Whether consecutive words of `document` have the tokens of `phrase`.
-    pub(crate) fn contains_phrase(&self, document: &str, phrase: &str, mode: TextMode) -> bool {
+    pub(crate) fn compile_phrase(self, phrase: &str, mode: TextMode) -> impl Fn(&str) -> bool {
         let expected_tokens = self.list_longest_tokens(phrase);
-        let is_match = |(index, token): (usize, &String)| {
-            let accepts_prefix = self.tokenizer == Tokenizer::Prefix
-                && (index + 1 == expected_tokens.len() || mode == TextMode::PhraseV1);
-            (token.strip_prefix(&expected_tokens[index]))
-                .is_some_and(|suffix| accepts_prefix || suffix.is_empty())
-        };
-        !expected_tokens.is_empty()
-            && self
-                .list_longest_tokens(document)
-                .windows(expected_tokens.len())
-                .any(|tokens| tokens.iter().enumerate().all(is_match))
+        let is_prefix = self.tokenizer == Tokenizer::Prefix;
+        // No token has a space, and a substring search takes linear time.
+        let terminator = if is_prefix { "" } else { " " };
+        let pattern = format!(" {}{terminator}", expected_tokens.join(" "));
+        move |document| {
+            let tokens = self.list_longest_tokens(document);
+            if expected_tokens.is_empty() {
+                false
+            } else if is_prefix && mode == TextMode::PhraseV1 {
+                tokens.windows(expected_tokens.len()).any(|tokens| {
+                    (tokens.iter().zip(&expected_tokens))
+                        .all(|(token, prefix)| token.starts_with(prefix))
+                })
+            } else {
+                format!(" {} ", tokens.join(" ")).contains(&pattern)
+            }
+        }
     }
 
     /// Whether `TextMode::PhraseV1` matches more strings for `phrase` than `TextMode::Phrase`.

@@ -508,3 +508,30 @@ fn all_clauses_are_required() {
         assert_eq!(is_match(&filter, &json!({})), expected, "{filter:?}");
     }
 }
+
+#[test]
+fn formula_is_cancelled_within_one_condition() {
+    thread_local!(static CHECK_COUNT: std::cell::Cell<usize> = 0.into());
+    let filter = Filter {
+        should: vec![create_condition("a", match_integer(1)); 1_000],
+        ..Filter::default()
+    };
+    let formula = Formula {
+        expression: Expression::Condition(Box::new(filter)),
+        defaults: Default::default(),
+    };
+    let payload = json!({"a": vec![0; 10_000]});
+    let record = Record {
+        id: PointId::Integer(1),
+        version: 1,
+        payload: payload.as_object().map(Payload::from_object),
+        vectors: None,
+        order_value: None,
+    };
+    let check_cancellation = || match CHECK_COUNT.replace(CHECK_COUNT.get() + 1) {
+        ..10 => Ok(()),
+        _ => Err(Error::Unavailable("cancelled".into())),
+    };
+    let score = formula.compute_score(&record, &[], check_cancellation);
+    assert_eq!(score, Err(Error::Unavailable("cancelled".into())));
+}

@@ -74,6 +74,11 @@ fn projection_follows_paths() {
             r#"{"a":{"y":2},"b":[{"x":1},3],"c":4}"#,
         ),
         (
+            "c b[0].y b[].x a.y a.y.z b[7] b.x",
+            r#"{"a":{"y":2},"b":[{"x":1,"y":2}],"c":4}"#,
+            r#"{"a":{"x":1},"b":[{},3]}"#,
+        ),
+        (
             "a a.x b[1]",
             r#"{"a":{"x":1,"y":2},"b":[3]}"#,
             r#"{"b":[{"x":1,"y":2}],"c":4}"#,
@@ -89,6 +94,15 @@ fn projection_follows_paths() {
             );
         }
     }
+}
+
+/// Comparing each path with each element would take minutes.
+#[test]
+fn projection_of_many_paths_and_elements_ends() {
+    let stored = parse_payload(&format!(r#"{{"a":{:?}}}"#, vec![[0; 0]; 1_000_000]));
+    let paths = (0..limits::PATH_COUNT.max).map(|index| format!("a[][{index}]").parse().unwrap());
+    let selector = PayloadSelector::Exclude(paths.collect());
+    assert!(selector.project_payload(&stored) == Some(stored));
 }
 
 #[test]

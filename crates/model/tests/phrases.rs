@@ -74,3 +74,23 @@ fn write_by_an_ambiguous_phrase_needs_cluster_version_3() {
     assert_eq!(prepare_deletion("car", ClusterVersion::V2), Ok(()));
     assert_eq!(prepare_deletion("car seat", ClusterVersion::V3), Ok(()));
 }
+
+/// Comparing the phrase at each position, or tokenizing it for each string, would take minutes.
+#[test]
+fn long_phrase_on_repeated_words_ends() {
+    let filter = create_filter(&("a ".repeat(30_000) + "b"));
+    let text = "a ".repeat(2_000_000);
+    for (title, expected) in [
+        (json!(format!("b {text}")), false),
+        (json!(format!("b {text}bc")), false),
+        (json!(format!("{text}B")), true),
+        (json!(vec!["b a"; 200_000]), false),
+    ] {
+        let payload = json!({"title": title});
+        let payload = payload.as_object().unwrap();
+        assert_eq!(
+            filter.matches_point(PointId::Integer(1), payload, &|_| true),
+            expected
+        );
+    }
+}

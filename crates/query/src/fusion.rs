@@ -42,7 +42,7 @@ pub fn rank_by_formula(
     rank_union(
         rankings,
         |first, _| first,
-        |record, scores| formula.compute_score(record, scores),
+        |record, scores| formula.compute_score(record, scores, check_cancellation),
     )
 }
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use liveshard_index::Candidate;
-use liveshard_model::{ClusterVersion, Error, Filter, Result};
+use liveshard_model::{ClusterVersion, Error, Filter, FilterInput, Pacer, Result};
 use liveshard_payload_index::{
     BoundFilter, CompiledFilter, Estimate, FieldIndex, FilterSize, Matches, RowSource,
 };
@@ -262,20 +262,24 @@ impl Selection {
             )));
         }
         announce_cost(self.binding_cost_ns / self.views.len() as f64 * batch.len() as f64).await;
-        let mismatches = batch.into_iter().filter_map(|(candidate, payload)| {
+        let (mut mismatches, mut pacer) = (Vec::new(), Pacer::default());
+        for (candidate, payload) in batch {
             let view = &self.views[candidate.shard_index];
             let has_vector = |name: &str| {
                 view.get_vector_rows(name)
                     .is_some_and(|rows| rows.contains(candidate.row))
             };
-            let is_match = self.filter.matches_point(
-                view.get_id(candidate.row),
-                &payload.to_object(),
-                &has_vector,
-            );
-            (!is_match).then_some(candidate)
-        });
-        Ok(Some(mismatches.collect()))
+            let input = FilterInput {
+                id: view.get_id(candidate.row),
+                payload: &payload.to_object(),
+                payload_bytes: payload.as_bytes().len(),
+                has_vector: &has_vector,
+            };
+            if !self.filter.evaluate_point(input, &mut pacer).await {
+                mismatches.push(candidate);
+            }
+        }
+        Ok(Some(mismatches))
     }
 }
 

@@ -22,6 +22,8 @@ use crate::{
 
 /// The approximate cost of one term of a formula for one hit.
 const TERM_COST_NS: f64 = 50.0;
+/// The approximate cost of one term per byte of a payload, of which most terms read a small part.
+const BYTE_COST_NS: f64 = 0.1;
 
 /// Executes and removes the prefetches of `request`. For a fusion or a formula, returns all hits
 /// that meet the score threshold, best first. Otherwise restricts `request` to the prefetched points.
@@ -46,14 +48,18 @@ pub(super) fn execute_prefetches<'a>(
                 context.runtime.run_blocking(Pool::Query, job).await?
             }
             QueryTarget::Formula(formula) => {
-                announce_cost((hit_count * formula.expression.count_terms()) as f64 * TERM_COST_NS)
-                    .await;
                 let payloads = Vec::from_iter(
                     rankings
                         .iter()
                         .flatten()
                         .flat_map(|hit| &hit.record.payload),
                 );
+                let payload_bytes: usize = payloads
+                    .iter()
+                    .map(|payload| payload.as_bytes().len())
+                    .sum();
+                let cost_ns = hit_count as f64 * TERM_COST_NS + payload_bytes as f64 * BYTE_COST_NS;
+                announce_cost(formula.expression.count_terms() as f64 * cost_ns).await;
                 let _parsing_memory = reserve_parsing_memory(payloads).await?;
                 let projection = request.projection.clone();
                 let job = move || {

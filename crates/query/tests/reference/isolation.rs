@@ -185,3 +185,40 @@ fn facet_of_an_array_field_is_expensive_from_its_start() {
         assert!(counts.unwrap().unwrap().into_values().eq([12; 50_000]));
     });
 }
+
+/// A read is cancelled, and lets other requests run, only where it yields.
+#[test]
+fn large_filter_yields_within_one_payload() {
+    const COUNT: usize = 5_000;
+    let elements = vec![json!({"lat": 50, "lon": 50}); COUNT];
+    run_test([json!({"a": elements})], async |_, runtime, views| {
+        let require_any = |key| Filter {
+            should: vec![require_integer(key, 0); COUNT],
+            ..Filter::default()
+        };
+        let key: JsonPath = "a".parse().unwrap();
+        let nested = Condition::Nested {
+            key: key.clone(),
+            filter: require_any("lat"),
+        };
+        let vertices = [(0.0, 0.0), (0.0, 1.0), (1.0, 1.0), (0.0, 0.0)].repeat(COUNT);
+        let polygon = GeoArea::Polygon {
+            exterior: Vec::from_iter(vertices.iter().map(|&(latitude, longitude)| GeoPoint {
+                latitude,
+                longitude,
+            })),
+            interiors: Vec::new(),
+        };
+        let predicate = Predicate::Geo(polygon);
+        let geo = Condition::Field { key, predicate };
+        for filter in [require_any("a[].lat"), nested.into(), geo.into()] {
+            let (mut count, mut poll_count) = (pin!(count_points(runtime, views, &filter)), 0);
+            let result = poll_fn(|context| {
+                poll_count += 1;
+                count.as_mut().poll(context)
+            });
+            assert_eq!(result.await, Ok(0));
+            assert!(poll_count > 200, "{poll_count}");
+        }
+    });
+}
