@@ -279,3 +279,34 @@ fn a_dead_voter_with_the_only_log_at_the_vote_floor_blocks_until_it_is_waived() 
     execute_effects(&mut raft);
     assert_eq!(raft.get_vote_floor(), Some(LogId::default()));
 }
+
+#[test]
+fn a_learner_with_a_log_at_the_vote_floor_does_not_hide_the_dead_voter() {
+    let mut raft = Raft::new(Startup {
+        vote_floor: None,
+        ..build_startup()
+    });
+    let [Body::ReportRequest { nonce }] = execute_effects(&mut raft)[..] else {
+        panic!("a restarted replica requests a report");
+    };
+    let configuration = Arc::new(Configuration {
+        learners: vec![get_member(3)],
+        ..Configuration::clone(raft.get_configuration())
+    });
+    for (sender_number, extra_entry_count) in [(1, 0), (2, 1), (3, 1)] {
+        let index = LAST_ID.index + extra_entry_count;
+        let report = Report {
+            last_id: LogId { index, ..LAST_ID },
+            leader_commit_id: None,
+            configuration: configuration.clone(),
+        };
+        deliver_message(
+            &mut raft,
+            sender_number,
+            TERM,
+            Body::Report { nonce, report },
+        );
+    }
+    raft.set_live_nodes(Arc::new([NodeId(1), NodeId(3)].into()));
+    assert_eq!(raft.list_blocking_voters(), [get_member(2)]);
+}

@@ -102,7 +102,10 @@ impl Raft {
         };
         let can_vote = self.get_leader().is_some()
             || (recovery.reports.iter()).any(|(member, (_, report))| {
-                self.is_live(*member) && self.is_above_vote_floor(report.last_id)
+                // A learner cannot be elected.
+                report.configuration.has_voter(*member)
+                    && self.is_live(*member)
+                    && self.is_above_vote_floor(report.last_id)
             });
         let mut voters = self.list_awaited_voters();
         voters.retain(|voter| {
