@@ -1,6 +1,6 @@
 # The linearizability check did not finish
 
-**Found by** seed 18728 of the random simulation at `1775145`.
+**Found by** seed 18728 of the random simulation at `1775145`, and seeds 11717 and 14780 at `fecaa86`. Those two pass with only this fix.
 
 **How it showed.** The check of one key had not ended after 7 minutes. A full search that does not end could hide a violation.
 

@@ -1,6 +1,6 @@
 # Two joins replaced a majority of the metadata voters
 
-**Found by** seed 1634 of the random simulation.
+**Found by** seeds 1634, 11540 and 15209 of the random simulation at `fecaa86`.
 
 **How it showed.** Two of three voters started without their disks, one after the other, and the first returned with its disk.
 Both joins committed. The group then had one voter, and the successors were refused with `Cannot replace peer 7`.

@@ -25,6 +25,7 @@ mod identity;
 mod init;
 mod join;
 mod legacy_removals;
+mod liveness;
 mod log_damage;
 mod lost_nodes;
 mod majority_probes;

@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::join_all;
 use liveshard_model::{
     CreateCollection, Error, MapVersion, NodeId, ReplicaCondition, Result, ShardKey, ShardOperation,
 };
@@ -10,8 +9,7 @@ use liveshard_shard_map::{
     Command, Observations, Planner, ShardMap, TransferCause, TransferRequest, WorkingReplicas,
     apply_command,
 };
-use liveshard_transport::HEARTBEAT_INTERVAL;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
 use crate::{Cluster, cluster::poll_until, metadata::METADATA_TIMEOUT, reports::collect_reports};
 
@@ -154,7 +152,7 @@ impl Cluster {
         if !force {
             (self.read_linearizable_map().await?).check_holder_removal(node_id)?;
             (self.submit_command(Command::RemoveNode { node_id, force })).await?;
-        } else if self.is_node_unreachable(node_id).await {
+        } else if self.is_node_lost(node_id).await? {
             // No live majority includes this node, so no map can refuse the removal.
             self.submit_forced_removal(node_id).await?;
         } else {
@@ -194,29 +192,11 @@ impl Cluster {
         Ok(self.load_map())
     }
 
-    /// Whether neither this node nor a metadata voter that answers reaches the member `node_id`.
-    async fn is_node_unreachable(&self, node_id: NodeId) -> bool {
+    async fn is_node_lost(&self, node_id: NodeId) -> Result<bool> {
         poll_until(CONNECT_TIMEOUT, || self.is_status_known(node_id)).await;
-        // The voters may notice a failure later than this node.
-        let deadline = Instant::now() + CONNECT_TIMEOUT;
-        while self.load_map().nodes.contains_key(&node_id) && !self.is_node_reachable(node_id) {
-            if !self.is_reachable_from_voter(node_id).await {
-                return true;
-            }
-            if Instant::now() >= deadline {
-                break;
-            }
-            sleep(HEARTBEAT_INTERVAL).await;
-        }
-        false
-    }
-
-    async fn is_reachable_from_voter(&self, node_id: NodeId) -> bool {
-        let map = self.load_map();
-        let calls = (map.metadata_group.voters.iter())
-            .filter(|voter| self.is_node_reachable(voter.node_id))
-            .map(|voter| timeout(CONNECT_TIMEOUT, self.fetch_reachable_ids(voter.node_id)));
-        (join_all(calls).await.into_iter().flatten().flatten()).any(|ids| ids.contains(&node_id))
+        Ok(self.load_map().nodes.contains_key(&node_id)
+            && !self.is_node_reachable(node_id)
+            && self.find_running_node(&[node_id]).await?.is_none())
     }
 
     fn is_status_known(&self, node_id: NodeId) -> bool {

@@ -125,6 +125,13 @@ pub(crate) async fn recover_shard(
 ) -> Result<RecoveryOutcome> {
     let cluster = &context.cluster;
     let first_plan = plan_recovery(context, shard_key, source_node_id).await?;
+    if let Some(node_id) = cluster.find_running_node(&first_plan.lost_node_ids).await? {
+        return Err(Error::Unavailable(format!(
+            "Peer {node_id} is running, but peer {} does not reach it. Repeat the request later, or \
+             through another peer",
+            cluster.get_node_id()
+        )));
+    }
     if !accepts_data_loss {
         return Err(Error::from_unaccepted_data_loss(
             &first_plan.describe_effects(),

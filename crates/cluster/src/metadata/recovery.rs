@@ -233,6 +233,17 @@ impl Cluster {
             .copied()
             .filter(|id| !reachable_ids.contains(id))
             .collect_vec();
+        // The inspections can take seconds, in which a partition may have ended.
+        let answering_id = self.find_answering_node(map, &lost_ids).await;
+        let reached_ids = (self.list_survivors(cause).await?.into_iter())
+            .flat_map(|survivor| survivor.reachable_ids);
+        if let Some(id) =
+            (answering_id.into_iter().chain(reached_ids)).find(|id| lost_ids.contains(id))
+        {
+            return Err(Error::Unavailable(format!(
+                "Peer {id} is running, and the recovery would remove it. Let it reconnect, or stop it"
+            )));
+        }
         let effects = format!(
             "continues from map version {} of peer {node_id}, loses all later metadata changes, and \
              permanently removes the peers [{}]",

@@ -346,7 +346,18 @@ fn failed_forced_removal_is_not_completed_by_a_voter_with_a_current_disk() {
         hosts[0].restart_process();
         sleep(GUARANTEE_TIMEOUT).await;
         let removal = hosts[0].run_request(async move |node| node.remove_node(node_id, true).await);
-        let result = removal.await;
+        assert_error_contains(removal.await, "1 of its 3 voters answered");
+        // A second voter answers, so the removal is announced. The first is then isolated again.
+        let voter_start = (hosts[1].machine.get_failpoints()).hold_failpoint("cluster.start_voter");
+        hosts[1].restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        let removal = hosts[0].run_request(async move |node| node.remove_node(node_id, true).await);
+        let failure = async {
+            sleep(2 * GUARANTEE_TIMEOUT).await;
+            hosts[1].machine.kill_process();
+        };
+        let (result, ()) = tokio::join!(removal, failure);
+        drop(voter_start);
         hosts[1..].iter().for_each(Host::restart_process);
         sleep(RECOVERY_TIMEOUT).await;
         assert!(cluster.load_latest_map().nodes.contains_key(&node_id));

@@ -19,6 +19,7 @@ mod node_majority;
 mod old_disk;
 mod operations;
 mod overwritten_commands;
+mod partitioned_coordinators;
 mod pinned_wal;
 mod readiness;
 mod removals;
