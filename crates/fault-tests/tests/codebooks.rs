@@ -180,8 +180,8 @@ fn a_fall_of_recall_without_drift_is_reported_and_causes_a_training() {
         let delay = Duration::from_secs(70);
         sleep(delay).await;
         let recall = measure_recall(&cluster).await;
-        assert!(recall < 0.8, "recall is {recall} under the old codebook");
-        assert_estimates(&cluster, recall - 0.1..=recall + 0.1).await;
+        assert!(recall < 0.9, "recall is {recall} under the old codebook");
+        assert_estimates(&cluster, recall - 0.1..=(recall + 0.1).min(0.9)).await;
 
         drop(holds);
         sleep(delay).await;

@@ -23,6 +23,10 @@ pub use probe::compute_scan_effort;
 use scanner::Scanner;
 pub use sources::AllowedRows;
 
+/// Widens the calibrated error bounds, for the kinds of query that calibration averages out. A
+/// search below the default effort accepts their misses.
+const CONFIDENCE_FACTOR: f32 = 1.15;
+
 #[derive(Clone, Copy, Debug)]
 pub enum Postings<'a> {
     Segment(&'a PostingSegment),
@@ -175,6 +179,9 @@ pub fn search_postings(
     query.search_version = search_version;
     let mut effort = default_effort.scale_by_percent(effort_percent);
     effort.confidence *= request.margin_factor;
+    if search_version >= ClusterVersion::V3 && effort_percent >= 100 {
+        effort.confidence *= CONFIDENCE_FACTOR;
+    }
     if search_version >= ClusterVersion::V2 {
         effort = effort.adapt_to_query(&codebook.space, request.query, &query);
     }

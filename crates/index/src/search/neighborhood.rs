@@ -13,6 +13,8 @@ const NEIGHBOR_COUNT: usize = 10;
 struct Neighbor {
     point: Vec<f32>,
     centroid: Vec<f32>,
+    /// Of the stored vector, also for dot products.
+    squared_residual: f32,
     /// Whether only a length list found the row.
     is_found_by_length: bool,
 }
@@ -42,6 +44,7 @@ impl<'a> Neighborhood<'a> {
             let primary_list = read_trailer::<EntryTrailer>(entry).list;
             let centroid = (codebook.table.lists.vectors).decode_vector(primary_list.into());
             let mut point = decode_residual(codebook.get_layout(), entry, refinement);
+            let squared_residual = compute_dot(&point, &point);
             for (value, offset) in point.iter_mut().zip(&centroid) {
                 *value += offset;
             }
@@ -49,6 +52,7 @@ impl<'a> Neighborhood<'a> {
             neighbors.push(Neighbor {
                 point: convert_point(point),
                 centroid: convert_point(centroid),
+                squared_residual,
                 is_found_by_length: find_probe_index(primary_list).is_none()
                     && (codebook.iterate_length_lists())
                         .any(|list| find_probe_index(list) == Some(estimate.probe_index)),
@@ -75,6 +79,10 @@ impl<'a> Neighborhood<'a> {
             self.compute_average(|neighbor| compute_squared_distance(&neighbor.point, &mean));
         // `min` replaces the NaN of an overflow.
         (compute_squared_distance(self.query, &mean) / variance).min(f32::INFINITY)
+    }
+
+    pub fn compute_distortion(&self) -> f32 {
+        self.compute_average(|neighbor| neighbor.squared_residual)
     }
 
     pub fn compute_fraction_found_by_length(&self) -> f32 {

@@ -36,6 +36,16 @@ const MAX_DISTANCE_RATIO: f32 = 2.0;
 /// rows, and a search scans all matches.
 const MAX_FRACTION_FOUND_BY_LENGTH: f32 = 0.35;
 
+/// The next three constants multiply the probes of a converged search. They are fitted; see
+/// `journal/recall-of-unseen-topics.md`.
+/// This applies per unit of `Neighborhood::compute_fraction_found_by_length`.
+const PROBE_FACTOR_OF_LENGTH_LISTS: f32 = 20.0;
+/// A smaller gap between the first and the last probed centroid, in standard deviations of an
+/// estimate, orders the lists only roughly.
+const MIN_RELIABLE_GAP: f32 = 10.0;
+/// The centroids do not describe rows with a larger multiple of the trained distortion.
+const MAX_DISTORTION_RATIO: f32 = 2.0;
+
 /// Among random residuals, a larger cluster raises the `Neighborhood::compute_residual_cosine` by the
 /// factor by which it lowers the `Pool::sample_lead`. Their product is about 1.9, divided by the
 /// square root of the dimension.
@@ -107,7 +117,7 @@ impl<'a, 'b> Prober<'a, 'b> {
                 }
                 self.scan_own_list(vector);
                 self.scan_length_lists();
-                if let Some(factor) = self.choose_probe_factor() {
+                if let Some(factor) = self.choose_probe_factor(effort_factor) {
                     return self.multiply_probes(effort_factor * factor);
                 }
             }
@@ -154,7 +164,7 @@ impl<'a, 'b> Prober<'a, 'b> {
     /// Convergence shows only that the probed lists are exhausted. That the others are worse follows
     /// if the query lies among its neighbors. Returns the factor by which to multiply the probes, or
     /// `None` if a better row may be in any list.
-    fn choose_probe_factor(&self) -> Option<f32> {
+    fn choose_probe_factor(&self, effort_factor: f32) -> Option<f32> {
         let Scanner {
             codebook, query, ..
         } = *self.scanner;
@@ -169,10 +179,25 @@ impl<'a, 'b> Prober<'a, 'b> {
         let has_random_neighbors = self.may_miss_isolated_match()
             && neighborhood.compute_residual_cosine() * self.scanner.pool.sample_lead
                 < MAX_RANDOM_COSINE_LEAD / dimension.sqrt();
+        let ranking_factor = match effort_factor < 1.0 {
+            true => 1.0,
+            false => self.compute_ranking_factor(&neighborhood),
+        };
         (distance_ratio < MAX_DISTANCE_RATIO
             && neighborhood.compute_fraction_found_by_length() < MAX_FRACTION_FOUND_BY_LENGTH
             && !has_random_neighbors)
-            .then(|| distance_ratio.max(1.0).powi(4))
+            .then(|| distance_ratio.powi(4).max(ranking_factor))
+    }
+
+    /// Returns at least 1, and more if the best rows are only loosely related to their centroids.
+    fn compute_ranking_factor(&self, neighborhood: &Neighborhood) -> f32 {
+        let gap = self.centroid_range.get_score_gap() / self.scanner.pool.sample_deviation;
+        let distortion_ratio =
+            neighborhood.compute_distortion() / self.scanner.codebook.get_mean_distortion();
+        // `max` ignores the NaN of exact codes.
+        (1.0 + PROBE_FACTOR_OF_LENGTH_LISTS * neighborhood.compute_fraction_found_by_length())
+            .max((MIN_RELIABLE_GAP / gap).powi(2))
+            .max((distortion_ratio / MAX_DISTORTION_RATIO).powi(2))
     }
 
     /// Convergence assumes that a good row is near other good rows. The best rows give no evidence of

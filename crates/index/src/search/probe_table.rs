@@ -1,5 +1,6 @@
 //! The centroid scores of the lists whose entries a search scans.
 
+use liveshard_model::ClusterVersion;
 use liveshard_rows::run_vectorized;
 
 use crate::Codebook;
@@ -99,9 +100,13 @@ impl<'a> ProbeTable<'a> {
             // The squared length of the residual, relative to that of the centroid.
             let squared_ratio =
                 (1.0 - SIGN_CODE_VARIANCE) * self.query.values.len() as f32 * ratio * ratio;
-            probe.anchor_squared_distance = probe
-                .anchor_squared_distance
-                .max(0.25 * squared_ratio.min(1.0));
+            // The anchor of a very long vector is the origin, at distance 1 from every query.
+            let max_distance = match self.query.search_version >= ClusterVersion::V3 {
+                true => 1.0,
+                false => 0.25,
+            };
+            probe.anchor_squared_distance =
+                (probe.anchor_squared_distance).max((0.25 * squared_ratio).min(max_distance));
             probe.unit_deviation = self.compute_unit_deviation(probe.anchor_squared_distance);
         }
         probe

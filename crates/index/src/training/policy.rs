@@ -66,6 +66,11 @@ pub struct Distortion {
 }
 
 impl Codebook {
+    /// The mean squared length of a residual at the time of the training.
+    pub(crate) fn get_mean_distortion(&self) -> f32 {
+        self.distortion.mean as f32
+    }
+
     /// Whether the centroids no longer fit `vectors`: `DRIFT_SAMPLE_SIZE` concatenated vectors
     /// drawn uniformly from the collection.
     pub fn has_drifted(&self, vectors: &[f32]) -> bool {

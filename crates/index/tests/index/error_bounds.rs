@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::dataset::{generate_gaussian, to_unit_vector};
 use super::fixture::{DISTANCES, Fixture, create_request};
+use super::scenario::{add_scaled_vector, scale_to_length};
 use super::sharded_index::find_candidates_on_nodes;
 use super::*;
 
@@ -201,4 +202,29 @@ fn a_single_close_match_in_another_cluster_is_found() {
             );
         }
     }
+}
+
+/// Appends one vector per query, which is its best match and otherwise resembles a random vector.
+fn add_close_matches(dataset: &mut Dataset) {
+    let ids = Vec::from_iter(0..dataset.vectors.len());
+    let best_scores = dataset.find_thresholds(&dataset.queries, &ids, 1);
+    for (id, (query, best_score)) in dataset.queries.iter().zip(best_scores).enumerate() {
+        let (mut other, cosine) = (dataset.vectors[id].clone(), best_score + 0.005);
+        add_scaled_vector(&mut other, -dataset.compute_similarity(query, id), query);
+        let mut vector = scale_to_length(other, (1.0 - cosine * cosine).sqrt());
+        add_scaled_vector(&mut vector, cosine, query);
+        dataset.vectors.push(vector);
+    }
+}
+
+/// A known issue. See `journal/single-close-match.md`.
+#[test]
+#[should_panic(expected = "recall@1 is")]
+fn a_single_close_match_beside_real_neighbors_is_found() {
+    let mut dataset = generate_dataset(Distribution::Clustered, Distance::Cosine, 100_000, 384);
+    add_close_matches(&mut dataset);
+    let fixture = Fixture::new(dataset, 100_000);
+    let results = fixture.search_queries(&fixture.all_ids, 1, SearchEffort::Scaled(400));
+    assert_eq!(fixture.compute_recall(&results, &fixture.all_ids, 1), 1.0);
+    fixture.assert_default_recall(&fixture.all_ids, 1);
 }

@@ -183,6 +183,23 @@ fn euclid_and_manhattan_recall_holds_on_random_collections() {
 }
 
 #[test]
+fn recall_holds_for_a_topic_that_the_training_has_not_seen() {
+    assert_recall([249, 316, 1025, 1042].map(Scenario::from_seed));
+}
+
+#[test]
+fn dot_recall_holds_beside_long_vectors_and_weakly_ordered_lists() {
+    assert_recall([286, 299, 484].map(Scenario::from_seed));
+}
+
+/// A known issue. See `journal/recall-of-unseen-topics.md`.
+#[test]
+#[should_panic(expected = "for queries of category 1 among category 0")]
+fn recall_holds_for_distant_clusters_of_almost_equal_vectors() {
+    assert_recall([Scenario::from_seed(2050)]);
+}
+
+#[test]
 #[ignore = "takes about 10 s for each seed in RECALL_SEEDS"]
 fn recall_holds_for_the_given_seeds() {
     let seeds = std::env::var("RECALL_SEEDS").expect("RECALL_SEEDS must list the seeds");

@@ -1,0 +1,25 @@
+# A search misses a single close match beside real neighbors
+
+**Found by** an independent, model-run test of the clients. [An earlier fix](recall-of-distant-queries.md) covered the case
+without real neighbors. **This one is open.**
+
+**Symptom.** Among 100,000 clustered unit vectors, each of 100 queries gets one more vector. It is the best match by a cosine
+of 0.005, and otherwise resembles a random vector, so both of its lists can be far from the query.
+
+| Data | Recall@1 at effort 100 | 200 | 400, a scan of all codes | Rows that no bound excludes |
+| --- | --- | --- | --- | --- |
+| 96 dimensions | 0.96 | 0.99 | 1.00 | 99.8% |
+| 384 dimensions | 0.81 | 0.90 | 1.00 | 99.99% |
+| 384 dimensions, full rank | 0.84 | 0.87 | 1.00 | 99.2% |
+
+**Cause.** The probed lists are the same with and without that vector, so no rule on them can detect it.
+
+**Failed attempts.**
+
+- A bound per list: a list is excluded if the distance to its centroid, minus its longest residual, exceeds that of the
+  tenth neighbor. The last column shows that this is a scan of everything.
+- More probes: twice as many leave half of the misses or more. Wider error bounds gave 0.98, 0.82 and 0.84.
+- Always scanning finds all. It took about 12 times as long at 384 dimensions, in single runs on an overloaded machine, and that
+  factor grows with the collection. `hnsw_ef` already offers it per request, so it did not become the default.
+
+**Test.** `a_single_close_match_beside_real_neighbors_is_found` is an expected failure.
