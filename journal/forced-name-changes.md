@@ -15,8 +15,8 @@ confirms that its disk has the map with the pending rebind, so that no stale coo
 a collection deletable whose shard is blocked on running nodes. Otherwise the request gets 503 with the peers to repair or
 remove. If a skipped shard is recovered later, its leader commits the fence of an alias change.
 
-A node that is removed by force while it runs in isolation cannot be told from a dead one, and still serves its own
-clients. The manual says to stop it first.
+A node that is removed by force while it runs in isolation cannot be told from a dead one, and still served its own
+clients until [a later fix](removed-node-serves-old-name.md).
 
 **Tests.** `crates/fault-tests/tests/stale_maps/forced_rebinds.rs`. The two tests of refusals failed before the fix.
 The third shows that `force` still works.

@@ -12,6 +12,7 @@ after a read barrier. One shard suffices, because an acknowledged change of a na
 A snapshot download, a shard recovery and a collection's replica placement still use the local map if it has their subject.
 
 **Test.** `isolated_node_describes_only_a_collection_that_a_shard_confirms`, which failed before the fix.
+It was replaced when [isolated nodes stopped serving](removed-node-serves-old-name.md).
 
 **Cost.** Those requests get 503 without a metadata quorum. A confirmed description can still have an old replication factor
 or old tuning parameters, whose changes are not fenced.

@@ -214,6 +214,11 @@ impl Cluster {
         self.membership.has_node_majority()
     }
 
+    /// Returns whether `has_node_majority` becomes true within `max_duration`.
+    pub async fn wait_for_node_majority(&self, max_duration: Duration) -> bool {
+        poll_until(max_duration, || self.has_node_majority()).await
+    }
+
     /// Fails with `Error::Unavailable` unless the node majority answers heartbeats that are sent after
     /// this call (G7). Retries while `has_node_majority` holds. A node that has just started or
     /// resumed gets a few heartbeat intervals to establish that.

@@ -46,6 +46,6 @@ pub use cluster::{Cluster, Exit};
 pub use conflicts::{Conflict, ConflictEffect};
 pub use identity::check_data_directory;
 pub use init::{InitReceiver, InitSender, create_init_channel};
-pub use membership::{Membership, join_cluster};
+pub use membership::{MAJORITY_WINDOW, Membership, join_cluster};
 pub use options::ClusterOptions;
 pub use reports::ReplicaReport;

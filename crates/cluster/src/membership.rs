@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// How long a heartbeat counts toward `has_node_majority`.
-const MAJORITY_WINDOW: Duration = Duration::from_millis(1900);
+pub const MAJORITY_WINDOW: Duration = Duration::from_millis(1900);
 
 /// The result of `join_cluster`, which `Cluster::start` consumes.
 pub struct Membership {

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
+use liveshard_cluster::MAJORITY_WINDOW;
 use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, Result};
 use liveshard_shard_map::{Command, Shard, ShardMap};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use crate::{context::Context, map_fences::fence_collection, status::collect_reports};
 
@@ -68,6 +70,10 @@ async fn fence_rebind(context: &Context, version: MapVersion, force: bool) -> Re
     let Some((_, error)) = failures.iter().find(|(key, _)| {
         !force || (map.get_shard(*key)).is_some_and(|shard| may_have_quorum(&map, shard))
     }) else {
+        // A removed node that runs in isolation serves reads until it misses the node majority.
+        if !failures.is_empty() {
+            sleep(MAJORITY_WINDOW).await;
+        }
         return Ok(());
     };
     let remedy = if !force {

@@ -103,7 +103,26 @@ impl Context {
         }
     }
 
-    /// Runs `operation` on the collection that `name` is bound to, again after each rebind.
+    /// The other side of a split can remove this node, and then rebind a name without the fence of a
+    /// shard that has its quorum here. So a read needs the node majority or the current map.
+    async fn require_recent_membership(&self) -> Result<()> {
+        let confirmation = async {
+            tokio::select! {
+                biased;
+                true = self.cluster.wait_for_node_majority(MAP_READ_TIMEOUT) => {}
+                Ok(_) = self.cluster.read_linearizable_map() => {}
+                else => std::future::pending().await,
+            }
+        };
+        timeout(MAP_READ_TIMEOUT, confirmation).await.map_err(|_| {
+            Error::Unavailable(format!(
+                "Peer {} refuses reads: it cannot reach a majority of the cluster's peers, or a metadata quorum",
+                self.cluster.get_node_id()
+            ))
+        })
+    }
+
+    /// Runs the read `operation` on the collection that `name` is bound to, again after each rebind.
     pub(crate) async fn run_on_target<T, F>(
         &self,
         name: &str,
@@ -112,6 +131,10 @@ impl Context {
     where
         F: Future<Output = TargetResult<T>>,
     {
+        if !self.cluster.has_node_majority() {
+            // Boxed, so that this rare path does not enlarge the future of every read.
+            Box::pin(self.require_recent_membership()).await?;
+        }
         let mut target = self.resolve_target(name).await?;
         loop {
             match operation(target.clone()).await {
@@ -150,10 +173,11 @@ impl Context {
     }
 
     /// An acknowledged change of a name or an index has fenced all shards, so one that accepts the
-    /// local map proves that there has been none.
+    /// local map proves that there has been none, unless this node may have been removed.
     async fn confirm_local_target(&self, name: &str) -> Option<Target> {
-        let target =
-            (self.find_local_target(name)).filter(|_| !self.cluster.may_have_rolled_back_map())?;
+        let target = (self.find_local_target(name)).filter(|_| {
+            self.cluster.has_node_majority() && !self.cluster.may_have_rolled_back_map()
+        })?;
         let reads = (target.collection.shards.iter())
             .map(|shard| check_map_version(self, &target, shard.key.shard_id).boxed());
         select_ok(reads).await.ok()?;

@@ -16,7 +16,7 @@ async fn describe_collection(host: &Host, name: &'static str) -> Vec<Result<()>>
 }
 
 #[test]
-fn isolated_node_describes_only_a_collection_that_a_shard_confirms() {
+fn isolated_node_describes_no_collection() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;
         Workload::create_collection(&cluster, "local", 1, 1).await;
@@ -48,6 +48,7 @@ fn isolated_node_describes_only_a_collection_that_a_shard_confirms() {
         });
         let results = [
             requests.await.unwrap(),
+            describe_collection(&host, "local").await,
             describe_collection(&host, "deleted").await,
             describe_collection(&host, "unknown").await,
         ];
@@ -57,7 +58,34 @@ fn isolated_node_describes_only_a_collection_that_a_shard_confirms() {
                 "{index}: {result:?}"
             );
         }
-        assert_eq!(describe_collection(&host, "local").await, [Ok(()), Ok(())]);
+    });
+}
+
+#[test]
+fn node_majority_describes_only_a_collection_that_a_shard_confirms() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 7).await;
+        Workload::create_collection(&cluster, "everywhere", 1, 7).await;
+        cluster.wait_for_convergence().await;
+        let replicas = cluster.load_latest_map().metadata_group.voters.clone();
+        let (voters, others): (Vec<_>, Vec<_>) =
+            (cluster.list_hosts().into_iter()).partition(|host| {
+                replicas
+                    .iter()
+                    .any(|voter| voter.node_id == host.get_node_id())
+            });
+        let host = &others[0];
+        for voter in &voters[..=voters.len() / 2] {
+            voter.machine.cut_power();
+        }
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(
+            describe_collection(host, "everywhere").await,
+            [Ok(()), Ok(())]
+        );
+        for result in describe_collection(host, "unknown").await {
+            assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        }
     });
 }
 

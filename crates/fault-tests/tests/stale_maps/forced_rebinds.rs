@@ -99,3 +99,33 @@ fn force_skips_a_blocked_shard_once_every_node_has_stored_the_rebind() {
         force_deletion(&operator).await.unwrap();
     });
 }
+
+#[test]
+fn node_that_is_removed_in_isolation_serves_no_old_name() {
+    for delay_ms in [0, 15_000] {
+        run_simulation(4, async move |simulation| {
+            let (holder, operator) = start_hosts(&simulation).await;
+            let count_points = || {
+                holder.run_request(async |node| {
+                    node.count_points(ALIAS_NAME, Filter::default()).await
+                })
+            };
+            assert_eq!(count_points().await, Ok(10));
+            simulation.get_network().isolate_nodes([&holder.machine]);
+            sleep(Duration::from_millis(delay_ms)).await;
+            let node_id = holder.get_node_id();
+            let remove_node =
+                || operator.run_request(async move |node| node.remove_node(node_id, true).await);
+            // A node that still counts as reachable is not removed.
+            let removal = async {
+                while remove_node().await.is_err() {
+                    sleep(Duration::from_millis(50)).await;
+                }
+            };
+            timeout(REFUSAL_TIMEOUT, removal).await.unwrap();
+            bind_alias(&operator, "new", true).await.unwrap();
+            let result = count_points().await;
+            assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        });
+    }
+}
