@@ -8,7 +8,7 @@ use std::{
 };
 
 use liveshard_model::{ClusterVersion, Error, NodeId, Result};
-use liveshard_runtime::{Backoff, Runtime};
+use liveshard_runtime::Runtime;
 use liveshard_shard_map::ShardMap;
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
@@ -64,13 +64,10 @@ pub async fn join_cluster(
     transport: &Transport,
     init_receiver: InitReceiver,
 ) -> Result<Membership> {
-    let identity = retry_while_disk_is_full(|| async {
-        Ok(match Identity::read_file(runtime).await? {
-            Some(identity) => identity,
-            None => Identity::begin_incarnation(runtime, None).await?,
-        })
-    })
-    .await?;
+    let identity = match Identity::read_file(runtime).await? {
+        Some(identity) => identity,
+        None => Identity::begin_incarnation(runtime, None).await?,
+    };
     let responders = Arc::new(ProbeResponders::default());
     responders.clone().register_handler(transport);
     let is_new_member = matches!(identity, Identity::Joining(_));
@@ -84,21 +81,19 @@ pub async fn join_cluster(
             let joiner = (responders.joiner)
                 .get_or_init(|| Joiner::new(options.clone(), transport.clone(), intent.clone()));
             let map = joiner.obtain_membership(runtime, init_receiver).await?;
+            joiner.check_identity_file().await?;
             let node_id = map
                 .find_node_by_token(intent.join_token)
                 .expect("the node has joined")
                 .id;
-            let identity = Identity::Member {
+            if let Some(predecessor) = intent.predecessor {
+                outdated_data::quarantine_files(runtime, predecessor.node_id).await?;
+            }
+            Identity::Member {
                 node_id,
                 initial_map: map.clone(),
-            };
-            retry_while_disk_is_full(|| async {
-                joiner.check_identity_file().await?;
-                if let Some(predecessor) = &intent.predecessor {
-                    outdated_data::quarantine_files(runtime, predecessor.node_id).await?;
-                }
-                Ok(identity.write_file(runtime).await?)
-            })
+            }
+            .write_file(runtime)
             .await?;
             tracing::info!(%node_id, cluster_id = %map.cluster_id, "joined the cluster");
             (node_id, map)
@@ -136,23 +131,6 @@ pub async fn join_cluster(
         .discovery
         .get_or_init(|| membership.spawn_tasks());
     Ok(membership)
-}
-
-/// A new node has no reserve file to release. Each attempt must read the identity file again, because a
-/// volume may have been mounted meanwhile.
-async fn retry_while_disk_is_full<T, F: Future<Output = Result<T>>>(
-    operation: impl FnMut() -> F,
-) -> Result<T> {
-    let is_disk_full = |error: &Error| {
-        let is_full = matches!(error, Error::DiskFull(_));
-        if is_full {
-            tracing::warn!(%error, "waiting for free disk space to store the node's identity");
-        }
-        is_full
-    };
-    Backoff::for_bulk_io()
-        .retry_operation(operation, is_disk_full)
-        .await
 }
 
 /// The transport has one probe handler for both phases of a start.

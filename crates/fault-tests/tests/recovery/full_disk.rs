@@ -338,24 +338,3 @@ fn new_node_survives_a_full_disk_at_every_step_of_its_start() {
         });
     }
 }
-
-#[test]
-fn new_node_waits_for_the_space_of_its_identity_file() {
-    for is_full_at_start in [true, false] {
-        run_seeds(async |simulation| {
-            let cluster = TestCluster::start(&simulation, 1).await;
-            let (founder, host) = (cluster.get_host(0), cluster.add_host());
-            let join = (founder.machine.get_failpoints()).hold_failpoint("cluster.submit_join");
-            host.restart_process();
-            if !is_full_at_start {
-                join.wait_for_hits(1).await;
-            }
-            fill_disk(&host);
-            drop(join);
-            sleep(Duration::from_secs(10)).await;
-            assert!(host.get_exit().is_none(), "{:?}", host.get_exit());
-            host.machine.get_disk().set_capacity(None);
-            cluster.wait_for_convergence().await;
-        });
-    }
-}
