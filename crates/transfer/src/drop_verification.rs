@@ -111,5 +111,13 @@ pub(crate) async fn wait_for_verified_majority(context: &Context, shard_key: Sha
         }
     };
     let waits = FuturesUnordered::from_iter(node_ids.iter().copied().map(wait_for_node));
-    waits.take(node_ids.len() / 2 + 1).count().await;
+    // The replicas verify nothing once the dropped replica's node is removed.
+    let is_obsolete = |map: &ShardMap| {
+        find_running_drop(map, shard_key).is_none_or(|current| current.id != transfer.id)
+    };
+    tokio::select! {
+        biased;
+        _ = context.cluster.wait_for_map(is_obsolete) => {}
+        _ = waits.take(node_ids.len() / 2 + 1).count() => {}
+    }
 }

@@ -170,3 +170,30 @@ fn forced_removal_through_a_node_with_a_failed_link_keeps_the_last_copy() {
         workload.finish_and_check().await;
     });
 }
+
+#[test]
+fn drop_ends_if_its_node_is_removed_during_the_verification() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 4).await;
+        let workload = load_collection(&cluster, 3).await;
+        let [leader, kept, dropped] = &cluster.list_first_shard_hosts(NAME)[..] else {
+            panic!("the shard has three replicas");
+        };
+        // The kept follower never sees a drop that needs its verification.
+        let publication = (kept.machine.get_failpoints()).hold_failpoint("cluster.publish_map");
+        let node_id = dropped.get_node_id();
+        let replica_drop = leader.run_request(async move |node| {
+            let operation = ShardOperation::DropReplica { node_id };
+            node.change_shard(NAME, ShardId(0), operation).await
+        });
+        let removal = async {
+            sleep(GUARANTEE_TIMEOUT).await;
+            assert!(cluster.get_collection(NAME).shards[0].transfer.is_some());
+            remove_node(leader, node_id, true).await.unwrap();
+            drop(publication);
+        };
+        tokio::join!(replica_drop, removal).0.unwrap();
+        sleep(GUARANTEE_TIMEOUT).await;
+        workload.finish_and_check().await;
+    });
+}
