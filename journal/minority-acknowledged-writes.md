@@ -37,3 +37,13 @@ Three tests of recoveries used the lease to write on a minority. Their writes no
 
 **Cost.** One round trip per write. From six nodes on, rounds are paced to 3,000 to 5,000 heartbeats per second and node. With 120
 nodes, that is one round per 20 ms by calculation, so a busy coordinator adds 10 ms on average.
+
+The median latency of sequential one-point upserts, in three alternating runs on four CPUs of an overloaded machine. The later build
+also has unrelated fixes.
+
+| Nodes | Before | After |
+| --- | --- | --- |
+| 3 | 2.55, 2.59, 2.62 ms | 3.09, 2.47, 2.96 ms |
+| 9 | 2.42, 2.65, 2.97 ms | 3.41, 3.77, 3.77 ms |
+
+On nine real processes, four isolated ones acknowledged 141 of 480 writes before the fix, and answered all 480 with 503 after it.
