@@ -12,6 +12,11 @@ request arrived. Concurrent requests share a round. A round asks the bare majori
 nodes after 5 ms. Failed rounds are repeated while the lease holds, so a brief stall still fails no write. The heartbeat is that of
 every release, so the fix needs no cluster version.
 
+**A stale map.** An independent, model-run review broke the first version. It paused a node during a change of the counted nodes, and that
+node then confirmed a majority of the old set. If a response reports a newer map, the round now also asks its sender whether the
+responders are a majority there. Waiting for that map would have refused writes on a node that is slow to publish it. The request is
+new in cluster version 3, and `node_with_a_stale_map_needs_the_majority_of_the_current_one` fails without it.
+
 **Options.**
 
 | Option | Result |

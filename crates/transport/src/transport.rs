@@ -313,12 +313,10 @@ impl Transport {
         )?)
     }
 
-    /// Returns whether `node_id` answers a heartbeat that is sent after this call.
-    pub async fn probe_node(&self, node_id: NodeId) -> bool {
-        match self.get_connection(node_id, TrafficClass::Control) {
-            Ok(connection) => send_heartbeat(&self.0, &connection).await.is_ok(),
-            Err(_) => node_id == self.get_node_id(),
-        }
+    /// Returns the response of the peer `node_id` to a heartbeat that is sent after this call.
+    pub async fn probe_peer(&self, node_id: NodeId) -> Result<Gauges, RpcError> {
+        let connection = self.get_connection(node_id, TrafficClass::Control)?;
+        send_heartbeat(&self.0, &connection).await
     }
 
     /// Calls a join handler on a new connection. The caller sets the deadline.

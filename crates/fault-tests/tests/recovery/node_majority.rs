@@ -244,3 +244,30 @@ fn write_outlasts_a_brief_split_and_waits_for_no_paused_node() {
         }
     });
 }
+
+#[test]
+fn node_with_a_stale_map_needs_the_majority_of_the_current_one() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 11).await;
+        cluster.wait_for_convergence().await;
+        let map = cluster.load_latest_map();
+        let mut counted_hosts = cluster.list_hosts();
+        counted_hosts.retain(|host| map.is_node_counted(host.get_node_id()));
+        assert_eq!(counted_hosts.len(), 5);
+        let stale = &counted_hosts[4];
+        let _maps = (stale.machine.get_failpoints()).hold_failpoint("cluster.publish_map");
+        let request = create_collection_request(11, 3);
+        let creation =
+            counted_hosts[0].run_request(async |node| node.create_collection(NAME, request).await);
+        creation.await.unwrap();
+        sleep(GUARANTEE_TIMEOUT).await;
+        let require_majority = || {
+            stale
+                .run_request(async |node| node.get_cluster().unwrap().require_node_majority().await)
+        };
+        require_majority().await.unwrap();
+        (simulation.get_network()).isolate_nodes(counted_hosts.iter().map(|host| &host.machine));
+        assert_error_contains(require_majority().await, "majority");
+        assert_eq!(stale.load_map().unwrap().version, map.version);
+    });
+}
