@@ -40,7 +40,7 @@ simulation and of the process harness now also write at the instant of the split
 Three tests of recoveries used the lease to write on a minority. Their writes now arrive before the split, and wait on the failpoint
 `node.propose` until the same instant as before. A fourth had passed only because of the lease, and showed [another bug](returned-nodes-made-a-rack-critical.md).
 
-**Cost.** One round trip per write. From six nodes on, rounds are paced to 3,000 to 5,000 heartbeats per second and node. With 120
+**Cost.** One round trip per write, and up to two if a round is already running: 16 writers took 2.7 round trips per write instead of 1.0. From six nodes on, rounds are paced to 3,000 to 5,000 heartbeats per second and node. With 120
 nodes, that is one round per 20 ms by calculation, so a busy coordinator adds 10 ms on average.
 
 The median latency of sequential one-point upserts, in three alternating runs on four CPUs of an overloaded machine. The later build

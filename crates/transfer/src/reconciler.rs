@@ -70,7 +70,7 @@ impl Reconciler {
             reinstall_permits: Semaphore::new(MAX_CONCURRENT_REINSTALLS),
             restore_permits: Semaphore::new(crate::restore::compute_max_download_count(&runtime)),
             codebook_permit: Semaphore::new(1),
-            write_limits: WriteLimits::default(),
+            write_limits: WriteLimits::new(runtime.get_available_memory_bytes()),
         });
         start_server(&context);
         start_write_limits(&context);

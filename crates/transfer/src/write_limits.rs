@@ -8,7 +8,10 @@ use liveshard_runtime::RateLimiter;
 use liveshard_shard_map::{Replica, Shard, ShardMap, TransferCause};
 use liveshard_transport::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{conditions::get_replica_condition, context::Context, stalls::request_abort};
 
@@ -17,6 +20,12 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const LIMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A target that has received no chunk and no entry for this long requests no limit.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Bounds the delayed commands, whose requests hold several times their size in the memory budget
+/// of all collections. Further writes are not delayed.
+const MEMORY_BYTES_PER_DELAYED_BYTE: usize = 128;
+const MAX_DELAYED_BYTES: usize = 256 << 20;
+/// A smaller write counts as this size, which bounds the number of delayed writes.
+const MIN_DELAYED_WRITE_BYTES: usize = 64 << 10;
 const OUTPACED_REASON: &str = "The shard's writes outpace the copy, although they are delayed. Raise the throttle, or slow the writers";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,29 +52,46 @@ struct ActiveLimit {
 }
 
 /// The limits of all shards of the cluster.
-#[derive(Default)]
-pub struct WriteLimits(ArcSwap<BTreeMap<ShardKey, ActiveLimit>>);
+pub struct WriteLimits {
+    limits: ArcSwap<BTreeMap<ShardKey, ActiveLimit>>,
+    max_delayed_bytes: usize,
+    /// One permit per byte of a delayed command.
+    delay_permits: Semaphore,
+}
 
 impl WriteLimits {
+    pub(crate) fn new(available_memory_bytes: u64) -> Self {
+        let max_delayed_bytes = (available_memory_bytes as usize / MEMORY_BYTES_PER_DELAYED_BYTE)
+            .clamp(MIN_DELAYED_WRITE_BYTES, MAX_DELAYED_BYTES);
+        Self {
+            limits: ArcSwap::default(),
+            max_delayed_bytes,
+            delay_permits: Semaphore::new(max_delayed_bytes),
+        }
+    }
+
     pub fn is_collection_limited(&self, collection_id: CollectionId) -> bool {
-        (self.0.load().keys()).any(|key| key.collection_id == collection_id)
+        (self.limits.load().keys()).any(|key| key.collection_id == collection_id)
     }
 
     /// Returns the longest time that `delay_write` currently takes.
     pub fn get_max_delay(&self, shard_key: ShardKey) -> Duration {
-        (self.0.load().get(&shard_key)).map_or(Duration::ZERO, |limit| limit.max_delay)
+        (self.limits.load().get(&shard_key)).map_or(Duration::ZERO, |limit| limit.max_delay)
     }
 
     /// The shard's leader calls it before it proposes a command of `byte_count` bytes.
     pub async fn delay_write(&self, shard_key: ShardKey, byte_count: usize) {
-        let limit = self.0.load().get(&shard_key).cloned();
-        if let Some(limit) = limit {
+        let limit = self.limits.load().get(&shard_key).cloned();
+        let permit_count = byte_count.clamp(MIN_DELAYED_WRITE_BYTES, self.max_delayed_bytes) as u32;
+        if let Some(limit) = limit
+            && let Ok(_permits) = self.delay_permits.try_acquire_many(permit_count)
+        {
             let _ = timeout(limit.max_delay, limit.limiter.acquire_bytes(byte_count)).await;
         }
     }
 
     fn renew_limit(&self, LimitWrites(shard_key, limit): LimitWrites) {
-        let limiter = (self.0.load().get(&shard_key)).map(|active| active.limiter.clone());
+        let limiter = (self.limits.load().get(&shard_key)).map(|active| active.limiter.clone());
         if limiter.is_none() {
             tracing::warn!(%shard_key, ?limit, "delaying upserts, because they outpace a copy");
         }
@@ -75,7 +101,7 @@ impl WriteLimits {
             expiry_time: Instant::now() + LIMIT_TIMEOUT,
         };
         (active.limiter).set_rate(Some(limit.bytes_per_second.max(1) as f64));
-        self.0.rcu(|limits| {
+        self.limits.rcu(|limits| {
             let mut limits = BTreeMap::clone(limits);
             limits.insert(shard_key, active.clone());
             limits
@@ -85,7 +111,7 @@ impl WriteLimits {
     /// Also releases the writes that wait for those limits.
     fn remove_expired_limits(&self) {
         let now = Instant::now();
-        let previous_limits = self.0.rcu(|limits| {
+        let previous_limits = self.limits.rcu(|limits| {
             let mut limits = BTreeMap::clone(limits);
             limits.retain(|_, limit| now < limit.expiry_time);
             limits
@@ -170,4 +196,35 @@ fn is_installing(context: &Context, map: &ShardMap, shard: &Shard, member: Repli
     }
     (shard.transfer.as_ref())
         .is_some_and(|transfer| transfer.is_running() && !map.is_transfer_suspended(transfer))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, future::join_all};
+    use liveshard_model::ShardId;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn delayed_writes_are_bounded_in_size_and_number() {
+        let shard_key = ShardKey {
+            collection_id: CollectionId(1),
+            shard_id: ShardId(0),
+        };
+        let limit = WriteLimit {
+            bytes_per_second: 1,
+            max_delay: Duration::from_secs(3600),
+        };
+        let limits = WriteLimits::new(8 << 30);
+        limits.renew_limit(LimitWrites(shard_key, limit));
+        limits.delay_write(shard_key, 1000).await;
+        for (byte_count, delayed_count) in [(1 << 20, 64), (100, 1024)] {
+            let mut writes = Vec::from_iter(
+                (0..2000).map(|_| Box::pin(limits.delay_write(shard_key, byte_count))),
+            );
+            writes.retain_mut(|write| tokio::task::unconstrained(write).now_or_never().is_none());
+            assert_eq!(writes.len(), delayed_count);
+            join_all(writes).await;
+        }
+    }
 }
