@@ -1,9 +1,13 @@
 //! Decides whether a node reports itself as ready. See `journal/readiness.md`.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use liveshard_cluster::ConflictEffect;
-use liveshard_model::{ShardHealth, ShardKey, SpaceLevel};
+use liveshard_model::{ReplicaId, ShardHealth, ShardKey, SpaceLevel, TransferId};
 use liveshard_shard_map::{Planner, Replica, Shard};
 use tokio::time::{Instant, sleep};
 
@@ -14,6 +18,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const OUTAGE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// After this many consecutive checks, an outage is no election and no reconnection.
 const MIN_OUTAGE_CHECK_COUNT: usize = 10;
+/// The controller repeats a rebuild without limit, also if no source has an intact copy of a file.
+const MAX_REBUILD_ATTEMPT_COUNT: usize = 3;
 /// Requests succeed without codebooks and peer statuses, but are slower and cost the peers more.
 const WARMUP_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -41,6 +47,7 @@ pub(crate) fn check_serving(context: &Context) -> Result<(), Reason> {
 pub(crate) async fn wait_until_started(context: &Context, report_reason: impl Fn(Reason)) {
     let warmup_deadline = Instant::now() + WARMUP_TIMEOUT;
     let (mut outage, mut rebuild_outage) = (OutageDetector::default(), OutageDetector::default());
+    let mut attempts = RebuildAttempts::default();
     loop {
         let check_startup = async {
             check_serving(context)?;
@@ -49,7 +56,7 @@ pub(crate) async fn wait_until_started(context: &Context, report_reason: impl Fn
             }
             let has_quorum = context.cluster.read_linearizable_map().await.is_ok();
             check_metadata(context, has_quorum)?;
-            check_rebuilds(context, has_quorum, &mut rebuild_outage).await?;
+            check_rebuilds(context, has_quorum, &mut attempts, &mut rebuild_outage).await?;
             check_replicas(context, &mut outage).await
         };
         match check_startup.await {
@@ -93,6 +100,7 @@ fn check_metadata(context: &Context, has_quorum: bool) -> Result<(), Reason> {
 async fn check_rebuilds(
     context: &Context,
     has_quorum: bool,
+    attempts: &mut RebuildAttempts,
     outage: &mut OutageDetector,
 ) -> Result<(), Reason> {
     let map = context.cluster.load_map();
@@ -101,7 +109,8 @@ async fn check_rebuilds(
     };
     let shards = map
         .iter_shards()
-        .filter(|shard| has_predecessor(&shard.replicas));
+        .filter(|shard| has_predecessor(&shard.replicas))
+        .filter(|shard| attempts.record_transfer(shard) <= MAX_REBUILD_ATTEMPT_COUNT);
     let shard_keys = Vec::from_iter(shards.map(|shard| shard.key));
     let is_voter_lost = has_predecessor(&map.metadata_group.voters);
     if shard_keys.is_empty() && !is_voter_lost {
@@ -123,6 +132,23 @@ async fn check_rebuilds(
     match outage.has_lasted(context, is_outage).await {
         true => Ok(()),
         false => Err("the replicas of a removed node are being rebuilt"),
+    }
+}
+
+/// The transfers that were observed per replica set. A completed one changes the set, so all but
+/// the last were aborted.
+#[derive(Default)]
+struct RebuildAttempts(BTreeMap<Vec<ReplicaId>, BTreeSet<TransferId>>);
+
+impl RebuildAttempts {
+    /// Records the transfer of `shard`, and returns the number of attempts to change its replicas.
+    fn record_transfer(&mut self, shard: &Shard) -> usize {
+        let replica_ids = shard.replicas.iter().map(|replica| replica.replica_id);
+        let transfer_ids = self.0.entry(replica_ids.collect()).or_default();
+        let transfer =
+            (shard.transfer.iter()).filter(|transfer| transfer.old_replicas == shard.replicas);
+        transfer_ids.extend(transfer.map(|transfer| transfer.id));
+        transfer_ids.len()
     }
 }
 

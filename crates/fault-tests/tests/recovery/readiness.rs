@@ -7,7 +7,7 @@ use liveshard_model::Service;
 use liveshard_simulator::wait_until;
 use tokio::time::sleep;
 
-use super::{old_disk::write_key, *};
+use super::{corruption::corrupt_files_with_magic, old_disk::write_key, *};
 
 /// Longer than the 30 s for which release 0.1.0 waited.
 const FAULT_DURATION: Duration = Duration::from_secs(55);
@@ -222,6 +222,35 @@ fn node_that_lost_its_disk_does_not_wait_for_a_rebuild_without_a_majority() {
         assert_not_ready(&hosts[0], "removed node");
         hosts[1].machine.kill_process();
         wait_until_ready(&hosts[..1]).await;
+    });
+}
+
+#[test]
+fn node_that_lost_its_disk_stops_waiting_for_a_repeatedly_aborted_rebuild() {
+    run_seeds(async |simulation| {
+        let cluster = start_cluster(&simulation, 3).await;
+        let workload = load_collection(&cluster, 3).await;
+        sleep(FAULT_DURATION).await;
+        let hosts = cluster.list_hosts();
+        for host in &hosts[1..] {
+            corrupt_files_with_magic(host, b"LSRECORD");
+        }
+        let (emptied, lost_id) = (&hosts[0], hosts[0].get_node_id());
+        let load_shard = || cluster.get_collection(NAME).shards[0].clone();
+        let find_transfer_id = || load_shard().transfer.as_ref().map(|transfer| transfer.id);
+        emptied.restart_with_empty_disk();
+        wait_until(RECOVERY_TIMEOUT, || find_transfer_id().is_some()).await;
+        let first_id = find_transfer_id();
+        wait_until(RECOVERY_TIMEOUT, || find_transfer_id() > first_id).await;
+
+        // One abort does not end the wait.
+        let copy = (emptied.machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest");
+        sleep(FAULT_DURATION).await;
+        assert_not_ready(emptied, "removed node");
+        drop(copy);
+        wait_until_ready(&hosts).await;
+        assert!(load_shard().find_replica(lost_id).is_some());
+        write_key(&workload, emptied).await;
     });
 }
 
