@@ -147,7 +147,7 @@ impl Discovery {
     }
 
     /// Returns false for an announcement from another cluster, or from a second process with the id of
-    /// this node or of a reachable peer. A recovered map at a new address is from such a copy too.
+    /// this node or of a reachable peer. A new address with a recovered map may be such a copy too.
     fn record_announcement(&self, announcement: &Announcement) -> bool {
         let Announcement {
             node_id,
@@ -159,14 +159,16 @@ impl Discovery {
             self.conflicts.record_contact(announcement);
             return false;
         }
-        if (self.transport.get_peer_status(*node_id).is_reachable
-            || spans_recovery(state.map.version, announcement.map_version))
-            && (state.find_address(*node_id)).is_some_and(|address| address != peer_address)
-        {
+        let has_moved =
+            (state.find_address(*node_id)).is_some_and(|address| address != peer_address);
+        if has_moved && self.transport.get_peer_status(*node_id).is_reachable {
             return false;
         }
         if announcement.map_version > self.store.get_received_version() {
             state.learned_addresses.insert(peer_address.clone());
+        }
+        if has_moved && spans_recovery(state.map.version, announcement.map_version) {
+            return false;
         }
         let is_changed = (state.map.nodes.get(node_id))
             .is_some_and(|node| node.location.peer_address != *peer_address);
@@ -291,6 +293,14 @@ impl Discovery {
         addresses
     }
 
+    /// Whether a gap of versions separates `snapshot` from `map`, but not by the recovery of an isolated
+    /// copy, which would have removed this node.
+    fn is_continuation_after_gap(&self, map: &ShardMap, snapshot: &ShardMap) -> bool {
+        snapshot.cluster_id == map.cluster_id
+            && snapshot.has_recovery_after(map.version)
+            && (snapshot.nodes.contains_key(&self.node_id) || !snapshot.may_be_recovered_from(map))
+    }
+
     async fn exchange_announcements(self: Arc<Self>, address: String) {
         let probe = Probe(Some(self.create_announcement()));
         if let Some(ProbeResponse::Member {
@@ -301,7 +311,9 @@ impl Discovery {
             && let map = self.store.load_received_map()
             && !(announcement.cluster_id == map.cluster_id
                 && map.is_node_removed(announcement.node_id))
-            && self.record_announcement(&announcement)
+            && (self.record_announcement(&announcement)
+                || matches!(&map_update, Some(MapUpdate::Snapshot(snapshot))
+                    if self.is_continuation_after_gap(&map, snapshot)))
         {
             self.state
                 .lock()
@@ -313,7 +325,7 @@ impl Discovery {
                 // The removal by an ignored peer may be a lost version, unless it follows a recovery.
                 Some(MapUpdate::Snapshot(mut snapshot))
                     if snapshot.is_node_removed(self.node_id)
-                        && (!is_ignored || snapshot.has_recovery_after(map.version))
+                        && (!is_ignored || snapshot.may_be_recovered_from(&map))
                         && !map.is_node_removed(self.node_id) =>
                 {
                     let version = snapshot.version.max(MapVersion(map.version.0 + 1));

@@ -3,7 +3,7 @@
 use liveshard_fault_tests::{
     GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT, create_collection_request,
 };
-use liveshard_model::{ClusterVersion, Service};
+use liveshard_model::{ClusterVersion, MapVersion, Service};
 use liveshard_simulator::{DiskImage, wait_until};
 use tokio::time::sleep;
 
@@ -342,6 +342,38 @@ fn node_that_was_down_during_the_announcement_forks_no_map() {
             check_return_with_lost_versions(&simulation, lost_version_count).await
         });
     }
+}
+
+#[test]
+fn late_node_follows_moved_peers_across_skipped_versions() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 4).await;
+        let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        let (lost_id, late) = (hosts[0].get_node_id(), &hosts[3]);
+        disk_waits::reboot_cluster(&cluster, &[]).await;
+        let moved_hosts = [cluster.add_host(), cluster.add_host()];
+        for (moved, host) in moved_hosts.iter().zip(&hosts[1..]) {
+            moved.update_options(|options| {
+                options.cluster.join_addresses = vec!["host4:7000".into(), "host5:7000".into()]
+            });
+            reboot_from_image(moved, &host.machine.get_disk().save_image());
+        }
+        sleep(REBUILD_DELAY).await;
+        let removal =
+            moved_hosts[0].run_request(async move |node| node.remove_node(lost_id, true).await);
+        drop(removal.await);
+        wait_until(RECOVERY_TIMEOUT, || {
+            cluster.load_latest_map().has_recovery_after(MapVersion(1))
+        })
+        .await;
+        // The leader's messages with the skip have expired by then.
+        sleep(4 * REBUILD_DELAY).await;
+        late.restart_process();
+        wait_until(RECOVERY_TIMEOUT, || late.is_ready()).await;
+        cluster
+            .retry_on_hosts(async |_| workload.count_keys(late, None).await)
+            .await;
+    });
 }
 
 #[test]

@@ -18,6 +18,14 @@ impl ShardMap {
     pub fn has_recovery_after(&self, version: MapVersion) -> bool {
         spans_recovery(version, self.version)
     }
+
+    /// False if only a `Command::SkipVersions` can lie between `earlier_map` and this map, because a
+    /// recovery replaces all metadata voters.
+    pub fn may_be_recovered_from(&self, earlier_map: &ShardMap) -> bool {
+        self.has_recovery_after(earlier_map.version)
+            && (self.metadata_group.voters.iter())
+                .all(|voter| voter.replica_id > earlier_map.get_last_replica_id())
+    }
 }
 
 /// Whether a recovery of the metadata group, or a `Command::SkipVersions`, lies between `version` and `later_version`.
