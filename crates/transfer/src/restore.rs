@@ -180,11 +180,15 @@ impl RestoreInstaller {
 
     async fn abort_restore(&self, cause: Error) {
         let cluster = &self.context.cluster;
-        let error = Error::Internal(format!(
+        let message = format!(
             "Peer {} cannot restore shard {}: {cause}",
             cluster.get_node_id(),
             self.shard_id
-        ));
+        );
+        let error = match cause {
+            Error::DiskFull(_) => Error::DiskFull(message),
+            _ => Error::Internal(message),
+        };
         let command = SnapshotCommand::AbortRestore {
             id: self.restore.id,
             error,

@@ -29,6 +29,7 @@ fn import_whose_shards_fit_only_separately_is_refused() {
             let usable_bytes = disk.get_used_bytes() + archive.len() as u64 * 3 / 4;
             disk.set_capacity(Some(usable_bytes * 8 / 7));
             let result = restore_target(host.clone(), create_input()).await;
+            assert!(matches!(result, Err(Error::DiskFull(_))), "{result:?}");
             assert_error_contains(result, "above the disk's reserve");
 
             disk.set_capacity(None);
