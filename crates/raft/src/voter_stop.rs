@@ -35,6 +35,10 @@ impl VoterStop {
         })
     }
 
+    pub fn has_voter_on(&self, node_id: NodeId) -> bool {
+        self.voters.iter().any(|voter| voter.node_id == node_id)
+    }
+
     /// Returns the witnesses that have not heard a later process, unless that process may take part.
     /// A start without this stop needs the same witnesses, for a waiver or for their reports.
     pub fn list_awaited_witnesses(&self, has_heard: impl Fn(NodeId) -> bool) -> Vec<NodeId> {

@@ -17,19 +17,33 @@ pub(crate) struct WitnessedStop {
 impl Group {
     /// Whether witnesses must hear this process before the replica can be part of a quorum.
     pub fn is_awaiting_witness(&self) -> bool {
-        !self.list_awaited_witnesses(|_| false).is_empty()
+        !self.list_awaited_witnesses(|_| false, |_| false).is_empty()
     }
 
-    pub(crate) fn list_awaited_witnesses(&self, has_heard: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+    /// A removed node may still run and confirm the stop. That is harmless only for a voter, whose
+    /// disk counts as lost.
+    fn list_awaited_witnesses(
+        &self,
+        has_heard: impl Fn(NodeId) -> bool,
+        is_removed: impl Fn(NodeId) -> bool,
+    ) -> Vec<NodeId> {
         let fences = &self.0.driver.lock().fences;
         let is_earlier =
             |process_id| process_id != self.0.context.stamps.get_own_stamp().process_id;
         let witness_id = (fences.witnessed_stop)
-            .filter(|stop| is_earlier(stop.process_id) && !has_heard(stop.witness_id))
+            .filter(|stop| {
+                is_earlier(stop.process_id)
+                    && !has_heard(stop.witness_id)
+                    && !is_removed(stop.witness_id)
+            })
             .map(|stop| stop.witness_id);
         (fences.voter_stop.iter())
             .filter(|stop| is_earlier(stop.process_id))
-            .flat_map(|stop| stop.list_awaited_witnesses(&has_heard))
+            .flat_map(|stop| {
+                stop.list_awaited_witnesses(|id| {
+                    has_heard(id) || stop.has_voter_on(id) && is_removed(id)
+                })
+            })
             .chain(witness_id)
             .collect()
     }
@@ -110,12 +124,13 @@ impl Replication {
         wal.wait_until_durable(wal.get_submitted_sequence()).await;
     }
 
-    /// Returns the witnesses that keep `group` from forming quorums. Removed nodes are not awaited.
+    /// Returns the witnesses that keep `group` from forming quorums.
     pub(crate) fn list_silent_witnesses(&self, group: &Group) -> Vec<NodeId> {
-        group.list_awaited_witnesses(|node_id| {
-            self.0.context.stamps.has_verdict(node_id)
-                || self.is_node_removed(group.0.member, node_id)
-        })
+        let is_removed = |node_id| self.is_node_removed(group.0.member, node_id);
+        group.list_awaited_witnesses(
+            |node_id| self.0.context.stamps.has_verdict(node_id),
+            is_removed,
+        )
     }
 
     /// Ends the stop of an earlier process once its witnesses have heard this one.

@@ -4,7 +4,9 @@ use futures::future::join_all;
 use liveshard_fault_tests::{
     GUARANTEE_TIMEOUT, REBUILD_DELAY, RECOVERY_TIMEOUT,
     checkers::{check_reboot_beside_dead_host, check_service_returns},
+    create_collection_request,
 };
+use liveshard_model::Service;
 use tokio::time::sleep;
 
 use super::{
@@ -119,5 +121,61 @@ fn one_of_three_metadata_voters_reboots_in_order_while_another_dies() {
         check_reboot_beside_dead_host(&workload, &rebooted, &dead, true).await;
         dead.restart_process();
         workload.finish_and_check().await;
+    });
+}
+
+/// The witness does not know of its removal, so it can still confirm the stop.
+#[test]
+fn removed_witness_confirms_no_image_of_a_voter_that_has_taken_part_since() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start_with_options(&simulation, 4, |options| {
+            options.cluster.policy.rebuild_delay = 10 * RECOVERY_TIMEOUT
+        })
+        .await;
+        cluster.wait_for_convergence().await;
+        let voters = &cluster.load_latest_map().metadata_group.voters;
+        let [old, dying, isolated] =
+            std::array::from_fn(|index| cluster.find_host(voters[index].node_id).unwrap());
+        let is_voter = |host: &Host| {
+            voters
+                .iter()
+                .any(|voter| voter.node_id == host.get_node_id())
+        };
+        let witness = cluster
+            .list_hosts()
+            .into_iter()
+            .find(|host| !is_voter(host))
+            .unwrap();
+        let witness_id = witness.get_node_id();
+        // The boot record lets the second process continue without `isolated`.
+        old.shut_down_node().await.unwrap();
+        old.machine.kill_process();
+        let image = old.machine.get_disk().save_image();
+        let network = simulation.get_network();
+        network.isolate_nodes([&witness.machine]);
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        let removal = dying.run_request(async move |node| node.remove_node(witness_id, true).await);
+        removal.await.unwrap();
+        sleep(GUARANTEE_TIMEOUT).await;
+        network.isolate_nodes([&isolated.machine]);
+        old.restart_process();
+        sleep(5 * GUARANTEE_TIMEOUT).await;
+        let creation = dying.run_request(async |node| {
+            node.create_collection(NAME, create_collection_request(1, 1))
+                .await
+        });
+        let is_acknowledged = creation.await.is_ok();
+
+        dying.machine.kill_process();
+        old.machine.cut_power();
+        old.machine.get_disk().restore_image(&image);
+        network.heal_partitions();
+        network.isolate_nodes([&isolated.machine]);
+        old.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        network.heal_partitions();
+        sleep(RECOVERY_TIMEOUT).await;
+        // Only `dying` and the lost disk could have the collection.
+        assert_ne!(has_metadata_quorum(&isolated).await, is_acknowledged);
     });
 }
