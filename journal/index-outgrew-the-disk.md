@@ -7,13 +7,16 @@ the deletion of all points, and upserts got 507. Backups waited for that replica
 
 **Cause.** A checkpoint is retried with its original view. It omitted a new index that did not fit, but not one that was already saved.
 
-**Fix.** From its second `ENOSPC` on, a checkpoint omits all payload indexes, which also frees their files. They are saved again once
+**Fix.** From its second `ENOSPC` on, a checkpoint that began with a quarter of the reserve omits all payload indexes, which also frees their files. They are saved again once
 they fit, and until then the node behaves as below its reserve.
 
 **Rejected.** Admitting writes by their index size needs the tokenizer on the leader before the commit. Replacing the request with a
 newer view helps only after deletions, and the log stays pinned until then.
 
-**Test.** `checkpoint_omits_a_saved_index_that_has_outgrown_the_disk`.
+**Wrong first version.** It omitted the indexes after any second `ENOSPC`. An independent, model-run test then filled the disk for 20 s
+with another file. A snapshot kept the old index files, the new ones did not fit beside them, and all upserts got 507 from then on.
 
-**Cost.** After a disk was full for two attempts, the replica's payload indexes are written again as a whole. A restart or a restore
+**Tests.** `checkpoint_omits_a_saved_index_that_has_outgrown_the_disk`, `checkpoint_keeps_its_saved_index_while_another_program_fills_the_disk`.
+
+**Cost.** Omitted indexes are written again as a whole, which needs space beside the snapshots that keep their old files. A restart or a restore
 from such a checkpoint builds them again.

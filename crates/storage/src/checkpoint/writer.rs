@@ -65,6 +65,7 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
     let mut omitted_fields = request.changes.built_fields.clone();
     let (mut backoff, mut was_disk_full) = (Backoff::for_background(), false);
     let checkpoint = loop {
+        let had_space = measure_space().await.0 >= reserve_bytes / 4;
         let error = match write_checkpoint(replica, &request, &mut deferred_changes).await {
             Ok(checkpoint) => break Arc::new(checkpoint),
             Err(error) => error,
@@ -72,7 +73,8 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
         // Only a checkpoint frees files, so indexes that do not fit are left to the next one.
         if let Error::DiskFull(_) = error {
             // An index that is omitted must be saved again as a whole, so new indexes go first.
-            if mem::replace(&mut was_disk_full, true) {
+            // Saved ones are not the cause if the disk was full before the attempt.
+            if mem::replace(&mut was_disk_full, true) && had_space {
                 let indexes = request.view.field_indexes.iter();
                 omitted_fields.extend(indexes.map(|(path, _)| JsonPath::clone(path)));
             }

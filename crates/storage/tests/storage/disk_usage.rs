@@ -146,6 +146,27 @@ fn checkpoint_omits_a_saved_index_that_has_outgrown_the_disk() {
 }
 
 #[test]
+fn checkpoint_keeps_its_saved_index_while_another_program_fills_the_disk() {
+    run_simulation(7, async |simulation| {
+        let mut replica = create_replica(&simulation).await;
+        (replica.store).set_index_targets(create_targets(None, &[("price", FieldType::Integer)]));
+        (replica.apply_write(Workload::new(7).generate_padded_upsert(0..100, 0))).await;
+        replica.take_final_checkpoint().await;
+        replica.apply_write(create_deletion([1])).await;
+        let retries = replica.node.get_failpoints().count_hits("storage.retry");
+        let disk = replica.node.get_disk().clone();
+        disk.set_capacity(Some(disk.get_used_bytes()));
+        let checkpoint = replica.start_checkpoint();
+        retries.wait_for_hits(3).await;
+        disk.set_capacity(None);
+        checkpoint.await;
+        replica.reopen_store().await;
+        let view = replica.store.load_view();
+        assert!(view.get_field_index(&"price".parse().unwrap()).is_some());
+    });
+}
+
+#[test]
 fn payload_compaction_does_not_starve_vector_compaction() {
     run_simulation(5, async |simulation| {
         let mut replica = TestReplica::create(simulation.add_node("a")).await;
