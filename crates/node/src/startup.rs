@@ -9,7 +9,9 @@ use liveshard_cluster::{
     Cluster, ClusterOptions, InitReceiver, check_data_directory, join_cluster,
 };
 use liveshard_model::{Error, Result};
-use liveshard_replication::{Replication, ReplicationOptions, write_truncation_marker};
+use liveshard_replication::{
+    Replication, ReplicationOptions, remove_fences, write_truncation_marker,
+};
 use liveshard_runtime::{Runtime, retry_on_full_disk};
 use liveshard_storage::{StorageContext, StorageOptions};
 use liveshard_transfer::Reconciler;
@@ -72,7 +74,7 @@ impl NodeOptions {
 async fn open_wal(runtime: &Runtime, options: &WalOptions) -> Result<Wal, WalError> {
     runtime.pass_failpoint("node.open_wal").await;
     let open = || async {
-        match Wal::open(runtime, options.clone()).await {
+        match Wal::open_with(runtime, options.clone(), remove_fences).await {
             Err(WalError::Io(error)) => Err(error),
             result => Ok(result),
         }

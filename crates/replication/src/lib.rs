@@ -34,7 +34,7 @@ mod truncation;
 mod unapplied_commands;
 mod witnessed_stops;
 
-pub use checkpoint::{InitialState, get_checkpoint_log_id, list_checkpoint_members};
+pub use checkpoint::{InitialState, get_checkpoint_log_id, list_checkpoint_members, remove_fences};
 pub use context::ReplicationOptions;
 pub use deduplication::{Applied, RequestId, RequestLease};
 pub use disk_check::MapEvidence;

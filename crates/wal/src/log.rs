@@ -32,7 +32,16 @@ pub struct Wal {
 
 impl Wal {
     /// Recovers or creates the log in `wal/`. Everything recovered is durable.
-    pub async fn open(runtime: &Runtime, mut options: WalOptions) -> Result<Self, WalError> {
+    pub async fn open(runtime: &Runtime, options: WalOptions) -> Result<Self, WalError> {
+        Self::open_with(runtime, options, Ok).await
+    }
+
+    /// Like [`Wal::open`]. A salvage stores the result of `convert_hard_state` for each group.
+    pub async fn open_with(
+        runtime: &Runtime,
+        mut options: WalOptions,
+        convert_hard_state: fn(Bytes) -> std::io::Result<Bytes>,
+    ) -> Result<Self, WalError> {
         let disk_bytes = runtime.get_disk().get_space().await?.total_bytes;
         options.target_total_bytes = options.target_total_bytes.min(disk_bytes / 8);
         options.max_file_bytes = options.max_file_bytes.min(disk_bytes / 64);
@@ -69,7 +78,7 @@ impl Wal {
             _tasks: Arc::new(tasks),
         };
         if is_salvage {
-            wal.complete_salvage().await?;
+            wal.complete_salvage(convert_hard_state).await?;
         }
         Ok(wal)
     }

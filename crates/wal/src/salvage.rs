@@ -4,6 +4,7 @@
 
 use std::{io, path::Path};
 
+use bytes::Bytes;
 use liveshard_model::ReplicaId;
 use liveshard_runtime::{OpenMode, Runtime};
 
@@ -40,9 +41,13 @@ impl Wal {
     }
 
     /// Copies the log that `request_salvage` has moved into this empty one.
-    pub(crate) async fn complete_salvage(&self) -> Result<(), WalError> {
+    pub(crate) async fn complete_salvage(
+        &self,
+        convert_hard_state: fn(Bytes) -> io::Result<Bytes>,
+    ) -> Result<(), WalError> {
         let (runtime, source) = (&self.shared.runtime, Path::new(SOURCE_DIRECTORY));
-        for (replica_id, group) in scan_directory(runtime, source).await? {
+        for (replica_id, mut group) in scan_directory(runtime, source).await? {
+            group.hard_state = group.hard_state.map(convert_hard_state).transpose()?;
             self.copy_group(replica_id, group).await?;
         }
         self.wait_until_durable(self.get_submitted_sequence()).await;

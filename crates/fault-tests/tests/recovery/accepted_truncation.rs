@@ -407,3 +407,43 @@ fn acceptance_does_not_revive_the_boot_record_of_a_rejected_disk() {
         replicated.finish_and_check().await;
     });
 }
+
+/// A fence asserts that the log has every earlier entry, which a salvage has removed.
+#[test]
+fn salvaged_replica_does_not_rely_on_the_fence_of_its_stop() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start_with_options(&simulation, 5, |options| {
+            options.wal = Default::default();
+            options.storage = Default::default();
+            options.cluster.policy.rebuild_delay = 10 * RECOVERY_TIMEOUT;
+        })
+        .await;
+        let workload = load_collection(&cluster, 3).await;
+        Workload::create_collection(&cluster, "unreplicated", 5, 1).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        let (intact, damaged, lagging) = (&hosts[0], &hosts[1], &hosts[2]);
+        lagging.machine.kill_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        // The stop then takes no checkpoint, and the log keeps the marked entry.
+        let checkpoints = damaged
+            .machine
+            .get_failpoints()
+            .hold_failpoint("storage.manifest");
+        upsert_marked_point(intact).await;
+        write_key(&workload, intact).await;
+        damaged.shut_down_node().await.unwrap();
+        damaged.machine.kill_process();
+        drop(checkpoints);
+        intact.machine.kill_process();
+        damage_marked_batch(damaged);
+        damaged.update_options(|options| options.salvages_corrupt_wal = true);
+        [lagging, damaged]
+            .into_iter()
+            .for_each(Host::restart_process);
+        sleep(RECOVERY_TIMEOUT).await;
+        remove_file(damaged, "wal-truncated").await;
+        assert_remains_unavailable(&workload, [damaged, lagging]).await;
+        intact.restart_process();
+        workload.finish_and_check().await;
+    });
+}
