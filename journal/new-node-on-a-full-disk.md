@@ -11,7 +11,8 @@ already a member, and stayed down until something restarted it.
 instead of the system, and contradicted the documents, by which a full disk stops no node. The exception is gone.
 
 **Fix.** The node retries opening the WAL while the error is `ENOSPC`, and logs each attempt. That alone was too narrow: seed 550
-then exited at the identity file. It and a founder's first checkpoint are retried too.
+then exited at the identity file. It and a founder's first checkpoint are retried too. A retry inside the file's write was wrong: a volume that was mounted
+meanwhile would have lost its identity. Each attempt therefore reads that file first.
 
 **Tests.** `new_node_waits_for_the_space_of_its_first_log_file`, `new_node_survives_a_full_disk_at_every_step_of_its_start`.
 

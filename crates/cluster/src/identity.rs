@@ -3,7 +3,7 @@
 use std::{io, path::Path, sync::Arc};
 
 use liveshard_model::{ClusterId, ClusterVersion, ContentHash, Error, NodeId, Result};
-use liveshard_runtime::{FileFormat, Runtime, retry_on_full_disk};
+use liveshard_runtime::{FileFormat, Runtime};
 use liveshard_shard_map::{JoinToken, ShardMap};
 use serde::{Deserialize, Serialize};
 
@@ -107,10 +107,7 @@ impl Identity {
             Self::Joining(_) => runtime.get_cluster_version(),
             Self::Member { initial_map, .. } => initial_map.cluster_version,
         };
-        retry_on_full_disk("store the identity", || {
-            self.write_with_version(runtime, version)
-        })
-        .await
+        self.write_with_version(runtime, version).await
     }
 
     /// Never lowers the version, because the command for a higher one may still commit.

@@ -194,7 +194,6 @@ impl Joiner {
     }
 
     async fn found_cluster(&self, runtime: &Runtime) -> Result<Arc<ShardMap>> {
-        self.check_identity_file().await?;
         let cluster_id = ClusterId(runtime.generate_random_u64());
         tracing::info!(%cluster_id, "founding a cluster");
         let location = self.options.location.clone();
@@ -202,7 +201,11 @@ impl Joiner {
         map.cluster_version = self.options.max_cluster_version;
         let map = Arc::new(map);
         let checkpoint = Checkpoint::from_founding_map(map.clone());
-        retry_on_full_disk("found a cluster", || checkpoint.write_file(runtime)).await?;
+        retry_on_full_disk("found a cluster", || async {
+            self.check_identity_file().await?;
+            Ok::<_, Error>(checkpoint.write_file(runtime).await?)
+        })
+        .await?;
         Ok(map)
     }
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use liveshard_model::{ClusterVersion, Error, NodeId, Result};
-use liveshard_runtime::Runtime;
+use liveshard_runtime::{Runtime, retry_on_full_disk};
 use liveshard_shard_map::ShardMap;
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
@@ -64,10 +64,14 @@ pub async fn join_cluster(
     transport: &Transport,
     init_receiver: InitReceiver,
 ) -> Result<Membership> {
-    let identity = match Identity::read_file(runtime).await? {
-        Some(identity) => identity,
-        None => Identity::begin_incarnation(runtime, None).await?,
-    };
+    // Each attempt reads the identity file again, because a volume may have been mounted meanwhile.
+    let identity = retry_on_full_disk("store the identity", || async {
+        Ok::<_, Error>(match Identity::read_file(runtime).await? {
+            Some(identity) => identity,
+            None => Identity::begin_incarnation(runtime, None).await?,
+        })
+    })
+    .await?;
     let responders = Arc::new(ProbeResponders::default());
     responders.clone().register_handler(transport);
     let is_new_member = matches!(identity, Identity::Joining(_));
@@ -81,19 +85,21 @@ pub async fn join_cluster(
             let joiner = (responders.joiner)
                 .get_or_init(|| Joiner::new(options.clone(), transport.clone(), intent.clone()));
             let map = joiner.obtain_membership(runtime, init_receiver).await?;
-            joiner.check_identity_file().await?;
             let node_id = map
                 .find_node_by_token(intent.join_token)
                 .expect("the node has joined")
                 .id;
-            if let Some(predecessor) = intent.predecessor {
-                outdated_data::quarantine_files(runtime, predecessor.node_id).await?;
-            }
-            Identity::Member {
+            let identity = Identity::Member {
                 node_id,
                 initial_map: map.clone(),
-            }
-            .write_file(runtime)
+            };
+            retry_on_full_disk("store the identity", || async {
+                joiner.check_identity_file().await?;
+                if let Some(predecessor) = &intent.predecessor {
+                    outdated_data::quarantine_files(runtime, predecessor.node_id).await?;
+                }
+                Ok::<_, Error>(identity.write_file(runtime).await?)
+            })
             .await?;
             tracing::info!(%node_id, cluster_id = %map.cluster_id, "joined the cluster");
             (node_id, map)

@@ -80,7 +80,9 @@ impl Membership {
 
     /// Makes the next start join the cluster of `predecessor`.
     pub(crate) async fn replace_identity(&self, predecessor: Predecessor) {
-        let write = Identity::begin_incarnation(&self.runtime, Some(predecessor));
+        let write = liveshard_runtime::retry_on_full_disk("store the identity", || {
+            Identity::begin_incarnation(&self.runtime, Some(predecessor.clone()))
+        });
         if let Err(error) = write.await {
             self.runtime
                 .stop_node(format!("cannot write the identity file: {error}"));

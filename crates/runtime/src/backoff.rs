@@ -1,6 +1,6 @@
 //! The retry policy of all crates.
 
-use std::{io, time::Duration};
+use std::{fmt::Display, io, time::Duration};
 
 use tokio::time::{Instant, sleep};
 
@@ -92,13 +92,29 @@ impl Backoff {
     }
 }
 
+pub trait DiskError: Display {
+    fn is_disk_full(&self) -> bool;
+}
+
+impl DiskError for io::Error {
+    fn is_disk_full(&self) -> bool {
+        self.kind() == io::ErrorKind::StorageFull
+    }
+}
+
+impl DiskError for liveshard_model::Error {
+    fn is_disk_full(&self) -> bool {
+        matches!(self, Self::DiskFull(_))
+    }
+}
+
 /// Calls `attempt` until it does not fail for lack of disk space. `purpose` completes the log message.
-pub async fn retry_on_full_disk<T, F: Future<Output = io::Result<T>>>(
+pub async fn retry_on_full_disk<T, E: DiskError, F: Future<Output = Result<T, E>>>(
     purpose: &str,
     attempt: impl FnMut() -> F,
-) -> io::Result<T> {
-    let is_disk_full = |error: &io::Error| {
-        let is_full = error.kind() == io::ErrorKind::StorageFull;
+) -> Result<T, E> {
+    let is_disk_full = |error: &E| {
+        let is_full = error.is_disk_full();
         if is_full {
             tracing::warn!(%error, "waiting for free disk space to {purpose}");
         }

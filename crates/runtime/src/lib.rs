@@ -23,7 +23,7 @@ mod task;
 mod volatile_file;
 
 pub use aligned_buffer::{AlignedBuffer, BLOCK_BYTES};
-pub use backoff::{Backoff, retry_on_full_disk};
+pub use backoff::{Backoff, DiskError, retry_on_full_disk};
 pub use bulk_io::{BulkIo, BulkReader, BulkWriter, CachePolicy};
 pub use disk::{
     BulkClass, DirectoryEntry, Disk, DiskSpace, File, IoPriority, OpenMode, OpenOptions,
