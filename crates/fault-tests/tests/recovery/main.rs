@@ -25,6 +25,7 @@ mod readiness;
 mod removals;
 mod replica_health;
 mod rollback_evidence;
+mod slow_drops;
 mod space_admission;
 mod transfer_progress;
 mod truncated_wal;

@@ -18,7 +18,7 @@ pub async fn run_operation(host: &Host, operation: ClusterOperation) {
     request.await.unwrap();
 }
 
-async fn set_throttle(host: &Host, bytes_per_second: u64) {
+pub async fn set_throttle(host: &Host, bytes_per_second: u64) {
     let bytes_per_second = NonZeroU64::new(bytes_per_second);
     run_operation(
         host,

@@ -82,7 +82,8 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
             collection_id,
             update,
         } => {
-            if update.replication_factor.is_some() {
+            if let Some(replication_factor) = update.replication_factor {
+                replica_counts::abort_obsolete_drops(map, *collection_id, replication_factor)?;
                 replica_counts::supersede_requests(map, *collection_id)?;
             }
             collections::update_collection(edit_collection(map, *collection_id)?, update)

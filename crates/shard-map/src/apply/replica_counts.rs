@@ -1,9 +1,34 @@
-//! Orders a new `replication_factor` after the operators' requests that have not completed.
+//! Orders a new `replication_factor` after the transfers that have not completed.
 
 use liveshard_model::{ClusterVersion, CollectionId, Result};
 
-use super::edit_shard;
-use crate::{ShardMap, TransferCause};
+use super::{edit_shard, transfers::advance_transfer};
+use crate::{ShardMap, TransferCause, TransferEvent};
+
+/// Aborts the controller's running drops that would leave a shard of the collection with fewer than
+/// `replication_factor` replicas. Has no effect below cluster version 3.
+pub fn abort_obsolete_drops(
+    map: &mut ShardMap,
+    collection_id: CollectionId,
+    replication_factor: u32,
+) -> Result<()> {
+    if map.cluster_version < ClusterVersion::V3 {
+        return Ok(());
+    }
+    for transfer in map.clone().iter_transfers() {
+        if transfer.shard_key.collection_id == collection_id
+            && transfer.is_running()
+            && transfer.added.is_none()
+            && transfer.cause != TransferCause::Operator
+            && transfer.old_replicas.len() <= replication_factor as usize
+        {
+            let reason = format!("The replication_factor was set to {replication_factor}");
+            let event = TransferEvent::Abort { reason };
+            advance_transfer(map, transfer.shard_key, transfer.id, &event)?;
+        }
+    }
+    Ok(())
+}
 
 /// Keeps the collection's undecided additions and drops from setting `replica_count_override` at their
 /// completion. They still run, and their nodes are pinned. Has no effect below cluster version 3.

@@ -288,7 +288,11 @@ impl Planner<'_> {
             })
     }
 
-    fn find_abort_reason(&self, shard: &Shard, request: &TransferRequest) -> Option<String> {
+    pub(super) fn find_abort_reason(
+        &self,
+        shard: &Shard,
+        request: &TransferRequest,
+    ) -> Option<String> {
         if let Some(node_id) = request.added_node_id.filter(|&id| self.is_lost(id)) {
             return Some(create_unreachable_error(node_id).to_string());
         }

@@ -6,7 +6,7 @@ mod queue;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use liveshard_model::{NodeId, ShardKey, TransferId};
+use liveshard_model::{ClusterVersion, NodeId, ShardKey, TransferId};
 
 use crate::{Command, NodeState, Planner, Shard, TransferCause, TransferRequest};
 
@@ -107,19 +107,49 @@ impl<'a> Scheduler<'a> {
     }
 
     fn schedule_rebuild(&mut self, shard: &Shard) {
-        let planner = self.planner;
-        let Some(lost_id) = find_node(shard, |node_id| planner.requires_rebuild(node_id)) else {
-            return;
-        };
-        let is_surplus = shard.replicas.len() > planner.get_expected_replica_count(shard);
-        // A dead member keeps a replica that has no other node to go to, because it may return.
-        let is_irreplaceable =
-            || planner.map.is_node_removed(lost_id) && self.iter_candidates(shard).next().is_none();
-        if is_surplus || is_irreplaceable() {
-            self.start_removal(shard, lost_id, TransferCause::Rebuild);
-        } else {
-            self.start_addition(shard, Some(lost_id), TransferCause::Rebuild);
+        if !self.busy_shards.contains(&shard.key) {
+            if let Some(request) = self.plan_rebuild(shard) {
+                self.start_transfer(shard, request, None);
+            }
+        } else if let Some(transfer_id) = self.find_blocking_drop(shard) {
+            let reason = "Another replica of the shard must be rebuilt first";
+            (self.commands).push(Command::abort_transfer(shard.key, transfer_id, reason));
         }
+    }
+
+    /// Returns a rebuild that can start if the shard has no transfer.
+    fn plan_rebuild(&mut self, shard: &Shard) -> Option<TransferRequest> {
+        let (planner, cause) = (self.planner, TransferCause::Rebuild);
+        let (lost_ids, retained_ids): (Vec<_>, Vec<_>) =
+            (shard.list_node_ids().into_iter()).partition(|&id| planner.requires_rebuild(id));
+        let lost_id = *lost_ids.first()?;
+        let expected_count = planner.get_expected_replica_count(shard);
+        // A dead member keeps a replica that has no other node to go to, because it may return.
+        let is_droppable = shard.replicas.len() > expected_count
+            || planner.map.is_node_removed(lost_id) && self.iter_candidates(shard).next().is_none();
+        // The replacement of a missing replica precedes a drop, which reads all kept replicas.
+        let addition = (retained_ids.len() < expected_count)
+            .then(|| self.plan_addition(shard, Some(lost_id), cause))
+            .flatten();
+        let removal = is_droppable.then(|| create_removal(shard, lost_id, cause));
+        (addition.into_iter().chain(removal)).find(|request| self.can_start(shard, request))
+    }
+
+    /// Returns the running drop of `shard` if it keeps a lost replica whose rebuild could start.
+    /// From cluster version 3, a drop lasts as long as the verification of the kept replicas.
+    fn find_blocking_drop(&mut self, shard: &Shard) -> Option<TransferId> {
+        let planner = self.planner;
+        let transfer = (shard.transfer.as_ref())
+            .filter(|transfer| transfer.is_running() && transfer.added.is_none())?;
+        let dropped_id = transfer.removed?.node_id;
+        find_node(shard, |id| id != dropped_id && planner.requires_rebuild(id))?;
+        let rebuild = self.plan_rebuild(shard)?;
+        (planner.map.cluster_version >= ClusterVersion::V3
+            // The drop of one lost replica gains nothing from yielding to that of another.
+            && (rebuild.added_node_id.is_some() || !planner.requires_rebuild(dropped_id))
+            // `plan_aborts` has the command for a drop with another reason.
+            && (planner.find_abort_reason(shard, &transfer.to_request())).is_none())
+        .then_some(transfer.id)
     }
 
     fn schedule_replica_count_change(&mut self, shard: &Shard) {
@@ -137,7 +167,8 @@ impl<'a> Scheduler<'a> {
                 )
             });
             let surplus_id = surplus_id.expect("a shard has replicas");
-            self.start_removal(shard, surplus_id, TransferCause::ReplicationFactor);
+            let request = create_removal(shard, surplus_id, TransferCause::ReplicationFactor);
+            self.start_transfer(shard, request, None);
         }
     }
 
@@ -169,32 +200,34 @@ impl<'a> Scheduler<'a> {
         removed_node_id: Option<NodeId>,
         cause: TransferCause,
     ) {
-        // Target selection visits every node, so the cheap conditions come first.
         if !self.busy_shards.contains(&shard.key)
-            && let Some(source_id) = self.select_source(shard)
-            && self.can_send(source_id, cause)
-            && let Some(target_id) = self.select_target(shard, removed_node_id)
+            && let Some(request) = self.plan_addition(shard, removed_node_id, cause)
         {
-            let request = TransferRequest {
-                shard_key: shard.key,
-                added_node_id: Some(target_id),
-                removed_node_id,
-                source_node_id: Some(source_id),
-                cause,
-            };
             self.start_transfer(shard, request, None);
         }
     }
 
-    fn start_removal(&mut self, shard: &Shard, node_id: NodeId, cause: TransferCause) {
-        let request = TransferRequest {
+    fn plan_addition(
+        &mut self,
+        shard: &Shard,
+        removed_node_id: Option<NodeId>,
+        cause: TransferCause,
+    ) -> Option<TransferRequest> {
+        // Target selection visits every node, so the cheap conditions come first.
+        let source_id = (self.select_source(shard)).filter(|&id| self.can_send(id, cause))?;
+        Some(TransferRequest {
             shard_key: shard.key,
-            added_node_id: None,
-            removed_node_id: Some(node_id),
-            source_node_id: None,
+            added_node_id: Some(self.select_target(shard, removed_node_id)?),
+            removed_node_id,
+            source_node_id: Some(source_id),
             cause,
-        };
-        self.start_transfer(shard, request, None);
+        })
+    }
+
+    fn can_start(&self, shard: &Shard, request: &TransferRequest) -> bool {
+        (request.source_node_id).is_none_or(|id| self.can_send(id, request.cause))
+            && (request.added_node_id).is_none_or(|id| self.can_receive(shard, id, request.cause))
+            && self.keeps_majority(shard, request)
     }
 
     /// Does nothing if the request has to wait.
@@ -204,15 +237,7 @@ impl<'a> Scheduler<'a> {
         request: TransferRequest,
         queued_id: Option<TransferId>,
     ) {
-        if request
-            .source_node_id
-            .is_none_or(|id| self.can_send(id, request.cause))
-            && request
-                .added_node_id
-                .is_none_or(|id| self.can_receive(shard, id, request.cause))
-            && self.keeps_majority(shard, &request)
-            && self.busy_shards.insert(shard.key)
-        {
+        if self.can_start(shard, &request) && self.busy_shards.insert(shard.key) {
             self.add_load(&request);
             self.occupy_slots(&request);
             self.commands.push(Command::StartTransfer {
@@ -278,6 +303,16 @@ impl<'a> Scheduler<'a> {
         if let Some(node_id) = request.source_node_id {
             self.edit_load(node_id).outgoing.add_transfer(request.cause);
         }
+    }
+}
+
+fn create_removal(shard: &Shard, node_id: NodeId, cause: TransferCause) -> TransferRequest {
+    TransferRequest {
+        shard_key: shard.key,
+        added_node_id: None,
+        removed_node_id: Some(node_id),
+        source_node_id: None,
+        cause,
     }
 }
 
