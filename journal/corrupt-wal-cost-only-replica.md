@@ -18,6 +18,7 @@ Only replicas wait until the operator deletes the marker, so a permanent flag lo
 
 A missing batch may have replaced entries, and a later batch may continue the replacement. Joining the old entries to it would break
 Raft's log matching. Entries on both sides of a gap are therefore joined only if they have one term, or if the summary has both.
+`salvage-emptied-undamaged-shard.md` adds two cases.
 
 | Rejected by reasoning | Why |
 | --- | --- |

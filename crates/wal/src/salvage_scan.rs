@@ -43,8 +43,13 @@ impl SalvagedGroup {
     }
 
     /// Keeps the longest prefix that the group has once had. A record in a gap may have replaced
-    /// entries, so two on different sides of it are neighbors only in the same term, or in `summary`.
-    fn discard_unconfirmed_entries(&mut self, summary: Option<&GroupSummary>) {
+    /// entries, so two on different sides of it are neighbors only in the same term, or if no
+    /// gap can have replaced the first before the second was written.
+    fn discard_unconfirmed_entries(
+        &mut self,
+        summary: Option<&GroupSummary>,
+        summary_gap_count: Option<u64>,
+    ) {
         let is_summarized =
             |position| summary.is_some_and(|summary| summary.has_position(position));
         let (mut previous, mut previous_gap_count) = (self.purged, self.purge_gap_count);
@@ -56,7 +61,11 @@ impl SalvagedGroup {
         ) in &self.entries
         {
             let position = LogPosition { index, term };
+            // A purged position is never replaced, and `summary` covers the gaps before it.
+            let is_previous_current = previous == self.purged
+                || (is_summarized(previous) && summary_gap_count == Some(gap_count));
             let is_confirmed = gap_count == previous_gap_count
+                || (gap_count > previous_gap_count && is_previous_current)
                 || term == previous.term
                 || (is_summarized(previous) && is_summarized(position));
             if index != previous.index + 1 || term < previous.term || !is_confirmed {
@@ -75,6 +84,8 @@ struct Scan {
     gap_count: u64,
     summary: Option<Summary>,
     has_applied_summary: bool,
+    /// The number of gaps before the record that directly follows the summary, if that is intact.
+    summary_gap_count: Option<u64>,
 }
 
 /// `directory` has the log files, and may have their summary. Fails for a newer format version.
@@ -105,6 +116,7 @@ pub(crate) async fn scan_directory(
             scan.summary
                 .as_ref()
                 .and_then(|summary| summary.groups.get(id)),
+            scan.summary_gap_count,
         );
     }
     Ok(scan.groups)
@@ -215,6 +227,7 @@ impl Scan {
             && summary.sequence < sequence
             && !std::mem::replace(&mut self.has_applied_summary, true)
         {
+            self.summary_gap_count = (sequence == summary.sequence + 1).then_some(self.gap_count);
             self.groups.retain(|id, _| summary.groups.contains_key(id));
             let states = (summary.groups.iter())
                 .map(|(id, group)| (*id, group.hard_state.clone(), group.purged));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use liveshard_model::ClusterVersion;
+use liveshard_model::{ClusterVersion, ReplicaId};
 use liveshard_simulator::SimulatedNode;
 use liveshard_wal::{Entry, Wal};
 use tokio::time::{sleep, timeout};
@@ -86,6 +86,90 @@ fn salvage_appends_no_entry_to_one_that_the_damaged_batch_has_replaced() {
             damage_entry(&node, 3).await;
             let wal = open_wal(&node).await.unwrap();
             assert_eq!(wal.get_group_state(GROUP).unwrap().entry_terms, [1, 1, 1]);
+        });
+    }
+}
+
+/// Commits entry 1 of `GROUP` in a batch of its own, for `damage_entry`.
+async fn commit_damageable_entry(wal: &Wal) {
+    wal.wait_until_durable(wal.get_submitted_sequence()).await;
+    wal.wait_until_durable(wal.append_entries(GROUP, vec![create_entry(1, 200)]))
+        .await;
+}
+
+async fn commit_other_entry(wal: &Wal, index: u64, term: u64) {
+    let entries = vec![create_entry_in_term(index, term, 50)];
+    wal.wait_until_durable(wal.append_entries(OTHER_GROUP, entries))
+        .await;
+}
+
+async fn read_other_terms(node: &SimulatedNode) -> Vec<u64> {
+    let wal = open_wal(node).await.unwrap();
+    wal.get_group_state(OTHER_GROUP).unwrap().entry_terms
+}
+
+#[test]
+fn salvage_keeps_a_group_that_was_created_after_the_damaged_batch() {
+    run_scenario(async |node, wal| {
+        commit_damageable_entry(&wal).await;
+        commit_other_entry(&wal, 1, 1).await;
+        commit_other_entry(&wal, 2, 1).await;
+        damage_entry(&node, 1).await;
+        assert_eq!(read_other_terms(&node).await, [1, 1]);
+    });
+}
+
+#[test]
+fn salvage_keeps_a_new_term_after_a_purge_that_precedes_the_damaged_batch() {
+    run_scenario(async |node, wal| {
+        // Prevents a file release, whose checkpoint would repeat the purge after the damaged batch.
+        wal.append_entries(ReplicaId(3), vec![create_entry(1, 50)]);
+        commit_other_entry(&wal, 1, 1).await;
+        wal.purge_prefix(OTHER_GROUP, 1);
+        commit_damageable_entry(&wal).await;
+        commit_other_entry(&wal, 2, 2).await;
+        damage_entry(&node, 1).await;
+        assert_eq!(read_other_terms(&node).await, [2]);
+    });
+}
+
+#[test]
+fn salvage_drops_a_replaced_entry_after_a_purge_that_follows_the_damaged_batch() {
+    run_scenario(async |node, wal| {
+        commit_other_entry(&wal, 1, 1).await;
+        commit_other_entry(&wal, 2, 3).await;
+        let entries = vec![create_entry_in_term(1, 2, 200)];
+        wal.wait_until_durable(wal.append_entries(OTHER_GROUP, entries))
+            .await;
+        wal.wait_until_durable(wal.purge_prefix(OTHER_GROUP, 1))
+            .await;
+        damage_entry(&node, 1).await;
+        assert!(read_other_terms(&node).await.is_empty());
+    });
+}
+
+#[test]
+fn salvage_keeps_a_new_term_after_the_summary_only_if_no_later_record_is_missing() {
+    for is_damage_summarized in [true, false] {
+        run_scenario(async |node, wal| {
+            node.get_runtime().raise_cluster_version(ClusterVersion::V3);
+            commit_other_entry(&wal, 1, 1).await;
+            wal.write_summary().await;
+            commit_damageable_entry(&wal).await;
+            if is_damage_summarized {
+                wal.write_summary().await;
+            }
+            commit_other_entry(&wal, 2, 2).await;
+            commit_other_entry(&wal, 3, 2).await;
+            // Prevents a further summary.
+            node.kill_process();
+            damage_entry(&node, 1).await;
+            let expected_terms: &[u64] = if is_damage_summarized {
+                &[1, 2, 2]
+            } else {
+                &[1]
+            };
+            assert_eq!(read_other_terms(&node).await, expected_terms);
         });
     }
 }
