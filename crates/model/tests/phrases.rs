@@ -1,6 +1,7 @@
 //! Phrases under a prefix tokenizer, in each cluster version.
 
 use liveshard_model::*;
+use proptest::prelude::*;
 use serde_json::json;
 
 const TITLES: [&str; 6] = [
@@ -92,5 +93,90 @@ fn long_phrase_on_repeated_words_ends() {
             filter.matches_point(PointId::Integer(1), payload, &|_| true),
             expected
         );
+    }
+}
+
+fn create_indexed_filter(phrase: &str, tokenizer: Tokenizer, version: ClusterVersion) -> Filter {
+    let mut config = create_config();
+    for schema in config.payload_schema.values_mut() {
+        if let FieldType::Text(params) = &mut schema.field_type {
+            params.tokenizer = tokenizer;
+        }
+    }
+    let mut filter = create_filter(phrase);
+    config.prepare_filter(&mut filter, version).unwrap();
+    filter
+}
+
+const VARIANTS: [(Tokenizer, ClusterVersion); 4] = [
+    (Tokenizer::Word, ClusterVersion::V2),
+    (Tokenizer::Whitespace, ClusterVersion::V3),
+    (Tokenizer::Prefix, ClusterVersion::V2),
+    (Tokenizer::Prefix, ClusterVersion::V3),
+];
+
+#[test]
+fn phrase_memory_does_not_grow_with_the_text() {
+    let payload = json!({"title": "aa ".repeat(200_000) + "bb"});
+    let payload = payload.as_object().unwrap();
+    for (tokenizer, version) in VARIANTS {
+        let filter = create_indexed_filter("aa bb", tokenizer, version);
+        let allocations = allocation_counter::measure(|| {
+            assert!(filter.matches_point(PointId::Integer(1), payload, &|_| true));
+        });
+        assert!(allocations.bytes_max < 16 << 10, "{allocations:?}");
+    }
+}
+
+/// The phrase crosses the end of a search window at each of its bytes.
+#[test]
+fn phrase_matches_at_every_offset() {
+    let filter = create_indexed_filter("éa 語語 bb", Tokenizer::Word, ClusterVersion::V3);
+    for word_count in 0..600 {
+        for first_word in ["xx", "xxx", "xxxx", "éxxx", "ééxx"] {
+            let title = format!("{first_word} {}éa 語語 bb xx", "éé ".repeat(word_count));
+            let payload = json!({"title": title});
+            assert!(filter.matches_point(
+                PointId::Integer(1),
+                payload.as_object().unwrap(),
+                &|_| true
+            ));
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn phrase_agrees_with_a_comparison_of_word_lists(
+        words in prop::collection::vec("[aé]{1,3}[b語]{0,2}", 0..600),
+        phrase_words in prop::collection::vec("[aé]{1,3}b?", 0..4),
+    ) {
+        let payload = json!({"title": words.join(" ")});
+        for (tokenizer, version) in VARIANTS {
+            let is_prefix = tokenizer == Tokenizer::Prefix;
+            let list_tokens = |words: &[String]| -> Vec<String> {
+                (words.iter())
+                    .filter(|word| word.chars().count() >= 2)
+                    .filter(|word| is_prefix || word.chars().count() <= 4)
+                    .map(|word| word.chars().take(4).collect())
+                    .collect()
+            };
+            let phrase = list_tokens(&phrase_words);
+            let matches_token = |(index, token): (usize, &String)| {
+                if is_prefix && (version == ClusterVersion::V2 || index + 1 == phrase.len()) {
+                    token.starts_with(&phrase[index])
+                } else {
+                    *token == phrase[index]
+                }
+            };
+            let expected = !phrase.is_empty()
+                && (list_tokens(&words).windows(phrase.len()))
+                    .any(|tokens| tokens.iter().enumerate().all(matches_token));
+            let filter = create_indexed_filter(&phrase_words.join(" "), tokenizer, version);
+            prop_assert_eq!(
+                filter.matches_point(PointId::Integer(1), payload.as_object().unwrap(), &|_| true),
+                expected
+            );
+        }
     }
 }
