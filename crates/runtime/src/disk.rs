@@ -129,6 +129,8 @@ pub trait Disk: Send + Sync {
         let file = self.create_file(&temporary_path).await?;
         file.write_at(0, content).await?;
         file.sync_data().await?;
+        // The directory sync needs a descriptor, and concurrent calls could hold all of them.
+        drop(file);
         self.rename_path(&temporary_path, path).await?;
         self.sync_parent_directory(path).await
     }
