@@ -281,3 +281,23 @@ fn write_by_filter_searches_a_few_shards_at_a_time() {
         assert_eq!(workload.count_keys(&host, None).await, Ok(0));
     });
 }
+
+/// All parts have reserved their memory when the disks stall, and each is then hedged.
+#[test]
+fn hedges_do_not_make_a_legal_read_exceed_the_limit_per_request() {
+    run_simulation(1, async |simulation| {
+        let (_, hosts) = start_loaded_cluster(&simulation).await;
+        hosts[0].machine.set_available_memory_bytes(144 << 20);
+        scroll_points(&hosts[0], POINT_COUNT).await.unwrap();
+        for host in &hosts {
+            host.machine.get_disk().hold_operation(DiskOperation::Read);
+        }
+        let (result, ()) = futures::join!(scroll_points(&hosts[0], POINT_COUNT), async {
+            sleep(Duration::from_secs(10)).await;
+            for host in &hosts {
+                host.machine.get_disk().release_operations();
+            }
+        });
+        result.unwrap();
+    });
+}

@@ -262,7 +262,7 @@ impl RequestScope {
         permits.acquire_many_owned(permit_count).await.ok()
     }
 
-    fn release_memory(&self, byte_count: usize) {
+    pub fn release_memory(&self, byte_count: usize) {
         let (budget, mut reservation) = (self.runtime.get_memory_budget(), self.reservation.lock());
         let retained_bytes = reservation.get_byte_count().saturating_sub(byte_count);
         budget.truncate_reservation(&mut reservation, retained_bytes, false);
@@ -298,6 +298,17 @@ pub async fn reserve_memory(byte_count: usize) -> Result<()> {
 pub struct TemporaryMemory(Option<(Arc<RequestScope>, usize)>);
 
 impl TemporaryMemory {
+    /// Takes ownership of `byte_count` bytes that the current scope has already reserved.
+    pub fn from_reserved_bytes(byte_count: usize) -> Self {
+        let scope = (byte_count >= MIN_TEMPORARY_BYTES).then(RequestScope::find_current);
+        Self(scope.flatten().zip(Some(byte_count)))
+    }
+
+    /// Leaves the bytes reserved in their scope.
+    pub fn retain_bytes(mut self) {
+        self.0 = None;
+    }
+
     /// Like [`reserve_memory`] for the difference to `byte_count`, or releases the surplus.
     pub async fn resize_to(&mut self, byte_count: usize) -> Result<()> {
         let reserved_bytes = self.0.as_ref().map_or(0, |(_, byte_count)| *byte_count);

@@ -4,6 +4,7 @@
 //! hedge replaces a whole step, so no combination of them can omit or repeat a shard (G9).
 
 use std::{
+    collections::BTreeSet,
     pin::pin,
     sync::{
         Arc,
@@ -17,8 +18,12 @@ use futures::{
     future::{BoxFuture, Either, select, try_join_all},
 };
 use liveshard_model::{Error, NodeId, ShardId, limits::ResultSize};
-use liveshard_runtime::{RequestScope, request_scope::is_request_expensive};
+use liveshard_runtime::{
+    RequestScope,
+    request_scope::{TemporaryMemory, is_request_expensive},
+};
 use liveshard_transport::RpcError;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -61,18 +66,45 @@ pub(crate) async fn read_shards<O: ReadOperation>(
         context,
         target,
         operation: Arc::new(operation),
+        hedged_node_ids: Mutex::default(),
     };
     let (mut backoff, memory_retry) = (ShardBackoff::default(), MemoryRetry::new());
+    let mut is_retry = false;
     loop {
-        let (shard_id, cause) = match fan_out.cover_shards(shard_ids, &[]).await {
-            Ok(outputs) => return Ok(outputs),
+        let result = fan_out.cover_shards(shard_ids, &[]).await;
+        let hedged_node_ids = std::mem::take(&mut *fan_out.hedged_node_ids.lock());
+        let has_repeated_parts = std::mem::take(&mut is_retry) || !hedged_node_ids.is_empty();
+        let (shard_id, cause) = match result {
+            Ok(outputs) => {
+                let outputs = outputs.into_iter().map(|(output, memory)| {
+                    memory.retain_bytes();
+                    output
+                });
+                return Ok(outputs.collect());
+            }
+            // Only an attempt that reads each shard once proves that the request is too large.
+            Err(StepError::Target(TargetError::Failed(Error::OutOfRange(_))))
+                if has_repeated_parts
+                    && RequestScope::find_current().is_some_and(|scope| scope.is_large()) =>
+            {
+                let cause = "the repeated reads of slow replicas have exceeded the memory budget";
+                memory_retry.prepare_retry(cause).await?;
+                for node_id in hedged_node_ids {
+                    context.read_router.penalize_node(node_id);
+                }
+                continue;
+            }
             Err(StepError::Target(error)) => return Err(error),
             Err(StepError::MemoryTimeout(node_id)) => {
-                memory_retry.prepare_retry(node_id).await?;
+                let cause = format!(
+                    "other requests have kept the memory budget of peer {node_id} at its limit"
+                );
+                memory_retry.prepare_retry(&cause).await?;
                 continue;
             }
             Err(StepError::NoReplica { shard_id, cause }) => (shard_id, cause),
         };
+        is_retry = true;
         let shard = context.get_placement(target)?.shards[shard_id.0 as usize].clone();
         let create_error = match cause {
             // The failed reads have started repairs.
@@ -119,7 +151,8 @@ impl StepError {
     }
 }
 
-type StepResult<T> = Result<Vec<T>, StepError>;
+/// An output that a hedge or a retry discards releases its memory.
+type StepResult<T> = Result<Vec<(T, TemporaryMemory)>, StepError>;
 
 /// A replica that this attempt must not use again.
 #[derive(Clone)]
@@ -162,6 +195,8 @@ struct FanOut<'a, O> {
     context: &'a Context,
     target: &'a Target,
     operation: Arc<O>,
+    /// The slow nodes whose shards the current attempt has also requested from other nodes.
+    hedged_node_ids: Mutex<BTreeSet<NodeId>>,
 }
 
 impl<O: ReadOperation> FanOut<'_, O> {
@@ -173,13 +208,16 @@ impl<O: ReadOperation> FanOut<'_, O> {
     ) -> BoxFuture<'a, StepResult<O::Output>> {
         async move {
             let mut assignments = self.assign_shards(shard_ids, exclusions)?;
+            for exclusion in exclusions.iter().filter(|node| node.cause.is_none()) {
+                self.hedged_node_ids.lock().insert(exclusion.node_id);
+            }
             // A local read occupies this thread, so the remote requests must be sent first.
             let own_id = self.context.transport.get_node_id();
             assignments.sort_by_key(|assignment| assignment.node_id == own_id);
             let result_size = &ResultSize::default();
             let steps = assignments.iter().map(|assignment| async move {
                 let outputs = self.read_with_hedge(assignment, exclusions).await?;
-                for output in &outputs {
+                for (output, _) in &outputs {
                     O::measure_output(output, result_size)
                         .map_err(|error| StepError::Target(error.into()))?;
                 }
@@ -194,7 +232,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
         &self,
         shard_ids: &[ShardId],
         exclusions: &[Exclusion],
-    ) -> StepResult<Assignment> {
+    ) -> Result<Vec<Assignment>, StepError> {
         let collection = self
             .context
             .get_placement(self.target)
@@ -366,7 +404,7 @@ impl<O: ReadOperation> FanOut<'_, O> {
         &self,
         assignment: &Assignment,
         attempt: &Attempt,
-    ) -> Result<O::Output, ReadRefusal> {
+    ) -> Result<(O::Output, TemporaryMemory), ReadRefusal> {
         let read_router = &self.context.read_router;
         let request = ReadShards {
             collection_id: self.target.collection.id,
@@ -386,6 +424,9 @@ impl<O: ReadOperation> FanOut<'_, O> {
         if self.is_hedged() {
             read_router.record_latency(assignment.node_id, start_time.elapsed());
         }
-        Ok(output)
+        let size = ResultSize::default();
+        O::measure_output(&output, &size)?;
+        let memory = TemporaryMemory::from_reserved_bytes(size.get_memory_bytes());
+        Ok((output, memory))
     }
 }

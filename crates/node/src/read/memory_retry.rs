@@ -1,8 +1,9 @@
-//! Restarts a read whose part has given up its wait for memory. See `journal/circular-memory-waits.md`.
+//! Restarts a read whose part has given up its wait for memory, or whose repeated parts exceed the
+//! limit per request. See `journal/circular-memory-waits.md` and `journal/hedged-read-memory.md`.
 
 use std::time::Duration;
 
-use liveshard_model::{Error, NodeId, Result};
+use liveshard_model::{Error, Result};
 use liveshard_runtime::{RequestScope, request_scope::get_reserved_bytes};
 use tokio::time::{Instant, sleep};
 
@@ -23,12 +24,11 @@ impl MemoryRetry {
         }
     }
 
-    /// Releases the memory of the read and its position in the queue.
-    pub async fn prepare_retry(&self, node_id: NodeId) -> Result<()> {
+    /// Releases the memory of the read and its position in the queue. After `RETRY_TIMEOUT`, fails
+    /// with `cause`.
+    pub async fn prepare_retry(&self, cause: &str) -> Result<()> {
         if self.start_time.elapsed() >= RETRY_TIMEOUT {
-            return Err(Error::Overloaded(format!(
-                "other requests have kept the memory budget of peer {node_id} at its limit for {RETRY_TIMEOUT:?}"
-            )));
+            return Err(Error::Overloaded(format!("{cause} for {RETRY_TIMEOUT:?}")));
         }
         let release_memory = || {
             if let Some(scope) = RequestScope::find_current() {

@@ -142,17 +142,28 @@ impl RemotePart {
         node_id: NodeId,
         request: ReadShards<O>,
     ) -> Result<O::Output, ReadRefusal> {
+        // A hedge, or the failure of another part, cancels this call.
+        scopeguard::defer! { self.release_reservation(); }
         let result = match context.runtime.get_cluster_version() >= ClusterVersion::V2 {
             true => self.call_node(context, node_id, request).await,
             false => context.transport.call(node_id, &request).await?,
         };
-        let (size, reserved_bytes) = (ResultSize::default(), self.reserved_bytes.load(Relaxed));
+        let size = ResultSize::default();
         if let Ok(output) = &result {
             O::measure_output(output, &size)?;
         }
-        release_memory(reserved_bytes.saturating_sub(size.get_memory_bytes()));
-        charge_memory(size.get_memory_bytes().saturating_sub(reserved_bytes)).await?;
+        let output_bytes = size.get_memory_bytes();
+        charge_memory(output_bytes.saturating_sub(self.reserved_bytes.load(Relaxed))).await?;
+        let reserved_bytes = self.reserved_bytes.swap(0, Relaxed);
+        release_memory(reserved_bytes.saturating_sub(output_bytes));
         result
+    }
+
+    fn release_reservation(&self) {
+        let byte_count = self.reserved_bytes.swap(0, Relaxed);
+        if let Some(scope) = self.scope.as_ref().filter(|_| byte_count > 0) {
+            scope.release_memory(byte_count);
+        }
     }
 
     async fn call_node<O: ReadOperation>(
@@ -226,6 +237,13 @@ impl RemotePart {
             self.reserved_bytes.fetch_add(added_bytes, Relaxed);
         }
         Ok(())
+    }
+}
+
+impl Drop for RemotePart {
+    /// An update can obtain memory after the call has ended.
+    fn drop(&mut self) {
+        self.release_reservation();
     }
 }
 
