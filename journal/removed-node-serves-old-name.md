@@ -17,6 +17,8 @@ a fence for a removal waits 1.9 s first. New heartbeats for each read, as writes
 for their round trip.
 
 **Not fixed.** A metadata quorum can remove nodes that are the node majority of their own map, and those keep serving.
+An independent, model-run test showed that removing one node of such a side suffices: the three members beside it also used the old name
+(`tests/known_issues/histories/members_serve_old_name_from_removed_node.py`).
 With the node majority and without a metadata quorum, a description can still have an old replication factor or old tuning parameters.
 
 **Tests.** `node_that_is_removed_in_isolation_serves_no_old_name` failed before the fix. A test expected a description from
@@ -24,4 +26,4 @@ an isolated node. `isolated_node_describes_no_collection` now expects 503 there,
 `node_majority_describes_only_a_collection_that_a_shard_confirms` has the former assertion.
 
 **Cost.** A minority can no longer read the shards whose quorum it has. After two of three nodes are lost, the survivor's only
-replicas stay unreadable until a peer returns or the metadata is recovered.
+replicas stay unreadable until a peer returns or the metadata is recovered. Of two nodes, the second serves no read while the first restarts.
