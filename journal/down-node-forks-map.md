@@ -23,8 +23,8 @@ map, and moves its unknown replicas to `orphaned/`. No wait ends earlier, so the
 **Cost.** One command of cluster version 3. Ids also jump if no disk was rolled back, because no node can tell.
 
 **A regression.** An independent, model-run test of restarts found that a late node took the skip for the recovery of a copy if its
-peers had new addresses, and never became ready. It now accepts such a map if it is still a member, or if a voter predates the gap,
-which rules a recovery out. An ignored peer's removal needs the same proof of a possible recovery. Test:
+peers had new addresses, and never became ready. It now accepts such a map if a voter predates the gap,
+which rules a recovery out. Accepting it also as a member was wrong: a further test recovered copies of two nodes, and an original adopted their map. An ignored peer's removal needs the same proof of a possible recovery. Test:
 `late_node_follows_moved_peers_across_skipped_versions`. A late node also moves the replicas that were rebuilt elsewhere to
 `orphaned/`, because the map does not show which ids the lost versions had. That costs disk space until an operator deletes them.
 

@@ -1,5 +1,7 @@
 # The orderly reboot of a rack waited for a node that died meanwhile
 
+**The fix below was withdrawn**, because it [lost writes](removed-witness.md). The bug is open.
+
 **Found by** an independent, model-run test of reboots.
 
 **How it showed.** Of nine nodes in three racks, the rack with two metadata voters rebooted in order, and a third voter died. The metadata

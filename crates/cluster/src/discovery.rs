@@ -294,11 +294,11 @@ impl Discovery {
     }
 
     /// Whether a gap of versions separates `snapshot` from `map`, but not by the recovery of an isolated
-    /// copy, which would have removed this node.
+    /// copy, whose map can also have the id of this node.
     fn is_continuation_after_gap(&self, map: &ShardMap, snapshot: &ShardMap) -> bool {
         snapshot.cluster_id == map.cluster_id
             && snapshot.has_recovery_after(map.version)
-            && (snapshot.nodes.contains_key(&self.node_id) || !snapshot.may_be_recovered_from(map))
+            && !snapshot.may_be_recovered_from(map)
     }
 
     async fn exchange_announcements(self: Arc<Self>, address: String) {

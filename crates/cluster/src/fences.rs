@@ -65,7 +65,6 @@ impl Cluster {
         if records_fences(&self.load_map()) {
             let _ = self.stop_progress.requested.set(());
             self.stop_progress.finished.wait().await;
-            self.client.replication.write_voter_stop().await;
         } else {
             self.client.replication.write_witnessed_stop().await;
         }

@@ -341,7 +341,7 @@ impl Cluster {
         (map.metadata_group.find_member(self.get_node_id()))
             .and_then(|member| self.client.replication.find_group(member.replica_id))
             .is_some_and(|group| {
-                group.is_awaiting_witness()
+                group.find_awaited_witness().is_some()
                     || (group.is_awaiting_voter() && !group.is_disk_current())
                     || (self.client.replication.lacks_verdicts(&group)
                         && self.has_reachable_voter_majority())

@@ -17,7 +17,6 @@ mod message;
 mod progress;
 mod raft;
 mod read_quorum;
-mod voter_stop;
 mod waivers;
 
 pub use configuration::{Change, ChangeStep, Configuration, Decision, Member, Origin, Stage};
@@ -29,5 +28,4 @@ pub use message::{Append, Body, Condition, Message, Report};
 pub use progress::MAX_APPEND_BYTES;
 pub use raft::{AUDIT_INTERVAL, Effect, HardState, Raft, Rejection, Startup, TICK_INTERVAL};
 pub use read_quorum::{Answer, Observation, ReadQuorum, ReadState, Ticket};
-pub use voter_stop::VoterStop;
 pub use waivers::{Absence, Evidence, MAX_FENCED_VOTER_COUNT, list_waived_voters};

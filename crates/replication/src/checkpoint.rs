@@ -20,10 +20,10 @@ pub(crate) const REPLICATION_STATE_FORMAT: FileFormat = FileFormat {
     magic: *b"LVSREPLS",
     version: 1,
 };
-/// Version 2 appends the fences, and version 3 a `VoterStop`. Each is written only while it is needed.
+/// Version 2 appends the fences, and is written only while there are any.
 const HARD_STATE_FORMAT: FileFormat = FileFormat {
     magic: *b"LVSHARDS",
-    version: 3,
+    version: 2,
 };
 
 /// The state that a [`crate::StateMachine`] holds when its group starts.
@@ -144,14 +144,9 @@ pub(crate) async fn load_replica(
 }
 
 pub(crate) fn encode_hard_state(hard_state: HardState, fences: &StoredFences) -> Bytes {
-    match &fences.voter_stop {
-        Some(stop) => HARD_STATE_FORMAT.encode_value(&(hard_state, fences, stop)),
-        None if *fences == StoredFences::default() => {
-            HARD_STATE_FORMAT.with_version(1).encode_value(&hard_state)
-        }
-        None => HARD_STATE_FORMAT
-            .with_version(2)
-            .encode_value(&(hard_state, fences)),
+    match *fences == StoredFences::default() {
+        true => HARD_STATE_FORMAT.with_version(1).encode_value(&hard_state),
+        false => HARD_STATE_FORMAT.encode_value(&(hard_state, fences)),
     }
 }
 
@@ -166,13 +161,7 @@ fn decode_hard_state(encoded: Option<Bytes>) -> io::Result<(HardState, StoredFen
     let decoded = encoded.map(|encoded| {
         HARD_STATE_FORMAT.decode_by_version(&encoded, |version, body| match version {
             1 => Ok((postcard::from_bytes(body)?, StoredFences::default())),
-            2 => postcard::from_bytes(body),
-            _ => {
-                let (hard_state, mut fences, stop): (_, StoredFences, _) =
-                    postcard::from_bytes(body)?;
-                fences.voter_stop = Some(stop);
-                Ok((hard_state, fences))
-            }
+            _ => postcard::from_bytes(body),
         })
     });
     Ok(decoded.transpose()?.unwrap_or_default())

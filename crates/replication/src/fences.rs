@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
 
 use liveshard_model::{Fence, NodeId, ReplicaId};
-use liveshard_raft::{FencePlan, FenceState, LogId, MAX_FENCED_VOTER_COUNT, VoterStop};
+use liveshard_raft::{FencePlan, FenceState, LogId, MAX_FENCED_VOTER_COUNT};
 use liveshard_wal::WalSequence;
 use serde::{Deserialize, Serialize};
 
@@ -21,9 +21,6 @@ const MIN_FENCED_DOWNTIME: Duration = Duration::from_secs(2);
 pub(crate) struct StoredFences {
     fences: Vec<Fence>,
     witnessed_stop: Option<WitnessedStop>,
-    /// Version 3 of the hard state stores it after the other fields.
-    #[serde(skip)]
-    pub voter_stop: Option<VoterStop>,
 }
 
 #[derive(Default)]
@@ -32,9 +29,6 @@ pub(crate) struct Fences {
     /// Whether a witness has confirmed that no process ran between the stop and this one.
     pub is_stop_confirmed: bool,
     pub witnessed_stop: Option<WitnessedStop>,
-    pub voter_stop: Option<VoterStop>,
-    /// The `voter_stop` from which this process has started, once it no longer holds.
-    pub released_voter_stop: Option<VoterStop>,
     /// The WAL record that holds the newest fence.
     sequence: WalSequence,
 }
@@ -44,7 +38,6 @@ impl Fences {
         Self {
             state: FenceState::new(stored.fences, may_lack_fence),
             witnessed_stop: stored.witnessed_stop,
-            voter_stop: stored.voter_stop,
             ..Self::default()
         }
     }
@@ -53,12 +46,11 @@ impl Fences {
         StoredFences {
             fences: self.state.get_stored_fences().to_vec(),
             witnessed_stop: self.witnessed_stop,
-            voter_stop: self.voter_stop.clone(),
         }
     }
 
     pub fn compute_recipients(&self) -> Option<BTreeSet<ReplicaId>> {
-        match self.witnessed_stop.is_some() || self.voter_stop.is_some() {
+        match self.witnessed_stop.is_some() {
             true => Some(BTreeSet::new()),
             false => self.state.compute_recipients(),
         }
