@@ -17,8 +17,7 @@ a fence for a removal waits 1.9 s first. New heartbeats for each read, as writes
 for their round trip.
 
 **Not fixed.** A metadata quorum can remove nodes that are the node majority of their own map, and those keep serving.
-An independent, model-run test showed that removing one node of such a side suffices: the three members beside it also used the old name
-(`tests/known_issues/histories/members_serve_old_name_from_removed_node.py`).
+So did removed nodes that had it together with members, until [a later fix](members-serve-old-name.md).
 With the node majority and without a metadata quorum, a description can still have an old replication factor or old tuning parameters.
 
 **Tests.** `node_that_is_removed_in_isolation_serves_no_old_name` failed before the fix. A test expected a description from

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use liveshard_cluster::MAJORITY_WINDOW;
-use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, Result};
+use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, Result, ShardKey};
 use liveshard_shard_map::{Command, Shard, ShardMap};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -54,8 +54,7 @@ pub(crate) async fn rebind_names(
 }
 
 /// Makes every shard of the rebind refuse maps older than `version`. A shard that does not respond
-/// may have a quorum beyond a partition, so `force` skips it only if that quorum's nodes have been
-/// removed, or if no node has an older map.
+/// may have a quorum beyond a partition, so `force` skips it only if `find_skip_refusal` allows it.
 async fn fence_rebind(context: &Context, version: MapVersion, force: bool) -> Result<()> {
     let fences: Vec<_> = {
         let map = context.cluster.load_map();
@@ -66,35 +65,49 @@ async fn fence_rebind(context: &Context, version: MapVersion, force: bool) -> Re
             .collect()
     };
     let failures = join_all(fences).await.concat();
-    let map = context.cluster.load_map();
-    let Some((_, error)) = failures.iter().find(|(key, _)| {
-        !force || (map.get_shard(*key)).is_some_and(|shard| may_have_quorum(&map, shard))
-    }) else {
-        // A removed node that runs in isolation serves reads until it misses the node majority.
-        if !failures.is_empty() {
-            sleep(MAJORITY_WINDOW).await;
-        }
+    let Some((_, error)) = failures.first() else {
         return Ok(());
     };
-    let remedy = if !force {
-        "Retry once it has a quorum, or add `force=true` if it is lost".into()
-    } else if map.cluster_version < ClusterVersion::V3 {
-        "It may still serve the old name. Repair its failed peers, or stop them and run \
-         `liveshard remove ID --force`"
-            .into()
+    let (remedy, error) = if !force {
+        let remedy = "Retry once it has a quorum, or add `force=true` if it is lost";
+        (remedy.into(), error)
+    } else if let Some(refusal) = find_skip_refusal(context, &failures).await {
+        refusal
     } else {
-        let node_ids = list_unconfirmed_nodes(context, &map, version).await;
-        if node_ids.is_empty() {
-            return Ok(());
-        }
-        format!(
-            "Peers {node_ids:?} have not stored it either, and may still serve the old name. Repair \
-             them, or stop them and run `liveshard remove ID --force`"
-        )
+        // A removed node serves reads until its last heartbeats from the members have expired.
+        sleep(MAJORITY_WINDOW).await;
+        return Ok(());
     };
     Err(Error::Unavailable(format!(
         "No name was changed, because a shard could not record the change. {remedy}. {error}"
     )))
+}
+
+/// Returns a remedy and one of `failures` if a member may still serve the old name.
+///
+/// The removal of a shard's replicas does not rule that out. A single member that has missed it can
+/// complete the node majority of an older map for the removed nodes, and use their replicas.
+async fn find_skip_refusal<'a>(
+    context: &Context,
+    failures: &'a [(ShardKey, Error)],
+) -> Option<(String, &'a Error)> {
+    let map = context.cluster.load_map();
+    let quorum_failure = (failures.iter())
+        .find(|(key, _)| (map.get_shard(*key)).is_some_and(|shard| may_have_quorum(&map, shard)));
+    if map.cluster_version < ClusterVersion::V3 {
+        let remedy = "It may still serve the old name. Repair its failed peers, or stop them and \
+                      run `liveshard remove ID --force`";
+        return quorum_failure.map(|(_, error)| (remedy.into(), error));
+    }
+    let node_ids = list_unconfirmed_nodes(context, &map).await;
+    let (_, error) = quorum_failure.or(failures.first())?;
+    (!node_ids.is_empty()).then(|| {
+        let remedy = format!(
+            "Peers {node_ids:?} have not stored it either, and may still serve the old name. Repair \
+             them, or stop them and run `liveshard remove ID --force`"
+        );
+        (remedy, error)
+    })
 }
 
 /// Whether the nodes that have not been removed are a majority of the shard's replicas, now or
@@ -119,14 +132,11 @@ fn may_have_quorum(map: &ShardMap, shard: &Shard) -> bool {
         })
 }
 
-/// Returns the ids of the members of `map` that may use an older map than `version`.
-async fn list_unconfirmed_nodes(
-    context: &Context,
-    map: &ShardMap,
-    version: MapVersion,
-) -> Vec<u64> {
+/// Returns the ids of the members that may use an older map than `map`, and so may lack its pending
+/// rebinds or answer the heartbeats of the nodes that it has removed.
+async fn list_unconfirmed_nodes(context: &Context, map: &ShardMap) -> Vec<u64> {
     let node_ids = map.nodes.keys().copied().collect();
-    let confirmed_ids = collect_reports(context, node_ids, ConfirmStoredMap(version)).await;
+    let confirmed_ids = collect_reports(context, node_ids, ConfirmStoredMap(map.version)).await;
     (map.nodes.keys())
         .filter(|id| !confirmed_ids.contains(id))
         .map(|id| id.0)

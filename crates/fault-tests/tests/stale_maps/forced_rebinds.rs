@@ -8,11 +8,15 @@ use tokio::time::{sleep, timeout};
 const ALIAS_NAME: &str = "current";
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(30);
 
-async fn bind_alias(host: &Host, collection_name: &str, force: bool) -> Result<()> {
-    let operation = AliasOperation::Create(Alias {
-        alias_name: ALIAS_NAME.into(),
+fn create_alias_operation(alias_name: &str, collection_name: &str) -> AliasOperation {
+    AliasOperation::Create(Alias {
+        alias_name: alias_name.into(),
         collection_name: collection_name.into(),
-    });
+    })
+}
+
+async fn bind_alias(host: &Host, collection_name: &str, force: bool) -> Result<()> {
+    let operation = create_alias_operation(ALIAS_NAME, collection_name);
     host.run_request(async move |node| node.update_aliases(vec![operation], force).await)
         .await
 }
@@ -20,6 +24,32 @@ async fn bind_alias(host: &Host, collection_name: &str, force: bool) -> Result<(
 async fn force_deletion(host: &Host) -> Result<()> {
     host.run_request(async |node| node.delete_collection("old", true).await.map(drop))
         .await
+}
+
+async fn count_points(host: &Host) -> Result<u64> {
+    host.run_request(async |node| node.count_points(ALIAS_NAME, Filter::default()).await)
+        .await
+}
+
+/// Retries, because a node that still counts as reachable is not removed.
+async fn force_removal(operator: &Host, host: &Host) {
+    let node_id = host.get_node_id();
+    let remove_node =
+        || operator.run_request(async move |node| node.remove_node(node_id, true).await);
+    let removal = async {
+        while remove_node().await.is_err() {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(REFUSAL_TIMEOUT, removal).await.unwrap();
+}
+
+/// A metadata voter stays a member until its replacement has committed.
+async fn force_removals(operator: &Host, hosts: &[Host]) {
+    for host in hosts {
+        force_removal(operator, host).await;
+        sleep(Duration::from_secs(5)).await;
+    }
 }
 
 /// Returns the host of the only replica of `old`, and another one.
@@ -105,27 +135,119 @@ fn node_that_is_removed_in_isolation_serves_no_old_name() {
     for delay_ms in [0, 15_000] {
         run_simulation(4, async move |simulation| {
             let (holder, operator) = start_hosts(&simulation).await;
-            let count_points = || {
-                holder.run_request(async |node| {
-                    node.count_points(ALIAS_NAME, Filter::default()).await
-                })
-            };
-            assert_eq!(count_points().await, Ok(10));
+            assert_eq!(count_points(&holder).await, Ok(10));
             simulation.get_network().isolate_nodes([&holder.machine]);
             sleep(Duration::from_millis(delay_ms)).await;
-            let node_id = holder.get_node_id();
-            let remove_node =
-                || operator.run_request(async move |node| node.remove_node(node_id, true).await);
-            // A node that still counts as reachable is not removed.
-            let removal = async {
-                while remove_node().await.is_err() {
-                    sleep(Duration::from_millis(50)).await;
-                }
-            };
-            timeout(REFUSAL_TIMEOUT, removal).await.unwrap();
+            force_removal(&operator, &holder).await;
             bind_alias(&operator, "new", true).await.unwrap();
-            let result = count_points().await;
+            let result = count_points(&holder).await;
             assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
         });
     }
+}
+
+/// Separates three of five metadata voters from the other four of seven nodes, which keep the node
+/// majority. Returns one of the three, and the four. The first of those has the only replica of the
+/// alias's collection.
+async fn split_voters_from_node_majority(simulation: &Simulation) -> (Host, Vec<Host>) {
+    let cluster = TestCluster::start(simulation, 7).await;
+    let workload = Workload::create_collection(&cluster, "old", 1, 1).await;
+    workload.load_static_points(10).await;
+    Workload::create_collection(&cluster, "new", 1, 7).await;
+    let holder = cluster.list_first_shard_hosts("old").remove(0);
+    bind_alias(&holder, "old", false).await.unwrap();
+    cluster.wait_for_convergence().await;
+    let group = cluster.load_latest_map().metadata_group.clone();
+    let mut hosts = cluster.list_hosts();
+    hosts.sort_by_key(|host| {
+        let is_voter = group.find_member(host.get_node_id()).is_some();
+        (host.index != holder.index, is_voter)
+    });
+    let operator = hosts.split_off(4).remove(0);
+    (simulation.get_network()).isolate_nodes(hosts.iter().map(|host| &host.machine));
+    sleep(Duration::from_secs(5)).await;
+    (operator, hosts)
+}
+
+#[test]
+fn force_is_refused_while_silent_members_may_reach_a_removed_node() {
+    run_simulation(6, async |simulation| {
+        let (operator, hosts) = split_voters_from_node_majority(&simulation).await;
+        // The last member is no majority of any map by itself, but is one with the removed nodes.
+        for index in 1..hosts.len() {
+            force_removals(&operator, &hosts[index - 1..index]).await;
+            let mut silent_ids =
+                Vec::from_iter(hosts[index..].iter().map(|host| host.get_node_id().0));
+            silent_ids.sort();
+            for result in [
+                bind_alias(&operator, "new", true).await,
+                force_deletion(&operator).await,
+            ] {
+                assert!(
+                    matches!(&result, Err(Error::Unavailable(text))
+                        if text.contains(&format!("{silent_ids:?}"))),
+                    "{index}: {result:?}"
+                );
+            }
+            assert_eq!(count_points(&hosts[index]).await, Ok(10));
+        }
+
+        simulation.get_network().heal_partitions();
+        sleep(Duration::from_secs(15)).await;
+        bind_alias(&operator, "new", true).await.unwrap();
+        assert_eq!(count_points(&hosts[3]).await, Ok(0));
+    });
+}
+
+#[test]
+fn forced_change_waits_until_a_removed_node_misses_the_node_majority() {
+    for has_member_quorum in [false, true] {
+        run_simulation(5, async move |simulation| {
+            let (operator, hosts) = split_voters_from_node_majority(&simulation).await;
+            force_removals(&operator, &hosts).await;
+            // Unbinding `other` also skips the fence of a shard whose replicas are all members.
+            let mut operations = vec![create_alias_operation(ALIAS_NAME, "new")];
+            if has_member_quorum {
+                let request = create_collection_request(1, 1);
+                let creation = operator.run_request(async |node| {
+                    node.create_collection("blocked", request).await?;
+                    (node.update_aliases(vec![create_alias_operation("other", "blocked")], false))
+                        .await
+                });
+                creation.await.unwrap();
+                operations.push(create_alias_operation("other", "new"));
+            }
+            // The fences time out after 20 s, 100 ms after the holder's last heartbeats.
+            let _failpoint = (operator.machine.get_failpoints()).hold_failpoint("node.propose");
+            let rebind =
+                operator.run_request(async |node| node.update_aliases(operations, true).await);
+            let isolate_holder = async {
+                sleep(Duration::from_millis(19_900)).await;
+                assert_eq!(count_points(&hosts[0]).await, Ok(10));
+                simulation.get_network().isolate_nodes([&hosts[0].machine]);
+            };
+            tokio::join!(rebind, isolate_holder).0.unwrap();
+            let result = count_points(&hosts[0]).await;
+            assert!(
+                matches!(result, Err(Error::Unavailable(_))),
+                "has_member_quorum={has_member_quorum}: {result:?}"
+            );
+        });
+    }
+}
+
+/// A known issue; see `journal/members-serve-old-name.md`.
+#[test]
+#[should_panic(expected = "a removed node read the former collection: Ok(10)")]
+fn removed_node_majority_serves_no_old_name() {
+    run_simulation(7, async |simulation| {
+        let (operator, hosts) = split_voters_from_node_majority(&simulation).await;
+        force_removals(&operator, &hosts).await;
+        bind_alias(&operator, "new", true).await.unwrap();
+        let result = count_points(&hosts[0]).await;
+        assert!(
+            result.is_err(),
+            "a removed node read the former collection: {result:?}"
+        );
+    });
 }
