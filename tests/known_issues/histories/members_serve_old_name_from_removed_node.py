@@ -48,7 +48,14 @@ def reproduce_bug(binary: str, is_control: bool) -> str | None:
         cluster.set_blocked_links(links)
         time.sleep(4)
         operator.get_result("DELETE", f"/cluster/peer/{holder_id}?force=true")
-        bind_alias(operator, "new")
+        try:
+            bind_alias(operator, "new")
+        except RuntimeError as error:
+            if is_control or "have not stored it either" not in str(error):
+                raise
+            print(error)
+            [alias] = operator.get_result("GET", "/aliases")["aliases"]
+            return None if alias["collection_name"] == name else "a refused rebind took effect"
         time.sleep(5)
         stale_ids = []
         for peer_id in sorted(separated_ids):
