@@ -26,7 +26,7 @@ impl Run {
             1 => self.check_hung_disk(&host, &hosts).await,
             _ => return,
         }
-        self.workload.finish_and_check().await;
+        self.finish_step().await;
     }
 
     async fn check_failed_link(&self, source: &Host, target: &Host) {

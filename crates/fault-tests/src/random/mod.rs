@@ -32,7 +32,7 @@ use tokio::time::Instant;
 
 use self::{faults::Fault, operator::Operation};
 use crate::{
-    TestCluster, Workload,
+    Host, TestCluster, Workload,
     checkers::{LogMonitor, check_transfer_isolation},
 };
 
@@ -228,6 +228,16 @@ impl Run {
         Instant::now() < self.end_time
     }
 
+    /// Checks the history and the convergence of all hosts, which the next step needs.
+    async fn finish_step(&self) {
+        self.workload.finish_and_check().await;
+        // That check omits a drained node that has just exited, and that the supervisor will restart.
+        while !self.cluster.list_hosts().iter().all(Host::is_ready) {
+            self.wait_for_all_processes().await;
+            self.workload.finish_and_check().await;
+        }
+    }
+
     async fn inject_faults_and_check(&self) {
         let relay_checks: Vec<_> = (self.cluster.list_hosts().iter())
             .filter(|_| self.scenario.disables_relays)
@@ -254,7 +264,7 @@ impl Run {
         self.workload.stop_clients().await;
         self.wait_for_all_processes().await;
         self.recover_shards_founded_on_lost_disks().await;
-        self.workload.finish_and_check().await;
+        self.finish_step().await;
         self.check_lasting_fault().await;
         self.check_final_reboot().await;
         match self.simulation.generate_bool(0.5) {

@@ -60,6 +60,6 @@ impl Run {
         self.workload.start_clients(1);
         check_reboot_beside_dead_host(&self.workload, &hosts[0], &hosts[1], is_orderly).await;
         hosts[1].restart_process();
-        self.workload.finish_and_check().await;
+        self.finish_step().await;
     }
 }

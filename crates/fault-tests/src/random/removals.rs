@@ -54,6 +54,6 @@ impl Run {
                 .all(|host| host.find_node_id().is_some_and(|id| map.is_staying(id)))
         })
         .await;
-        self.workload.finish_and_check().await;
+        self.finish_step().await;
     }
 }

@@ -21,7 +21,7 @@ impl Run {
             }
         });
         join_all(faults).await;
-        self.workload.finish_and_check().await;
+        self.finish_step().await;
     }
 
     async fn start_without_disk(&self, host: &Host) {
