@@ -90,6 +90,7 @@ impl Cluster {
             .detach();
         cluster.register_log_damage_handler();
         cluster.register_recovery_handlers();
+        cluster.register_configuration_handler();
         cluster.register_removal_handler();
         cluster.register_description_handler();
         cluster.register_disk_wait_handler();

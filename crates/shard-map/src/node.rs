@@ -106,17 +106,6 @@ impl MetadataGroup {
             .chain(running_change.map(VoterChange::compute_new_voters))
     }
 
-    /// Whether the included nodes are a majority of each of `iter_voter_sets`.
-    pub fn has_majority(&self, is_included: impl Fn(NodeId) -> bool) -> bool {
-        self.iter_voter_sets().all(|voters| {
-            2 * voters
-                .iter()
-                .filter(|voter| is_included(voter.node_id))
-                .count()
-                > voters.len()
-        })
-    }
-
     pub fn find_member(&self, node_id: NodeId) -> Option<Replica> {
         self.iter_members().find(|member| member.node_id == node_id)
     }

@@ -21,7 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Checkpoint, METADATA_TIMEOUT, logged_map::LoggedMap};
+use super::{Checkpoint, METADATA_TIMEOUT, find_absent_majority, logged_map::LoggedMap};
 use crate::{Cluster, log_damage::LogDamage};
 
 /// Lets a node that has just started connect to its peers, and lets the survivors exchange maps.
@@ -297,13 +297,14 @@ impl Cluster {
     }
 
     /// Only a commit can abort a joint configuration, and it needs a majority of the new voters too.
-    /// The map does not show whether the group has entered that configuration.
+    /// The map does not show whether the group has entered that configuration, or a later one.
     async fn is_joint_majority_lost(
         &self,
         map: &ShardMap,
         reachable_ids: &BTreeSet<NodeId>,
     ) -> bool {
-        !(map.metadata_group).has_majority(|node_id| reachable_ids.contains(&node_id))
+        let voter_sets = self.collect_voter_sets(map).await;
+        find_absent_majority(&voter_sets, |node_id| reachable_ids.contains(&node_id)).is_some()
             && self.read_linearizable_map().await.is_err()
     }
 

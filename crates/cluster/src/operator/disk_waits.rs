@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::quorum_loss::METADATA_RECOVERY;
 use crate::{
     Cluster, Membership, forgotten_voters::AwaitedPeer, log_damage::LogDamage,
-    lost_nodes::is_removal_committed,
+    lost_nodes::is_removal_committed, metadata::find_absent_majority,
 };
 
 /// Exceeds the timeout of the probes that the handler may send.
@@ -85,22 +85,32 @@ impl Cluster {
                 waiting_ids.entry(peer).or_default().push(node_id);
             }
         }
+        let has_voter_majority = waiting_ids.is_empty() || {
+            let voter_sets = self.collect_voter_sets(&map).await;
+            find_absent_majority(&voter_sets, |id| self.is_node_reachable(id)).is_none()
+        };
         let peer_waits = (waiting_ids.into_iter())
-            .map(|(peer, node_ids)| self.describe_wait(&map, peer, node_ids));
+            .map(|(peer, node_ids)| self.describe_wait(&map, has_voter_majority, peer, node_ids));
         (damaged_ids.into_iter())
             .filter_map(|(damage, node_ids)| describe_damage(&map, damage, node_ids))
             .chain(peer_waits)
             .collect()
     }
 
-    fn describe_wait(&self, map: &ShardMap, peer: AwaitedPeer, node_ids: Vec<NodeId>) -> DiskWait {
+    fn describe_wait(
+        &self,
+        map: &ShardMap,
+        has_voter_majority: bool,
+        peer: AwaitedPeer,
+        node_ids: Vec<NodeId>,
+    ) -> DiskWait {
         const OLD_DISK_ADVICE: &str = "The waiting disk is an old copy. Restart its peer with the \
                                        current data directory, or let it reach its cluster";
         let (awaited_peer_id, awaited_address, (advice, remedy)) = match peer {
             AwaitedPeer::Member(node_id) => (
                 Some(node_id),
                 (map.nodes.get(&node_id)).map(|node| node.location.peer_address.clone()),
-                self.choose_remedy(map, node_id),
+                self.choose_remedy(map, has_voter_majority, node_id),
             ),
             AwaitedPeer::SilentAddress(address) => {
                 let advice = "That --join address does not answer. Start its node. If no member ever \
@@ -129,7 +139,12 @@ impl Cluster {
     }
 
     /// Proposes a removal after which a shard would have no majority only if nothing else ends the wait.
-    fn choose_remedy(&self, map: &ShardMap, node_id: NodeId) -> (String, Option<Remedy>) {
+    fn choose_remedy(
+        &self,
+        map: &ShardMap,
+        has_voter_majority: bool,
+        node_id: NodeId,
+    ) -> (String, Option<Remedy>) {
         if self.is_node_reachable(node_id) {
             let advice = "is up. The wait ends when it has opened its replicas. If its log reports a \
                           corrupt WAL instead, stop it and run `liveshard status` again";
@@ -140,7 +155,6 @@ impl Cluster {
             return (format!("Peer {node_id} {advice}"), None);
         }
         let is_reachable = |id| self.is_node_reachable(id);
-        let has_voter_majority = map.metadata_group.has_majority(is_reachable);
         let dependent_group = map
             .find_dependent_shard(node_id, |other_id, _| is_reachable(other_id))
             .or_else(|| (!has_voter_majority).then(|| "the metadata group".into()));

@@ -23,8 +23,13 @@ impl Cluster {
         let transport = self.membership.transport.clone();
         let has_majority = self.has_node_majority();
         let (map, has_metadata_leader) = (self.load_map(), info.metadata_leader.is_some());
-        let quorum_loss =
-            quorum_loss::describe_loss(&map, has_metadata_leader, |id| self.is_node_reachable(id));
+        let voter_sets = match has_metadata_leader {
+            true => None,
+            false => Some(self.collect_voter_sets(&map).await),
+        };
+        let quorum_loss = quorum_loss::describe_loss(&map, voter_sets.as_deref(), |id| {
+            self.is_node_reachable(id)
+        });
         self.observe_and_plan(map, move |planner| ClusterOverview {
             quorum_loss,
             majority_loss: (!has_majority)

@@ -1,24 +1,31 @@
 //! Tells operators which Raft group has no reachable majority, and how to continue without it.
 
-use itertools::Itertools;
 use liveshard_model::{MajorityLoss, NodeId, Remedy};
-use liveshard_shard_map::{Replica, ShardMap};
+use liveshard_shard_map::ShardMap;
+
+use crate::metadata::find_absent_majority;
 
 /// Describes the metadata group, which a shard's recovery needs, or else the first such shard.
+/// `metadata_voter_sets` is `None` if the metadata group has a leader.
 pub(super) fn describe_loss(
     map: &ShardMap,
-    has_metadata_leader: bool,
+    metadata_voter_sets: Option<&[Vec<NodeId>]>,
     is_reachable: impl Fn(NodeId) -> bool,
 ) -> Option<MajorityLoss> {
-    let find_absent_majority = |voters: &[Replica]| {
-        let node_ids = (voters.iter().map(|voter| voter.node_id))
-            .filter(|&id| !is_reachable(id))
-            .collect_vec();
-        (2 * node_ids.len() >= voters.len()).then_some(node_ids)
-    };
-    let (unreachable_peer_ids, group, command, risk) = if has_metadata_leader {
-        let (shard, node_ids) = (map.iter_shards())
-            .find_map(|shard| Some((shard, find_absent_majority(&shard.replicas)?)))?;
+    let (unreachable_peer_ids, group, command, risk) = if let Some(sets) = metadata_voter_sets {
+        (
+            find_absent_majority(sets, is_reachable)?,
+            "The metadata group".into(),
+            METADATA_RECOVERY.0.into(),
+            METADATA_RECOVERY.1,
+        )
+    } else {
+        let (shard, node_ids) = (map.iter_shards()).find_map(|shard| {
+            Some((
+                shard,
+                find_absent_majority(&[shard.list_node_ids()], &is_reachable)?,
+            ))
+        })?;
         let (name, shard_id) = (
             &map.collections[&shard.key.collection_id].name,
             shard.key.shard_id,
@@ -30,14 +37,6 @@ pub(super) fn describe_loss(
             format!("liveshard recover shard {argument} {shard_id}"),
             "With --accept-data-loss, it removes the shard's unreachable peers, and loses the writes \
              that no reachable replica has",
-        )
-    } else {
-        (
-            (map.metadata_group.iter_voter_sets())
-                .find_map(|voters| find_absent_majority(&voters))?,
-            "The metadata group".into(),
-            METADATA_RECOVERY.0.into(),
-            METADATA_RECOVERY.1,
         )
     };
     Some(MajorityLoss {

@@ -8,8 +8,8 @@ use liveshard_fault_tests::{
 };
 use liveshard_history::Write;
 use liveshard_model::{
-    Filter, OperatorService, RecoveryOutcome, Result, Service, ShardId, ShardOperation,
-    WriteRequest,
+    ClusterOperation, Filter, OperatorService, RecoveryOutcome, Result, Service, ShardId,
+    ShardOperation, WriteRequest,
 };
 use liveshard_node::Exit;
 use liveshard_simulator::wait_until;
@@ -479,21 +479,109 @@ fn status_names_each_recovery_in_order() {
     });
 }
 
+/// Stops the two voters that join host 0, after the group has entered the joint configuration.
+async fn stop_new_voters(simulation: &Simulation) -> (TestCluster, Workload) {
+    let cluster = TestCluster::start(simulation, 1).await;
+    let (workload, founder) = (load_collection(&cluster, 1).await, cluster.get_host(0));
+    let completion =
+        (founder.machine.get_failpoints()).hold_failpoint("cluster.complete_voter_change");
+    let new_hosts = [cluster.add_host(), cluster.add_host()];
+    new_hosts.iter().for_each(Host::restart_process);
+    completion.wait_for_hits(1).await;
+    stop_hosts(&new_hosts).await;
+    drop(completion);
+    (cluster, workload)
+}
+
 #[test]
 fn metadata_is_recovered_from_a_joint_configuration_whose_new_voters_are_lost() {
     run_seeds(async |simulation| {
-        let cluster = TestCluster::start(&simulation, 1).await;
-        let (workload, founder) = (load_collection(&cluster, 1).await, cluster.get_host(0));
-        let completion =
-            (founder.machine.get_failpoints()).hold_failpoint("cluster.complete_voter_change");
-        let new_hosts = [cluster.add_host(), cluster.add_host()];
-        new_hosts.iter().for_each(Host::restart_process);
-        completion.wait_for_hits(1).await;
-        stop_hosts(&new_hosts).await;
-        drop(completion);
+        let (cluster, workload) = stop_new_voters(&simulation).await;
+        let founder = cluster.get_host(0);
         let command = fetch_proposed_recovery(&founder).await;
         assert_eq!(command.unwrap(), "liveshard recover metadata");
         recover_metadata(&founder, true).await.unwrap();
         workload.finish_and_check().await;
     });
+}
+
+/// A known issue; see `journal/status-named-no-working-remedy.md`.
+#[test]
+#[should_panic(expected = "the old voter has not aborted the voter change")]
+fn old_voter_aborts_a_joint_configuration_whose_new_voters_are_lost() {
+    run_seeds(async |simulation| {
+        let (cluster, _workload) = stop_new_voters(&simulation).await;
+        sleep(RECOVERY_TIMEOUT).await;
+        let group = &cluster.load_latest_map().metadata_group;
+        assert_eq!(group.voters.len(), 1);
+        assert!(
+            group.change.is_none(),
+            "the old voter has not aborted the voter change: {group:?}"
+        );
+    });
+}
+
+/// Drains two of five voters while no node caches the map. After a power loss, two of the new voters
+/// do not return, but a majority of the voters of the cached map does.
+async fn recover_after_uncached_voter_change(simulation: &Simulation, is_completed: bool) {
+    let cluster = TestCluster::start(simulation, 5).await;
+    let (workload, hosts) = (load_collection(&cluster, 1).await, cluster.list_hosts());
+    sleep(GUARANTEE_TIMEOUT).await;
+    let hold_failpoints = |name| {
+        (hosts.iter())
+            .map(|host| host.machine.get_failpoints().hold_failpoint(name))
+            .collect_vec()
+    };
+    let cache_writes = hold_failpoints("cluster.cache_map");
+    let completions = match is_completed {
+        true => Vec::new(),
+        false => hold_failpoints("cluster.complete_voter_change"),
+    };
+    let shard_host = cluster.list_first_shard_hosts(NAME).remove(0);
+    let drained_ids = [1, 2].map(|offset| hosts[(shard_host.index + offset) % 5].get_node_id());
+    let drain = ClusterOperation::Drain {
+        peer_ids: drained_ids.into(),
+    };
+    let request = shard_host.run_request(async |node| node.run_operation(drain, false).await);
+    request.await.unwrap();
+    sleep(GUARANTEE_TIMEOUT).await;
+    let map = cluster.load_latest_map();
+    assert_eq!(map.metadata_group.change.is_none(), is_completed);
+    let new_voters = map.metadata_group.iter_voter_sets().last().unwrap();
+    assert_eq!(new_voters.len(), if is_completed { 3 } else { 4 });
+    let lost_ids = (new_voters.iter().map(|voter| voter.node_id))
+        .filter(|&id| id != shard_host.get_node_id())
+        .take(2)
+        .collect_vec();
+    let mut survivors = hosts.clone();
+    survivors.retain(|host| !lost_ids.contains(&host.get_node_id()));
+    stop_hosts(&hosts).await;
+    drop((cache_writes, completions));
+    survivors.iter().for_each(Host::restart_process);
+    sleep(10 * GUARANTEE_TIMEOUT).await;
+
+    for host in &survivors {
+        let group = host.load_map().unwrap().metadata_group.clone();
+        assert_eq!((group.voters.len(), group.change.is_some()), (5, false));
+        let command = fetch_proposed_recovery(host).await;
+        assert_eq!(command.as_deref(), Some("liveshard recover metadata"));
+        // No removal can commit.
+        for remedy in (disk_waits::fetch_waits(host).await.into_iter()).flat_map(|wait| wait.remedy)
+        {
+            assert!(!remedy.command.contains("remove"), "{remedy:?}");
+        }
+    }
+    let outcome = recover_metadata(&shard_host, true).await.unwrap();
+    assert_eq!(outcome.removed_node_ids.len(), 2);
+    workload.finish_and_check().await;
+}
+
+#[test]
+fn metadata_is_recovered_from_a_joint_configuration_that_no_cached_map_has() {
+    run_seeds(async |simulation| recover_after_uncached_voter_change(&simulation, false).await);
+}
+
+#[test]
+fn metadata_is_recovered_from_a_completed_voter_change_that_no_cached_map_has() {
+    run_seeds(async |simulation| recover_after_uncached_voter_change(&simulation, true).await);
 }
