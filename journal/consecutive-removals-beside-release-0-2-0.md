@@ -15,4 +15,4 @@ map refuses. It would not help release 0.1.0, or a cluster without a waiting upg
 
 **Not fixed.** Upgrade the waiting voters first, or run the removals at the same time.
 
-**Test.** `tests/known_issues/upgrades/consecutive_removals_beside_old_release.py`, an expected failure.
+**Test.** `tests/known_issues/removals/consecutive_removals_beside_old_release.py`, an expected failure.
