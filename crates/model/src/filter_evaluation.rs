@@ -1,6 +1,11 @@
 //! The reference evaluation of filters. Payload indexes must agree with it on every point.
 
-use std::{borrow::Cow, cell::LazyCell, collections::BTreeSet, convert::Infallible};
+use std::{
+    borrow::{Borrow, Cow},
+    cell::LazyCell,
+    collections::BTreeSet,
+    convert::Infallible,
+};
 
 use futures::future::BoxFuture;
 use serde_json::{Number, Value};
@@ -8,8 +13,8 @@ use uuid::Uuid;
 
 use crate::{
     Condition, ExactNumber, Filter, GeoPoint, JsonObject, JsonPath, MAX_EXACT_FLOAT_INTEGER,
-    MatchValue, Pacer, PathStep, PointId, Predicate, Range, TextMode, TextParams, Tokenizer,
-    pacing::run_steps, parse_datetime, parse_datetime_v1,
+    MatchValue, Pacer, PathStep, Payload, PointId, Predicate, Range, TextMode, TextParams,
+    Tokenizer, json_path::parse_elements, pacing::run_steps, parse_datetime, parse_datetime_v1,
 };
 
 /// The cost of a condition for a [`Pacer`], besides that of the values that it reads.
@@ -20,11 +25,46 @@ const CONDITION_COST: usize = 32;
 pub struct FilterInput<'a> {
     pub id: PointId,
     /// The payload or, within a nested condition, one element.
-    pub payload: &'a JsonObject,
+    pub payload: FilterPayload<'a>,
     /// The approximate size of `payload` as JSON. It only determines when an evaluation yields.
     pub payload_bytes: usize,
     /// Tells whether the point has the vector with the given name.
     pub has_vector: &'a (dyn Fn(&str) -> bool + Sync),
+}
+
+/// Both forms of an object give the same results.
+#[derive(Clone, Copy)]
+pub enum FilterPayload<'a> {
+    Tree(&'a JsonObject),
+    /// Each condition parses the text again, and holds one element at a time.
+    Text(&'a str),
+}
+
+impl<'a> FilterPayload<'a> {
+    pub fn from_unparsed(payload: &'a Payload) -> Self {
+        Self::Text(payload.as_str())
+    }
+
+    /// Returns the objects at `path`, each with its share of `payload_bytes`.
+    fn iterate_objects(
+        self,
+        path: &'a JsonPath,
+        payload_bytes: usize,
+    ) -> Box<dyn Iterator<Item = (Self, usize)> + Send + 'a> {
+        match self {
+            Self::Tree(object) => {
+                let values = path.find_values(object);
+                let element_bytes = payload_bytes / values.len().max(1);
+                let objects = values.into_iter().filter_map(Value::as_object);
+                Box::new(objects.map(move |object| (Self::Tree(object), element_bytes)))
+            }
+            Self::Text(text) => Box::new(
+                (path.iterate_value_texts(text))
+                    .filter(|text| text.starts_with('{'))
+                    .map(|text| (Self::Text(text), text.len())),
+            ),
+        }
+    }
 }
 
 /// Returns the lowercase, hyphenated form if `text` is a UUID, and otherwise `text`. The result is
@@ -50,11 +90,26 @@ pub fn convert_to_integer(number: &Number) -> Option<i64> {
 /// Returns what predicates test in the result of `JsonPath::find_values`: the elements of each
 /// array, nothing for a null, and every other value itself. Inner arrays are not flattened.
 pub fn flatten_values<'a>(values: &[&'a Value]) -> impl Iterator<Item = &'a Value> {
-    values.iter().flat_map(|&value| match value {
-        Value::Null => &[],
-        Value::Array(elements) => elements.as_slice(),
-        _ => std::slice::from_ref(value),
+    iterate_tree_values(values).flatten().flatten()
+}
+
+/// Returns `None` for each null, and the elements of every other value.
+fn iterate_tree_values<'a>(
+    values: &[&'a Value],
+) -> impl Iterator<Item = Option<std::slice::Iter<'a, Value>>> + Send {
+    values.iter().map(|&value| match value {
+        Value::Null => None,
+        Value::Array(elements) => Some(elements.iter()),
+        _ => Some(std::slice::from_ref(value).iter()),
     })
+}
+
+/// Like `iterate_tree_values`, for the values at `path` in the JSON `text`.
+fn iterate_text_values<'a>(
+    path: &'a JsonPath,
+    text: &'a str,
+) -> impl Iterator<Item = Option<impl Iterator<Item = Value> + Send>> + Send {
+    path.iterate_value_texts(text).map(parse_elements)
 }
 
 impl MatchValue {
@@ -92,12 +147,16 @@ impl Filter {
         payload: &JsonObject,
         has_vector: &(dyn Fn(&str) -> bool + Sync),
     ) -> bool {
-        let input = FilterInput {
+        self.matches_input(FilterInput {
             id,
-            payload,
+            payload: FilterPayload::Tree(payload),
             payload_bytes: 0,
             has_vector,
-        };
+        })
+    }
+
+    /// Like [`Self::matches_point`], for either form of a payload.
+    pub fn matches_input(&self, input: FilterInput) -> bool {
         let pacer = &mut Pacer::default();
         let Ok(is_match) = run_steps(
             self.evaluate_point(input, pacer),
@@ -228,26 +287,31 @@ impl Condition {
         };
         pacer.add_cost(CONDITION_COST + scanned_bytes).await;
         match self {
-            Self::Field { key, predicate } => {
-                (predicate.evaluate_values(&key.find_values(input.payload), pacer)).await
-            }
+            Self::Field { key, predicate } => match input.payload {
+                FilterPayload::Tree(object) => {
+                    let values = key.find_values(object);
+                    (predicate.evaluate_values(iterate_tree_values(&values), pacer)).await
+                }
+                FilterPayload::Text(text) => {
+                    (predicate.evaluate_values(iterate_text_values(key, text), pacer)).await
+                }
+            },
             Self::HasId(ids) => ids.contains(&input.id),
             Self::Slice(slice) => slice.contains_id(input.id),
             Self::HasVector(name) => (input.has_vector)(name),
             Self::Nested { key, filter } => {
                 let steps = extend_nested_prefix(&[], key);
-                let elements = JsonPath { steps }.find_values(input.payload);
-                let payload_bytes = input.payload_bytes / elements.len().max(1);
-                for element in elements {
-                    if let Some(payload) = element.as_object() {
-                        let input = FilterInput {
-                            payload,
-                            payload_bytes,
-                            ..input
-                        };
-                        if filter.evaluate_recursively(input, pacer).await {
-                            return true;
-                        }
+                let path = JsonPath { steps };
+                for (payload, payload_bytes) in
+                    input.payload.iterate_objects(&path, input.payload_bytes)
+                {
+                    let input = FilterInput {
+                        payload,
+                        payload_bytes,
+                        ..input
+                    };
+                    if filter.evaluate_recursively(input, pacer).await {
+                        return true;
                     }
                 }
                 false
@@ -258,10 +322,14 @@ impl Condition {
 }
 
 impl Predicate {
-    async fn evaluate_values(&self, values: &[&Value], pacer: &mut Pacer) -> bool {
-        let mut elements = flatten_values(values);
+    /// `values` has `None` for a null, and the elements of every other value.
+    async fn evaluate_values<E: Borrow<Value>>(
+        &self,
+        values: impl Iterator<Item = Option<impl Iterator<Item = E>>>,
+        pacer: &mut Pacer,
+    ) -> bool {
         let is_uuid = matches!(self, Self::MatchAnyUuid(_) | Self::MatchExceptUuid(_));
-        let contains_value = |operands: &BTreeSet<_>, element| {
+        let contains_value = |operands: &BTreeSet<_>, element: &Value| {
             MatchValue::from_json(element)
                 .map(|value| {
                     if is_uuid {
@@ -274,23 +342,32 @@ impl Predicate {
         };
         match self {
             Self::MatchAny(operands) | Self::MatchAnyUuid(operands) => {
-                elements.any(|element| contains_value(operands, element))
+                has_element(values, |element| contains_value(operands, element))
             }
             Self::MatchExcept(operands) | Self::MatchExceptUuid(operands) => {
-                elements.any(|element| !element.is_null() && !contains_value(operands, element))
+                has_element(values, |element| {
+                    !element.is_null() && !contains_value(operands, element)
+                })
             }
             Self::MatchText { text, params, mode } => {
                 pacer.add_cost(text.len()).await;
-                matches_text(*params, *mode, text, elements.filter_map(Value::as_str))
+                matches_text(*params, *mode, text, values.flatten().flatten())
             }
-            Self::MatchPrefix(prefix) => elements
-                .filter_map(Value::as_str)
-                .any(|string| string.starts_with(prefix)),
-            Self::MatchSubstring(substring) => elements
-                .filter_map(Value::as_str)
-                .any(|string| string.contains(substring)),
+            Self::MatchPrefix(prefix) => has_element(values, |element| {
+                element
+                    .as_str()
+                    .is_some_and(|string| string.starts_with(prefix))
+            }),
+            Self::MatchSubstring(substring) => has_element(values, |element| {
+                element
+                    .as_str()
+                    .is_some_and(|string| string.contains(substring))
+            }),
             Self::Geo(area) => {
-                for point in Vec::from_iter(elements.filter_map(GeoPoint::from_json)) {
+                let elements = values.flatten().flatten();
+                for point in Vec::from_iter(
+                    elements.filter_map(|element| GeoPoint::from_json(element.borrow())),
+                ) {
                     pacer.add_cost(area.count_vertices()).await;
                     if area.contains_point(point) {
                         return true;
@@ -298,28 +375,33 @@ impl Predicate {
                 }
                 false
             }
-            Self::Range(range) => elements
-                .filter_map(Value::as_f64)
-                .any(|number| range.contains_value(number)),
-            Self::ExactRange(range) => elements
-                .filter_map(ExactNumber::from_json)
-                .any(|number| range.contains_value(number)),
-            Self::DatetimeRangeV1(range) => elements
-                .filter_map(|element| parse_datetime_v1(element.as_str()?))
-                .any(|timestamp_us| range.contains_value(timestamp_us)),
-            Self::DatetimeRange(range) => elements
-                .filter_map(|element| parse_datetime(element.as_str()?))
-                .any(|timestamp_us| range.contains_value(timestamp_us)),
-            Self::ValuesCount(range) => {
-                let has_count =
-                    |value| range.contains_value(flatten_values(&[value]).count() as u64);
-                values.iter().copied().any(has_count)
-                    || (values.is_empty() && range.contains_value(0))
+            Self::Range(range) => range.contains_element(values, Value::as_f64),
+            Self::ExactRange(range) => range.contains_element(values, ExactNumber::from_json),
+            Self::DatetimeRangeV1(range) => {
+                range.contains_element(values, |element| parse_datetime_v1(element.as_str()?))
             }
-            Self::IsEmpty => elements.next().is_none(),
-            Self::IsNull => values.iter().copied().chain(elements).any(Value::is_null),
+            Self::DatetimeRange(range) => {
+                range.contains_element(values, |element| parse_datetime(element.as_str()?))
+            }
+            Self::ValuesCount(range) => {
+                let mut counts = values.map(|elements| elements.map_or(0, Iterator::count) as u64);
+                range.contains_value(counts.next().unwrap_or(0))
+                    || counts.any(|count| range.contains_value(count))
+            }
+            Self::IsEmpty => !has_element(values, |_| true),
+            Self::IsNull => values.into_iter().any(|elements| {
+                elements
+                    .is_none_or(|mut elements| elements.any(|element| element.borrow().is_null()))
+            }),
         }
     }
+}
+
+fn has_element(
+    values: impl Iterator<Item = Option<impl Iterator<Item = impl Borrow<Value>>>>,
+    is_match: impl Fn(&Value) -> bool,
+) -> bool {
+    (values.flatten().flatten()).any(|element| is_match(element.borrow()))
 }
 
 const UNINDEXED_TEXT_PARAMS: TextParams = TextParams {
@@ -330,17 +412,20 @@ const UNINDEXED_TEXT_PARAMS: TextParams = TextParams {
 };
 
 /// A `query` without tokens matches nothing.
-fn matches_text<'a>(
+fn matches_text(
     index_params: Option<TextParams>,
     mode: TextMode,
     query: &str,
-    mut strings: impl Iterator<Item = &'a str>,
+    mut elements: impl Iterator<Item = impl Borrow<Value>>,
 ) -> bool {
     let params = index_params.unwrap_or(UNINDEXED_TEXT_PARAMS);
     let tokens = params.tokenize_query(query);
     let mut found_tokens = BTreeSet::<&String>::new();
     let contains_phrase = LazyCell::new(|| params.compile_phrase(query, mode));
-    strings.any(|string| {
+    elements.any(|element| {
+        let Some(string) = element.borrow().as_str() else {
+            return false;
+        };
         if index_params.is_none() {
             found_tokens.clear();
         }
@@ -364,6 +449,16 @@ impl TextMode {
 }
 
 impl<T: Copy + PartialOrd> Range<T> {
+    fn contains_element(
+        &self,
+        values: impl Iterator<Item = Option<impl Iterator<Item = impl Borrow<Value>>>>,
+        convert_element: impl Fn(&Value) -> Option<T>,
+    ) -> bool {
+        has_element(values, |element| {
+            convert_element(element).is_some_and(|value| self.contains_value(value))
+        })
+    }
+
     pub fn contains_value(&self, value: T) -> bool {
         self.meets_lower_bounds(value) && self.meets_upper_bounds(value)
     }

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 use serde_json::Value;
 
 use crate::{
-    Error, Filter, FilterInput, GeoPoint, JsonObject, JsonPath, Pacer, Record, Result,
-    flatten_values, pacing::run_steps, parse_datetime,
+    Error, Filter, FilterInput, FilterPayload, GeoPoint, JsonObject, JsonPath, Pacer, Record,
+    Result, flatten_values, pacing::run_steps, parse_datetime,
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -185,7 +185,7 @@ impl Evaluation<'_> {
                 let has_vector = |name: &str| self.record.find_vector(name).is_some();
                 let input = FilterInput {
                     id: self.record.id,
-                    payload: &self.payload,
+                    payload: FilterPayload::Tree(&self.payload),
                     payload_bytes: self.payload_bytes,
                     has_vector: &has_vector,
                 };

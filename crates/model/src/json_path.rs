@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::{
-    Error, JsonObject, Result,
-    json_text::{Position, visit_children},
+    Error, JsonObject, Payload, Result,
+    json_text::{Position, find_member_text, iterate_element_texts, visit_children},
     limits,
 };
 
@@ -23,6 +23,8 @@ pub enum PathStep {
     Index(usize),
     EveryElement,
 }
+
+type TextIterator<'a> = Box<dyn Iterator<Item = &'a str> + Send + 'a>;
 
 impl JsonPath {
     /// Returns the values at this path, in document order. An array at the end of the path is one
@@ -48,6 +50,29 @@ impl JsonPath {
                 visit(Some(&parse_element(text)).filter(|value| !value.is_null()));
             }
         });
+    }
+
+    /// Like `find_values`, for the JSON `text` of an object.
+    pub(crate) fn iterate_value_texts<'a>(&'a self, text: &'a str) -> TextIterator<'a> {
+        let root: TextIterator = Box::new(std::iter::once(text.trim_start()));
+        self.steps.iter().fold(root, |texts, step| match step {
+            PathStep::Key(key) => Box::new(texts.filter_map(|text| find_member_text(text, key))),
+            PathStep::Index(index) => {
+                Box::new(texts.filter_map(|text| iterate_element_texts(text).nth(*index)))
+            }
+            PathStep::EveryElement => Box::new(texts.flat_map(iterate_element_texts)),
+        })
+    }
+
+    /// Returns what `flatten_values` gives for `find_values`, without a tree of `payload`. Elements
+    /// are parsed as in `visit_elements`.
+    pub fn iterate_elements<'a>(
+        &'a self,
+        payload: &'a Payload,
+    ) -> impl Iterator<Item = Value> + Send {
+        (self.iterate_value_texts(payload.as_str()))
+            .filter_map(parse_elements)
+            .flatten()
     }
 
     pub fn validate(&self) -> Result<()> {
@@ -84,6 +109,12 @@ fn visit_selected_texts(text: &str, steps: &[PathStep], visit: &mut impl FnMut(&
             visit_selected_texts(child, steps, visit);
         }
     });
+}
+
+/// Returns `None` for a null, the elements of an array, and every other value itself.
+pub(crate) fn parse_elements(text: &str) -> Option<impl Iterator<Item = Value> + Send> {
+    let single_value = (!text.starts_with('[')).then_some(text);
+    (text != "null").then(|| (iterate_element_texts(text).chain(single_value)).map(parse_element))
 }
 
 fn parse_element(text: &str) -> Value {

@@ -37,6 +37,33 @@ pub(crate) fn visit_children<'a>(text: &'a str, visit_child: impl FnMut(Position
     }
 }
 
+/// Returns the texts of the elements if `text` is an array. Unlike `visit_children`, it lets the
+/// caller stop or yield between them.
+pub(crate) fn iterate_element_texts(text: &str) -> impl Iterator<Item = &str> + Send {
+    let mut remainder = text.strip_prefix('[').unwrap_or("]");
+    std::iter::from_fn(move || {
+        remainder = remainder.trim_start_matches([',', ' ', '\t', '\n', '\r']);
+        if remainder.starts_with(']') {
+            return None;
+        }
+        let child = <&RawValue>::deserialize(&mut serde_json::Deserializer::from_str(remainder));
+        let child = child.expect("a payload holds valid JSON").get();
+        remainder = &remainder[child.len()..];
+        Some(child)
+    })
+}
+
+/// Returns the text of the value of `key`. As in a parsed object, the last duplicate applies.
+pub(crate) fn find_member_text<'a>(text: &'a str, key: &str) -> Option<&'a str> {
+    let mut member_text = None;
+    visit_children(text, |position, child| {
+        if matches!(position, Position::Key(child_key) if child_key == key) {
+            member_text = Some(child);
+        }
+    });
+    member_text
+}
+
 /// Appends what precedes the next value of the unfinished object or array in `output`.
 pub(crate) fn write_position(position: &Position, output: &mut Vec<u8>) {
     if !matches!(output.last(), Some(b'{' | b'[')) {

@@ -14,10 +14,17 @@ pub type JsonObject = serde_json::Map<String, serde_json::Value>;
 /// payload that contains the key might not parse again.
 pub const RESERVED_KEY: &str = "$serde_json::private::RawValue";
 
+/// Estimates the peak memory of parsing the JSON `text` one element at a time.
+pub fn estimate_json_string_bytes(text: &[u8]) -> usize {
+    2 * text.len()
+}
+
 /// Estimates the peak memory of parsing the JSON `text` into a tree of values.
 pub fn estimate_json_tree_bytes(text: &[u8]) -> usize {
     let count_bytes = |byte| memchr::memchr_iter(byte, text).count();
-    2 * text.len() + 150 * count_bytes(b',') + 500 * (count_bytes(b'{') + count_bytes(b'['))
+    estimate_json_string_bytes(text)
+        + 150 * count_bytes(b',')
+        + 500 * (count_bytes(b'{') + count_bytes(b'['))
 }
 
 /// A JSON object, held as compact text so that it is stored and forwarded without parsing.

@@ -22,11 +22,18 @@ fn require_all(must: Vec<Condition>) -> Filter {
 }
 
 fn is_match(filter: &Filter, payload: &Value) -> bool {
-    filter.matches_point(
-        PointId::Integer(1),
-        payload.as_object().unwrap(),
-        &str::is_empty,
-    )
+    let (id, object) = (PointId::Integer(1), payload.as_object().unwrap());
+    let is_match = filter.matches_point(id, object, &str::is_empty);
+    for text in [format!("{payload}"), format!(" {payload:#}")] {
+        let input = FilterInput {
+            id,
+            payload: FilterPayload::Text(&text),
+            payload_bytes: text.len(),
+            has_vector: &str::is_empty,
+        };
+        assert_eq!(filter.matches_input(input), is_match, "{text}, {filter:?}");
+    }
+    is_match
 }
 
 /// `matching` and `other` are arrays of values of the field `a`.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use liveshard_model::{FieldType, JsonObject, JsonPath, MatchValue, flatten_values};
+use liveshard_model::{FieldType, JsonPath, MatchValue, Payload};
 use liveshard_rows::Row;
 use serde_json::Value;
 use uuid::Uuid;
@@ -49,14 +49,14 @@ impl FieldIndex {
     }
 }
 
-/// Returns the distinct values of type `field_type` at `path`.
-pub fn extract_facet_values(
-    path: &JsonPath,
+/// Returns the values of type `field_type` at `path`, which may repeat.
+pub fn extract_facet_values<'a>(
+    path: &'a JsonPath,
     field_type: FieldType,
     rules: ValueRules,
-    payload: &JsonObject,
-) -> BTreeMap<Term, MatchValue> {
-    let convert_value = |value: &Value| {
+    payload: &'a Payload,
+) -> impl Iterator<Item = (Term, MatchValue)> + Send {
+    let convert_value = move |value: &Value| {
         let keyword = match (field_type, rules) {
             (FieldType::Uuid, ValueRules::V1) => value.as_str()?.to_owned(),
             (FieldType::Uuid, ValueRules::V2) => Uuid::try_parse(value.as_str()?).ok()?.to_string(),
@@ -64,7 +64,5 @@ pub fn extract_facet_values(
         };
         Some((Term::from_string(&keyword), MatchValue::Keyword(keyword)))
     };
-    flatten_values(&path.find_values(payload))
-        .filter_map(convert_value)
-        .collect()
+    (path.iterate_elements(payload)).filter_map(move |value| convert_value(&value))
 }

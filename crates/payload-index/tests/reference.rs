@@ -72,9 +72,20 @@ impl Shard {
         let bound = compiled.bind_to_shard(self);
         let (mut possible_rows, mut unverified_rows) = (Vec::new(), Vec::new());
         for (&row, payload) in &self.payloads {
-            let expected = filter.matches_point(self.get_id(row), payload, &|name| {
-                name.is_empty() && row % 2 == 0
-            });
+            let has_vector = |name: &str| name.is_empty() && row % 2 == 0;
+            let expected = filter.matches_point(self.get_id(row), payload, &has_vector);
+            let text = Payload::from_object(payload);
+            let input = FilterInput {
+                id: self.get_id(row),
+                payload: FilterPayload::from_unparsed(&text),
+                payload_bytes: 0,
+                has_vector: &has_vector,
+            };
+            assert_eq!(
+                filter.matches_input(input),
+                expected,
+                "{payload:?}, {filter:?}"
+            );
             let is_possible = bound.is_possible_match(row);
             possible_rows.extend(is_possible.then_some(row));
             if is_possible && bound.is_unverified(row) {
@@ -339,7 +350,65 @@ fn generate_filter() -> impl Strategy<Value = Filter> {
     prop_oneof![leaf, compound].prop_map(|condition| require_all(vec![condition]))
 }
 
+/// Adds JSON syntax within strings and keys, and coordinates of every type.
+fn generate_irregular_payload() -> impl Strategy<Value = JsonObject> {
+    let scalar = prop_oneof![
+        select(&["null", "]", "red, [shoe", "{\"a\":1}", "red\\", "é\nred"][..])
+            .prop_map(Value::from),
+        (-200.0..200.0).prop_map(Value::from),
+        generate_payload().prop_map(|mut object| object.remove("a").unwrap_or_default()),
+    ];
+    let keys = select(&["a", "b", "lat", "lon", "a\"", ""][..]).prop_map(str::to_owned);
+    generate_object(scalar.prop_recursive(3, 24, 4, move |inner| {
+        prop_oneof![
+            vec(inner.clone(), 0..4).prop_map(Value::from),
+            vec((keys.clone(), inner), 0..6).prop_map(Value::from_iter),
+        ]
+    }))
+}
+
 proptest! {
+    #[test]
+    fn text_matches_the_filters_of_its_tree(
+        payloads in vec(generate_irregular_payload(), 20),
+        mut filters in vec(generate_filter(), 20),
+        key in generate_path(),
+    ) {
+        let predicate = Predicate::MatchSubstring("\nred".into());
+        filters.push(Condition::Field { key, predicate }.into());
+        let (id, has_vector) = (PointId::Integer(0), &str::is_empty);
+        for payload in payloads {
+            let compact_text = json!(payload).to_string();
+            let escaped_text = format!(" {:#} ", json!(payload)).replace("\"a\"", "\"\\u0061\"");
+            for filter in &filters {
+                let expected = filter.matches_point(id, &payload, has_vector);
+                for text in [&compact_text, &escaped_text] {
+                    let payload = FilterPayload::Text(text);
+                    let input = FilterInput { id, payload, payload_bytes: text.len(), has_vector };
+                    assert_eq!(filter.matches_input(input), expected, "{text}, {filter:?}");
+                }
+            }
+        }
+    }
+
+    /// `order_by` and facets encode one element at a time.
+    #[test]
+    fn elements_have_the_terms_of_their_tree(
+        schema in generate_schema(),
+        payloads in vec(generate_irregular_payload(), 20),
+    ) {
+        for (path, field_type) in schema {
+            let order = FieldOrder { field_type, is_descending: false };
+            for payload in &payloads {
+                let expected = order.iterate_value_ranks(extract_values(&path, field_type, payload));
+                let text = Payload::from_object(payload);
+                let actual = (path.iterate_elements(&text))
+                    .flat_map(|element| order.iterate_value_ranks(encode_values(field_type, &[&element])));
+                assert_eq!(BTreeSet::from_iter(actual), BTreeSet::from_iter(expected), "{payload:?}");
+            }
+        }
+    }
+
     #[test]
     fn text_has_the_values_of_its_tree(schema in generate_schema(), payload in generate_payload()) {
         let payload = Payload::from_object(&payload);

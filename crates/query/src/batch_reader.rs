@@ -1,11 +1,14 @@
 //! Batched reads of the vectors and payloads of rows of several shards.
 
 use liveshard_index::Candidate;
-use liveshard_model::{Payload, Result, estimate_json_tree_bytes};
+use liveshard_model::{Payload, Result, estimate_json_string_bytes, estimate_json_tree_bytes};
 use liveshard_rows::RowSet;
-use liveshard_runtime::request_scope::{
-    BufferMemory, TemporaryMemory, announce_cost, is_request_expensive, reserve_buffer_memory,
-    reserve_temporary_memory,
+use liveshard_runtime::{
+    Runtime,
+    request_scope::{
+        BufferMemory, TemporaryMemory, announce_cost, is_request_expensive, reserve_buffer_memory,
+        reserve_temporary_memory,
+    },
 };
 use liveshard_storage::{StoredVector, VectorColumn, View};
 
@@ -17,6 +20,11 @@ const MAX_BATCH_ROW_COUNT: usize = 192;
 
 /// Each thread parses one payload at a time, so the tree of a smaller one needs no reservation.
 const MIN_RESERVED_PAYLOAD_BYTES: usize = 16 << 10;
+
+/// A smaller tree fits the lowest budget of a request.
+const MIN_OPTIONAL_TREE_BYTES: usize = 4 << 20;
+/// An optional tree takes at most the available memory divided by this. A request may take 28%.
+const OPTIONAL_TREE_DIVISOR: u64 = 8;
 
 /// The approximate cost of parsing one byte of a payload.
 const PARSING_COST_NS: f64 = 5.0;
@@ -64,7 +72,8 @@ impl<'a> Batches<'a> {
         Some(batch)
     }
 
-    /// Returns the rows of the next batch with their payloads, which the caller may parse.
+    /// Returns the rows of the next batch with their payloads, which the caller may parse one
+    /// element at a time.
     pub async fn read_next_payloads(
         &mut self,
         views: &Views,
@@ -75,8 +84,28 @@ impl<'a> Batches<'a> {
         else {
             return Ok(None);
         };
-        let payloads = self.read_payloads_for_parsing(views, &batch).await?;
+        let payloads = self.read_buffered_payloads(views, &batch).await?;
+        let byte_count = estimate_parsing_bytes(&payloads, estimate_json_string_bytes);
+        self.parsing_memory.resize_to(byte_count).await?;
         Ok(Some(batch.into_iter().zip(payloads).collect()))
+    }
+
+    /// Reserves the memory for the trees of `batch`, the last result of `read_next_payloads`.
+    /// Returns false instead if a tree would take too much of the available memory.
+    pub async fn try_reserve_trees(
+        &mut self,
+        runtime: &Runtime,
+        batch: &[(Candidate, Payload)],
+    ) -> Result<bool> {
+        let payloads = batch.iter().map(|(_, payload)| payload);
+        let byte_count = estimate_parsing_bytes(payloads, estimate_json_tree_bytes);
+        if byte_count >= MIN_OPTIONAL_TREE_BYTES
+            && byte_count as u64 > runtime.get_available_memory_bytes() / OPTIONAL_TREE_DIVISOR
+        {
+            return Ok(false);
+        }
+        self.parsing_memory.resize_to(byte_count).await?;
+        Ok(true)
     }
 
     /// Like [`read_payloads`], with the memory for the payloads and for parsing them. `batch` must
@@ -86,12 +115,20 @@ impl<'a> Batches<'a> {
         views: &Views,
         batch: &[Candidate],
     ) -> Result<Vec<Payload>> {
+        let payloads = self.read_buffered_payloads(views, batch).await?;
+        self.parsing_memory = reserve_parsing_memory(&payloads).await?;
+        Ok(payloads)
+    }
+
+    async fn read_buffered_payloads(
+        &mut self,
+        views: &Views,
+        batch: &[Candidate],
+    ) -> Result<Vec<Payload>> {
         let byte_count = batch.iter().map(|&row| get_payload_len(views, row)).sum();
         announce_cost(byte_count as f64 * PARSING_COST_NS).await;
         self.buffer_memory = reserve_buffer_memory(byte_count).await?;
-        let payloads = read_payloads(views, batch).await?;
-        self.parsing_memory = reserve_parsing_memory(&payloads).await?;
-        Ok(payloads)
+        read_payloads(views, batch).await
     }
 
     /// Like [`read_vectors`], with the memory for the vectors of a scan. `batch` must be the last
@@ -117,9 +154,16 @@ impl<'a> Batches<'a> {
 pub fn reserve_parsing_memory<'a, I: IntoIterator<Item = &'a Payload>>(
     payloads: I,
 ) -> impl Future<Output = Result<TemporaryMemory>> + Send + use<I> {
+    reserve_temporary_memory(estimate_parsing_bytes(payloads, estimate_json_tree_bytes))
+}
+
+fn estimate_parsing_bytes<'a>(
+    payloads: impl IntoIterator<Item = &'a Payload>,
+    estimate_bytes: fn(&[u8]) -> usize,
+) -> usize {
     let texts = payloads.into_iter().map(Payload::as_bytes);
     let large_texts = texts.filter(|text| text.len() >= MIN_RESERVED_PAYLOAD_BYTES);
-    reserve_temporary_memory(large_texts.map(estimate_json_tree_bytes).max().unwrap_or(0))
+    large_texts.map(estimate_bytes).max().unwrap_or(0)
 }
 
 pub(crate) fn iterate_shard_rows(

@@ -1,6 +1,10 @@
 //! The number of matching points per value of a payload field.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use itertools::Itertools;
 use liveshard_index::Candidate;
@@ -24,6 +28,8 @@ const COUNTING_COST_NS: f64 = 50.0;
 const SAMPLE_BYTES: usize = 256;
 /// A chunk of rows ends with the row that reaches this many values.
 const CHUNK_VALUE_COUNT: usize = 4_096;
+/// The new values of one row reserve their memory in steps of this size.
+const RESERVATION_STEP_BYTES: usize = 64 << 10;
 
 pub type FacetCounts = BTreeMap<MatchValue, u64>;
 
@@ -61,8 +67,14 @@ pub async fn count_facet_values(
     {
         for (candidate, payload) in batch {
             let (sample, mut added_bytes) = (samples.get(&candidate), 0);
-            for (term, value) in extract_facet_values(key, field_type, rules, &payload.to_object())
-            {
+            let mut row_terms = BTreeSet::new();
+            for (term, value) in extract_facet_values(key, field_type, rules, &payload) {
+                if !row_terms.insert(term) {
+                    continue;
+                }
+                if added_bytes >= RESERVATION_STEP_BYTES {
+                    reserve_memory(std::mem::take(&mut added_bytes)).await?;
+                }
                 let count = counts.entry(value).or_insert_with_key(|value| {
                     added_bytes += estimate_facet_bytes(value);
                     0

@@ -1,6 +1,6 @@
 //! Matching points in the order of a payload field.
 
-use std::{cmp::Ordering, collections::BinaryHeap, ops::RangeInclusive, sync::Arc};
+use std::{cmp::Ordering, collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 use itertools::{Either, Itertools};
 use liveshard_index::Candidate;
@@ -8,7 +8,7 @@ use liveshard_model::{
     ClusterVersion, FieldType, Filter, JsonPath, OrderBy, PointId, Projection, Record, Result,
 };
 use liveshard_payload_index::{
-    FieldIndex, FieldOrder, FieldValues, ROW_TEST_COST_NS, Rank, extract_values,
+    FieldIndex, FieldOrder, FieldValues, ROW_TEST_COST_NS, Rank, encode_values,
 };
 use liveshard_rows::{Row, RowSet};
 use liveshard_runtime::{
@@ -32,6 +32,8 @@ const SKIP_COST_NS: f64 = 2.0;
 const RANK_SEARCH_COST_NS: f64 = 3_000.0;
 /// The memory of one result before its record is read: in a growing vector, merged, and as a row.
 const MATCH_BYTES: usize = 3 * size_of::<Entry>();
+/// A scan of payloads reserves memory for this many results at a time.
+const RESERVATION_STEP_COUNT: usize = 256;
 
 /// What a coordinator sends to each node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -314,23 +316,27 @@ async fn scan_payloads(
             .collect();
     }
     let mut batches = Batches::new(iterate_all_rows(&rows));
-    let (mut entries, mut memory) = (BinaryHeap::new(), TemporaryMemory::default());
+    let (mut entries, mut memory) = (BTreeSet::new(), TemporaryMemory::default());
     while let Some(batch) = batches.read_next_payloads(&selection.views).await? {
         for (candidate, payload) in batch {
             let id = selection.views[candidate.shard_index].get_id(candidate.row);
-            let values = extract_values(key, order.field_type, &payload.to_object());
-            let ranks = Vec::from_iter(iterate_ranks(selection, order, values));
-            let entry_count = limit.min(entries.len() + ranks.len());
-            memory.resize_to(entry_count * MATCH_BYTES).await?;
-            for rank in ranks.into_iter().filter(|&rank| rank >= start_rank) {
-                entries.push((rank, id, candidate));
+            for element in key.iterate_elements(&payload) {
+                let values = encode_values(order.field_type, &[&element]);
+                let ranks = iterate_ranks(selection, order, values);
+                entries.extend(
+                    (ranks.filter(|&rank| rank >= start_rank)).map(|rank| (rank, id, candidate)),
+                );
                 if entries.len() > limit {
-                    entries.pop();
+                    entries.pop_last();
                 }
+                let entry_count = entries.len().next_multiple_of(RESERVATION_STEP_COUNT);
+                memory
+                    .resize_to(entry_count.min(limit) * MATCH_BYTES)
+                    .await?;
             }
         }
     }
-    Ok((entries.into_sorted_vec(), memory))
+    Ok((Vec::from_iter(entries), memory))
 }
 
 /// Compares two records of the results of one `OrderRequest`.

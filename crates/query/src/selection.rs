@@ -10,7 +10,7 @@ use std::{
 };
 
 use liveshard_index::Candidate;
-use liveshard_model::{ClusterVersion, Error, Filter, FilterInput, Pacer, Result};
+use liveshard_model::{ClusterVersion, Error, Filter, FilterInput, FilterPayload, Pacer, Result};
 use liveshard_payload_index::{
     BoundFilter, CompiledFilter, Estimate, FieldIndex, FilterSize, Matches, RowSource,
 };
@@ -262,6 +262,8 @@ impl Selection {
             )));
         }
         announce_cost(self.binding_cost_ns / self.views.len() as f64 * batch.len() as f64).await;
+        // A tree is faster for a filter with several conditions.
+        let has_tree_memory = batches.try_reserve_trees(&self.runtime, &batch).await?;
         let (mut mismatches, mut pacer) = (Vec::new(), Pacer::default());
         for (candidate, payload) in batch {
             let view = &self.views[candidate.shard_index];
@@ -269,9 +271,13 @@ impl Selection {
                 view.get_vector_rows(name)
                     .is_some_and(|rows| rows.contains(candidate.row))
             };
+            let tree = has_tree_memory.then(|| payload.to_object());
             let input = FilterInput {
                 id: view.get_id(candidate.row),
-                payload: &payload.to_object(),
+                payload: (tree.as_ref()).map_or_else(
+                    || FilterPayload::from_unparsed(&payload),
+                    FilterPayload::Tree,
+                ),
                 payload_bytes: payload.as_bytes().len(),
                 has_vector: &has_vector,
             };

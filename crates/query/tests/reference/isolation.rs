@@ -165,6 +165,60 @@ fn order_by_an_array_field_stays_within_the_budget() {
     });
 }
 
+/// The tree of the first payload would exceed the budget. No index has the terms of `stock` or of
+/// `offers`, as if they were deferred.
+#[test]
+fn reads_of_a_large_array_need_no_tree() {
+    let large_payload = json!({
+        "stock": (0..400_000).map(|index| index % 50).collect_vec(),
+        "offers": vec![json!({"size": 1}); 100_000],
+    });
+    let payloads = [large_payload, json!({"stock": [-1, 0]})];
+    run_test(payloads, async |node, runtime, views| {
+        let key: JsonPath = "stock".parse().unwrap();
+        let field_type = FieldType::Integer;
+        assert_within_budget(node, 1, async || {
+            let require_size = |size| Condition::Nested {
+                key: "offers".parse().unwrap(),
+                filter: require_integer("size", size).into(),
+            };
+            for (condition, expected) in [
+                (require_integer("stock", -1), 1),
+                (require_integer("stock", 0), 2),
+                (require_size(1), 1),
+                (require_size(2), 0),
+            ] {
+                let count = count_points(runtime, views, &condition.into()).await;
+                assert_eq!(count, Ok(expected));
+            }
+
+            let request = OrderRequest {
+                order_by: OrderBy {
+                    key: key.clone(),
+                    is_descending: false,
+                    start_value: None,
+                },
+                field_type,
+                filter: Filter::default(),
+                limit: 4,
+                projection: Projection::default(),
+            };
+            let records = order_points(runtime, views, &request).await.unwrap();
+            let actual = records.iter().map(|record| (record.order_value, record.id));
+            let expected = [(-1, 1), (0, 0), (0, 1), (1, 0)]
+                .map(|(value, id)| (Some(OrderValue::Integer(value)), PointId::Integer(id)));
+            assert_eq!(actual.collect_vec(), expected);
+
+            let (filter, rules) = (&request.filter, ValueRules::V2);
+            let counts = count_facet_values(runtime, views, filter, &key, field_type, rules).await;
+            let expected =
+                (-1..50).map(|value| (MatchValue::Integer(value), 1 + u64::from(value == 0)));
+            assert_eq!(counts, Ok(expected.collect()));
+        })
+        .await;
+    });
+}
+
 #[test]
 fn facet_of_an_array_field_is_expensive_from_its_start() {
     let payloads = vec![json!({"number": (0..50_000).collect_vec()}); 12];
