@@ -19,7 +19,9 @@ use std::{collections::BTreeSet, future::ready, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use liveshard_model::{BackupInfo, ByteStream, ClusterId, ContentHash, Error, Result};
+use liveshard_model::{
+    BackupInfo, ByteStream, ClusterId, ContentHash, Error, Result, limits::Limit,
+};
 use liveshard_storage::FileDescriptor;
 use liveshard_transfer::ChunkSource;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, path::Path};
@@ -36,6 +38,12 @@ const COMPLETED_PREFIX: &str = "completed";
 const DELETED_PREFIX: &str = "deleted";
 const DAMAGED_PREFIX: &str = "damaged";
 
+/// A directory store uses the encoded name as a file name.
+const NAME_BYTE_COUNT: Limit = Limit {
+    name: "the size in bytes of a percent-encoded backup name",
+    min: 1,
+    max: 255,
+};
 /// Bounds the memory of one upload. S3 requires at least 5 MiB.
 const PART_BYTES: usize = 8 << 20;
 const PARALLEL_REQUEST_COUNT: usize = 16;
@@ -71,6 +79,7 @@ impl BackupStore {
 
     /// Streams an archive that an operator has put in the root of the store.
     pub async fn read_archive(&self, name: &str) -> Result<ByteStream> {
+        check_name_length(name)?;
         let object = self
             .objects
             .get(&Path::from_iter([name]))
@@ -119,6 +128,7 @@ impl BackupStore {
     }
 
     pub async fn read_complete_plan(&self, name: &str) -> Result<BackupPlan> {
+        check_name_length(name)?;
         if !self.has_object(PLANS_PREFIX, name).await?
             || self.has_object(DELETED_PREFIX, name).await?
         {
@@ -212,6 +222,7 @@ impl BackupStore {
 
     /// Also cancels a running backup, and finishes all earlier deletions that were interrupted.
     pub async fn delete_backup(&self, name: &str) -> Result<()> {
+        check_name_length(name)?;
         if !self.has_object(PLANS_PREFIX, name).await?
             && !self.has_object(COMPLETED_PREFIX, name).await?
             && !self.has_object(DELETED_PREFIX, name).await?
@@ -583,6 +594,10 @@ impl ChunkSource for BackupSource {
 /// `Path::from_iter` escapes separators and `..` within a segment, so no name leaves its prefix.
 fn get_file_path(uploader: &str, hash: ContentHash) -> Path {
     Path::from_iter([FILES_PREFIX, uploader, &hash.to_string()])
+}
+
+fn check_name_length(name: &str) -> Result<()> {
+    NAME_BYTE_COUNT.check_value(Path::from_iter([name]).as_ref().len())
 }
 
 fn get_marker_path(uploader: &str) -> Path {

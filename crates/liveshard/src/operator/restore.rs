@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use liveshard_model::{limits, validate_name};
 use liveshard_runtime::Backoff;
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
@@ -53,7 +54,7 @@ pub(super) async fn restore_backup(session: &Session, arguments: RestoreArgument
     } = arguments;
     let Session { client, output } = session;
     if options.dry_run {
-        return preview_restore(session, &backup, &collection).await;
+        return preview_restore(session, &backup, &collection, replication_factor).await;
     }
     let body = json!({"collection_name": collection, "replication_factor": replication_factor});
     let request = client.build_request(
@@ -95,7 +96,12 @@ async fn watch_restore(session: &Session, id: &Value) -> Result<Restore> {
     }
 }
 
-async fn preview_restore(session: &Session, name: &str, collection: &str) -> Result<()> {
+async fn preview_restore(
+    session: &Session,
+    name: &str,
+    collection: &str,
+    replication_factor: Option<u32>,
+) -> Result<()> {
     let backup = (fetch_backups(session).await?.into_iter())
         .find(|backup| backup.name == name && backup.status == "complete")
         .with_context(|| format!("the store has no complete backup named {name:?}"))?;
@@ -110,10 +116,21 @@ async fn preview_restore(session: &Session, name: &str, collection: &str) -> Res
             "collection {collection:?} has {} points, and a restore never overwrites data",
             info["points_count"]
         );
+        let expected_count = &info["config"]["params"]["shard_number"];
+        ensure!(
+            *expected_count == backup.shard_number,
+            "the backup has {} shards, expected {expected_count} shards as in collection {collection:?}",
+            backup.shard_number
+        );
         format!(
-            "Would restore into the empty collection {collection:?}, unless it has ever been written."
+            "Would restore into the empty collection {collection:?}, unless it has ever been written, \
+             or its vectors or payload indexes conflict with those of the backup."
         )
     } else {
+        validate_name(collection)?;
+        if let Some(factor) = replication_factor {
+            limits::REPLICATION_FACTOR.check_value(factor as usize)?;
+        }
         format!(
             "Would create collection {collection:?} with {} shards.",
             backup.shard_number

@@ -194,6 +194,48 @@ async fn backup_is_created_verified_restored_and_deleted() {
 }
 
 #[tokio::test]
+async fn dry_run_refuses_the_arguments_that_a_restore_refuses() {
+    let harness = Harness::start_cluster(1).await;
+    harness.create_products().await;
+    let backup = harness.run_json_command("backup create products").await;
+    let name = backup["name"].as_str().unwrap();
+    let info = (harness.fetch_result("GET /collections/products", Value::Null)).await;
+    let config = json!({"vectors": info["config"]["params"]["vectors"], "shard_number": 7});
+    harness.fetch_result("PUT /collections/empty", config).await;
+    for (arguments, expected) in [
+        ("copy --replication-factor=0", "must be 1 or larger"),
+        ("copy --replication-factor=65", "must be 64 or smaller"),
+        ("a:b", "must not contain"),
+        (&"a".repeat(256), "must be 255 or smaller"),
+        ("empty", "expected 7 shards"),
+    ] {
+        for flag in ["", " --dry-run"] {
+            let command = format!("restore {name} {arguments}{flag}");
+            harness.assert_command_fails(&command, expected).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn overlong_backup_name_is_refused_with_the_limit() {
+    let harness = Harness::start_cluster(1).await;
+    harness.create_products().await;
+    harness.run_command("backup create products").await;
+    // The store encodes each byte of the second name as three.
+    for name in ["a".repeat(256), "é".repeat(43)] {
+        for command in [
+            "backup verify NAME",
+            "backup delete NAME",
+            "restore NAME copy",
+        ] {
+            (harness
+                .assert_command_fails(&command.replace("NAME", &name), "must be 255 or smaller"))
+            .await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn incomplete_backup_lists_its_remaining_bytes() {
     let harness = Harness::start_cluster(1).await;
     harness.create_products().await;
