@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use liveshard_api::{Event, EventLevel, NodeStatus, Server};
-use liveshard_model::{CollectionId, NodeId, TransferId};
+use liveshard_model::{ClusterVersion, CollectionId, NodeId, TransferId};
 use liveshard_node::Node;
 use liveshard_shard_map::{NodeState, ShardMap, Transfer, TransferOutcome, TransferStage};
 
@@ -51,7 +51,7 @@ fn quote_name(name: &str) -> String {
 
 type ClusterState = BTreeMap<Subject, SubjectState>;
 
-pub async fn monitor_cluster(node: Arc<Node>, server: Arc<Server>) {
+pub async fn monitor_cluster(node: Arc<Node>, server: Arc<Server>, max_version: ClusterVersion) {
     let cluster = loop {
         match node.get_cluster() {
             Some(cluster) => break cluster,
@@ -59,6 +59,15 @@ pub async fn monitor_cluster(node: Arc<Node>, server: Arc<Server>) {
         }
     };
     let mut maps = cluster.subscribe_map();
+    let version = maps.borrow().cluster_version;
+    if version > max_version {
+        tracing::warn!(
+            "--max-cluster-version {} cannot lower the cluster version, which is {}; this node \
+             cannot return to a release without that version",
+            max_version.0,
+            version.0
+        );
+    }
     let (mut previous_inputs, mut previous_state) = (None, None);
     loop {
         let map = maps.borrow_and_update().clone();

@@ -7,7 +7,7 @@ use liveshard_api::{ApiKeys, ServerOptions, TlsIdentity};
 use liveshard_peer_tls::TlsNetwork;
 use liveshard_runtime::Runtime;
 
-use crate::serve::resolve_address;
+use crate::{serve::resolve_address, settings::parse_duration};
 
 // Secrets are validated after parsing, because clap quotes a value that a value parser rejects.
 #[derive(clap::Args)]
@@ -50,10 +50,10 @@ pub struct SecurityOptions {
     #[arg(long, value_name = "BYTES", default_value_t = ServerOptions::default().max_inflight_body_bytes)]
     max_inflight_body_bytes: NonZeroUsize,
     /// Timeout for a TLS handshake, for request headers, and for an idle HTTP/1 connection
-    #[arg(long, value_name = "DURATION", default_value_t = ServerOptions::default().header_timeout.into())]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value_t = ServerOptions::default().header_timeout.into())]
     header_timeout: humantime::Duration,
     /// Timeout for a request body, or for each part of a snapshot upload
-    #[arg(long, value_name = "DURATION", default_value_t = ServerOptions::default().body_timeout.into())]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value_t = ServerOptions::default().body_timeout.into())]
     body_timeout: humantime::Duration,
 }
 

@@ -26,6 +26,7 @@ use crate::{
     cpu_monitor::monitor_cpu,
     logging::{LogFormat, install_logger},
     security::SecurityOptions,
+    settings::parse_duration,
     signals::Signals,
 };
 
@@ -56,7 +57,7 @@ pub struct ServeOptions {
     #[arg(long, value_name = "NAME", default_value = "default", value_parser = parse_rack_name)]
     rack: String,
     /// How long a node stays unreachable before its replicas are rebuilt on other nodes
-    #[arg(long, value_name = "DURATION", default_value_t = ControllerPolicy::default().rebuild_delay.into())]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value_t = ControllerPolicy::default().rebuild_delay.into())]
     rebuild_delay: humantime::Duration,
     /// Found a cluster if this node and all nodes of --join are uninitialized. With a peer address
     /// other than loopback, --join must list another node; otherwise run `liveshard init`
@@ -79,7 +80,7 @@ pub struct ServeOptions {
     #[arg(long, requires = "backup_store")]
     rebuild_from_backup: bool,
     /// Period in which the checksums of every stored file are verified once; 0s disables the scrub
-    #[arg(long, value_name = "DURATION", default_value_t = NodeOptions::DEFAULT_SCRUB_INTERVAL.into())]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value_t = NodeOptions::DEFAULT_SCRUB_INTERVAL.into())]
     scrub_interval: humantime::Duration,
     /// If the write-ahead log is corrupt, join as a new peer even if a shard or the metadata group has
     /// no majority without this one
@@ -98,7 +99,7 @@ pub struct ServeOptions {
         value_parser = clap::value_parser!(u32).range(1..=i64::from(ClusterVersion::LATEST.0)))]
     max_cluster_version: u32,
     /// How long the node keeps serving after SIGTERM, while /readyz tells load balancers to stop
-    #[arg(long, value_name = "DURATION", default_value = "5s")]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "5s")]
     shutdown_delay: humantime::Duration,
     /// Format of the log on standard error
     #[arg(long, value_name = "FORMAT", default_value = "text")]
@@ -254,7 +255,8 @@ async fn serve_until_exit(
             .with_context(|| format!("cannot listen on {address}"))
     };
     let (node, shutdown) = (Node::new(), CancellationToken::new());
-    let _monitor = runtime.spawn_task(monitor_cluster(node.clone(), server.clone()));
+    let max_version = ClusterVersion(options.max_cluster_version);
+    let _monitor = runtime.spawn_task(monitor_cluster(node.clone(), server.clone(), max_version));
     let core_count = runtime.get_thread_count(Pool::Query);
     let _cpu_monitor = runtime.spawn_task(monitor_cpu(node.clone(), core_count));
     let rest = runtime.spawn_task(liveshard_api::serve_rest(

@@ -4,17 +4,23 @@
 use std::{
     ffi::OsString,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::{
-    Arg, ArgAction, ArgMatches, Command, Parser, builder::BoolishValueParser, parser::ValueSource,
+    Arg, ArgAction, ArgMatches, Command, Parser,
+    builder::BoolishValueParser,
+    error::{ContextKind, ContextValue, ErrorKind},
+    parser::ValueSource,
 };
 use liveshard_model::trim_setting;
 use toml::{Table, Value};
 
 const SUBCOMMAND_NAME: &str = "serve";
 const CONFIG_FLAG: &str = "config";
+/// 100 years. A deadline after a much longer duration would overflow `Instant`.
+const MAX_DURATION: Duration = Duration::from_hours(100 * 8_766);
 
 /// Like `Parser::parse`, with the settings of the environment and the configuration file.
 /// Call it before the process starts a thread, because it changes the environment.
@@ -47,17 +53,55 @@ pub fn parse_command<T: Parser>() -> Result<T> {
         // Appending lets the second pass report an invalid flag before any of its consequences.
         arguments.extend(flags.into_iter().map(OsString::from));
     }
-    Ok(T::from_arg_matches(&command.get_matches_from(arguments))?)
+    let matches = (command.try_get_matches_from(&arguments))
+        .unwrap_or_else(|error| redact_error(error, &arguments).exit());
+    Ok(T::from_arg_matches(&matches)?)
+}
+
+/// Removes the quoted input that may be a secret: a stray argument, or a URL with credentials.
+fn redact_error(mut error: clap::Error, arguments: &[OsString]) -> clap::Error {
+    let (context_kind, may_be_secret): (_, fn(&str) -> bool) = match error.kind() {
+        ErrorKind::UnknownArgument => (ContextKind::InvalidArg, |text| !is_flag_name(text)),
+        ErrorKind::InvalidSubcommand if error.get(ContextKind::SuggestedSubcommand).is_none() => {
+            (ContextKind::InvalidSubcommand, |_| true)
+        }
+        ErrorKind::ValueValidation => (ContextKind::InvalidValue, |text| text.contains('@')),
+        _ => return error,
+    };
+    if let Some(ContextValue::String(text)) = error.get(context_kind)
+        && may_be_secret(text)
+    {
+        let replacement = match arguments.iter().rposition(|argument| argument == &**text) {
+            Some(index) => format!("<argument {index}>"),
+            None => "<redacted>".to_owned(),
+        };
+        error.insert(context_kind, ContextValue::String(replacement));
+        error.remove(ContextKind::Suggested);
+    }
+    error
+}
+
+fn is_flag_name(text: &str) -> bool {
+    text.starts_with('-') && (text.bytes()).all(|byte| matches!(byte, b'a'..=b'z' | b'-' | b'_'))
+}
+
+/// Reduces a longer duration to `MAX_DURATION`.
+pub fn parse_duration(text: &str) -> Result<humantime::Duration, humantime::DurationError> {
+    Ok(humantime::parse_duration(text)?.min(MAX_DURATION).into())
+}
+
+/// `name` is a flag or an environment variable.
+fn is_secret_setting(name: &str) -> bool {
+    let name = name.to_lowercase().replace('_', "-");
+    name.ends_with("api-key") || name.ends_with("cluster-secret")
 }
 
 /// `name` is a flag or an environment variable. A secret is never changed, because
 /// `validate_secret` reports its faults. Neither is an existing path, which may hold data.
 fn trim_value<'a>(name: &str, value: &'a str) -> &'a str {
-    let name = name.to_lowercase().replace('_', "-");
-    let is_secret = name.ends_with("api-key") || name.ends_with("cluster-secret");
     let path = Path::new(value.strip_prefix("file://").unwrap_or(value));
     match trim_setting(value) {
-        trimmed if trimmed != value && !is_secret && !path.exists() => trimmed,
+        trimmed if trimmed != value && !is_secret_setting(name) && !path.exists() => trimmed,
         _ => value,
     }
 }
@@ -125,7 +169,14 @@ fn read_flags(path: &Path, serve: &Command, matches: &ArgMatches) -> Result<Vec<
             .take(offset)
             .filter(|&byte| byte == b'\n')
             .count();
-        anyhow!("invalid TOML in line {line_number}: {}", error.message())
+        let message = match error.message() {
+            // This message quotes the number.
+            text if text.starts_with("invalid type: integer") => {
+                "the number is too large; write a secret in quotes"
+            }
+            text => text,
+        };
+        anyhow!("invalid TOML in line {line_number}: {message}")
     })?;
     let mut flags = Vec::new();
     for (key, value) in table {
@@ -149,6 +200,10 @@ fn read_flags(path: &Path, serve: &Command, matches: &ArgMatches) -> Result<Vec<
 fn convert_setting(flag: &str, action: &ArgAction, value: &Value) -> Result<Vec<String>> {
     let convert_scalar = |value: &Value| match value {
         Value::String(text) => Ok(format!("--{flag}={}", trim_value(flag, text))),
+        // The conversion would change a secret such as `0x1F` or `1e5`.
+        _ if is_secret_setting(flag) => {
+            bail!("expected a string in quotes, got type {}", value.type_str())
+        }
         Value::Integer(number) => Ok(format!("--{flag}={number}")),
         Value::Float(number) => Ok(format!("--{flag}={number}")),
         Value::Boolean(is_set) => Ok(format!("--{flag}={is_set}")),

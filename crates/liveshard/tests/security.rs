@@ -132,6 +132,70 @@ fn invalid_settings_are_named() {
     }
 }
 
+#[test]
+fn misplaced_secret_is_not_printed() {
+    for (flags, expected) in [
+        (&["--api-key", "very", SECRET][..], "<argument 4>"),
+        (&["--api-key=", SECRET], "<argument 3>"),
+        (&["--api-key", "--cluster-secret", SECRET], "<argument 4>"),
+        (&["--api-key confidential"], "<argument 2>"),
+        (&["--api-key:confidential"], "<argument 2>"),
+        (&["--apikey=confidential"], "'--apikey'"),
+        (&["--backup-store=gs://id:confidential@b"], "s3://BUCKET"),
+    ] {
+        let output = run_failing_server("", &[], flags);
+        assert!(output.contains(expected), "{flags:?}: {output}");
+    }
+}
+
+#[test]
+fn unquoted_secret_is_neither_converted_nor_printed() {
+    for value in ["0x1F", "1e5", "1_000", "false", &"7".repeat(32)] {
+        let output = run_failing_server(&format!("api_key = {value}"), &[], &[]);
+        assert!(
+            output.contains("in quotes") && !output.contains(value),
+            "{value}: {output}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn node_serves_with_the_longest_durations() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let flags = "header-timeout body-timeout rebuild-delay scrub-interval".split(' ');
+    let launcher = Arc::new(LiveshardLauncher {
+        binary_path: BINARY_PATH.into(),
+        extra_arguments: Vec::from_iter(flags.map(|flag| format!("--{flag}={}s", u64::MAX))),
+    });
+    LocalCluster::start_nodes(launcher, ClusterOptions::new(directory.path(), 1)).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn ineffective_max_cluster_version_is_reported() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let config_path = directory.path().join("node.toml");
+    fs::write(&config_path, "")?;
+    let launcher = Arc::new(LiveshardLauncher {
+        binary_path: BINARY_PATH.into(),
+        extra_arguments: vec![format!("--config={}", config_path.display())],
+    });
+    let mut cluster =
+        LocalCluster::start_nodes(launcher, ClusterOptions::new(directory.path(), 1)).await?;
+    fs::write(&config_path, "max_cluster_version = 1")?;
+    cluster.add_nodes(1, None).await?;
+    let has_warning = |index: usize| -> anyhow::Result<bool> {
+        let log = fs::read_to_string(&cluster.get_nodes()[index].get_config().log_path)?;
+        Ok(log.contains("--max-cluster-version 1 cannot lower"))
+    };
+    wait_until("the warning", TIMEOUT, POLL_INTERVAL, async || {
+        has_warning(1)
+    })
+    .await?;
+    assert!(!has_warning(0)?);
+    Ok(())
+}
+
 #[tokio::test]
 async fn cluster_serves_with_keys_and_tls_and_names_a_wrong_secret() -> anyhow::Result<()> {
     let directory = tempfile::tempdir()?;
