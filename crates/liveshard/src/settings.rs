@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{
     Arg, ArgAction, ArgMatches, Command, Parser,
     builder::BoolishValueParser,
@@ -15,7 +15,7 @@ use clap::{
     parser::ValueSource,
 };
 use liveshard_model::trim_setting;
-use toml::{Table, Value};
+use toml::{Table, Value, de::DeTable};
 
 const SUBCOMMAND_NAME: &str = "serve";
 const CONFIG_FLAG: &str = "config";
@@ -178,6 +178,7 @@ fn read_flags(path: &Path, serve: &Command, matches: &ArgMatches) -> Result<Vec<
         };
         anyhow!("invalid TOML in line {line_number}: {message}")
     })?;
+    let source_table = DeTable::parse(&text).expect("the text is valid TOML");
     let mut flags = Vec::new();
     for (key, value) in table {
         let flag = key.replace('_', "-");
@@ -189,6 +190,13 @@ fn read_flags(path: &Path, serve: &Command, matches: &ArgMatches) -> Result<Vec<
             })?;
         let converted = convert_setting(&flag, argument.get_action(), &value)
             .with_context(|| format!("invalid setting `{key}`"))?;
+        if is_secret_setting(&flag) && !value.is_str() {
+            let source_text = &text[source_table.get_ref()[key.as_str()].span()];
+            ensure!(
+                converted == [format!("--{flag}={source_text}")],
+                "invalid setting `{key}`: TOML reads it as a number with another spelling; write it in quotes"
+            );
+        }
         let source = matches.value_source(argument.get_id().as_str());
         if source.is_none_or(|source| source == ValueSource::DefaultValue) {
             flags.extend(converted);
@@ -200,10 +208,6 @@ fn read_flags(path: &Path, serve: &Command, matches: &ArgMatches) -> Result<Vec<
 fn convert_setting(flag: &str, action: &ArgAction, value: &Value) -> Result<Vec<String>> {
     let convert_scalar = |value: &Value| match value {
         Value::String(text) => Ok(format!("--{flag}={}", trim_value(flag, text))),
-        // The conversion would change a secret such as `0x1F` or `1e5`.
-        _ if is_secret_setting(flag) => {
-            bail!("expected a string in quotes, got type {}", value.type_str())
-        }
         Value::Integer(number) => Ok(format!("--{flag}={number}")),
         Value::Float(number) => Ok(format!("--{flag}={number}")),
         Value::Boolean(is_set) => Ok(format!("--{flag}={is_set}")),

@@ -150,12 +150,20 @@ fn misplaced_secret_is_not_printed() {
 
 #[test]
 fn unquoted_secret_is_neither_converted_nor_printed() {
-    for value in ["0x1F", "1e5", "1_000", "false", &"7".repeat(32)] {
+    for value in ["0x1F", "1e5", "1_000", "+12", "1.50e0", &"7".repeat(32)] {
         let output = run_failing_server(&format!("api_key = {value}"), &[], &[]);
         assert!(
             output.contains("in quotes") && !output.contains(value),
             "{value}: {output}"
         );
+    }
+}
+
+#[test]
+fn unquoted_secret_that_keeps_its_spelling_is_accepted() {
+    for value in ["123456 # comment", "-12", "1.5", "true"] {
+        let output = run_failing_server(&format!("api_key = {value}"), &[], &[]);
+        assert!(output.contains("cannot open --data-dir"), "{output}");
     }
 }
 
