@@ -235,11 +235,13 @@ impl Cluster {
             .collect_vec();
         // The inspections can take seconds, in which a partition may have ended.
         let answering_id = self.find_answering_node(map, &lost_ids).await;
-        let reached_ids = (self.list_survivors(cause).await?.into_iter())
-            .flat_map(|survivor| survivor.reachable_ids);
-        if let Some(id) =
-            (answering_id.into_iter().chain(reached_ids)).find(|id| lost_ids.contains(id))
-        {
+        let running_id = match answering_id.filter(|id| lost_ids.contains(id)) {
+            Some(id) => Some(id),
+            None => (self.list_survivors(cause).await?.into_iter())
+                .flat_map(|survivor| survivor.reachable_ids)
+                .find(|id| lost_ids.contains(id)),
+        };
+        if let Some(id) = running_id {
             return Err(Error::Unavailable(format!(
                 "Peer {id} is running, and the recovery would remove it. Let it reconnect, or stop it"
             )));
