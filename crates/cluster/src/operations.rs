@@ -2,9 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use liveshard_model::{
     CreateCollection, Error, MapVersion, NodeId, ReplicaCondition, Result, ShardKey, ShardOperation,
 };
+use liveshard_runtime::Backoff;
 use liveshard_shard_map::{
     Command, Observations, Planner, ShardMap, TransferCause, TransferRequest, WorkingReplicas,
     apply_command,
@@ -41,7 +43,7 @@ impl Cluster {
     /// Waits briefly until the nodes of the collection `name` count toward the node majority. Until
     /// then, a split could leave that majority with a minority of them.
     async fn wait_until_counted(&self, name: &str) {
-        let counted = self.wait_for_map(|map| {
+        let is_counted = |map: &ShardMap| {
             let collection = map
                 .collection_names
                 .get(name)
@@ -52,8 +54,28 @@ impl Cluster {
             .flat_map(|shard| &shard.replicas)
             .filter_map(|replica| map.nodes.get(&replica.node_id))
             .all(|node| node.is_counted_in_majority)
-        });
+        };
+        if is_counted(&self.load_map()) {
+            return;
+        }
+        let counted = async {
+            let map = self.wait_for_map(is_counted).await;
+            // A peer that lacks the end of the change still requires a majority of the old count too.
+            let peer_ids = map.nodes.keys().filter(|&&id| id != self.get_node_id());
+            join_all(peer_ids.map(|&id| self.wait_for_peer_map(id, map.version))).await;
+        };
         let _ = timeout(METADATA_TIMEOUT / 4, counted).await;
+    }
+
+    /// Returns once the peer `node_id` has the map `version`, or is unreachable.
+    async fn wait_for_peer_map(&self, node_id: NodeId, version: MapVersion) {
+        let mut backoff = Backoff::for_foreground();
+        while self.is_node_reachable(node_id)
+            && (self.membership.transport.probe_peer(node_id).await)
+                .is_ok_and(|gauges| gauges.map_version < version)
+        {
+            backoff.wait_for_retry().await;
+        }
     }
 
     /// Returns the `Command::CreateCollection` that `create_collection` would commit.
