@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::{
     chunk_source::{ChunkSource, stream_chunks},
-    context::Context,
+    context::{Context, DownloadPermits},
 };
 
 const GARBAGE_COLLECTION_INTERVAL: Duration = Duration::from_secs(30);
@@ -18,6 +18,7 @@ const GARBAGE_COLLECTION_INTERVAL: Duration = Duration::from_secs(30);
 /// Returns the codebook of `file`, which it reads from `source` unless the node has it.
 pub(crate) async fn copy_codebook(
     context: &Context,
+    permits: &DownloadPermits,
     source: &Arc<dyn ChunkSource>,
     file: &FileDescriptor,
 ) -> Result<Arc<StoredCodebook>> {
@@ -25,7 +26,7 @@ pub(crate) async fn copy_codebook(
     if let Some(codebook) = store.get_codebook(file.hash) {
         return Ok(codebook);
     }
-    let _permit = context.codebook_permit.acquire().await;
+    let _permit = permits.codebook_permit.acquire().await;
     if let Some(codebook) = store.get_codebook(file.hash) {
         return Ok(codebook);
     }
@@ -49,12 +50,13 @@ pub(crate) async fn copy_codebook(
 /// Applies `copy_codebook` to each codebook of `manifest`.
 pub(crate) async fn copy_codebooks(
     context: &Context,
+    permits: &DownloadPermits,
     source: &Arc<dyn ChunkSource>,
     manifest: &Manifest,
 ) -> Result<Vec<Arc<StoredCodebook>>> {
     let mut codebooks = Vec::new();
     for file in manifest.get_codebooks() {
-        codebooks.push(copy_codebook(context, source, file).await?);
+        codebooks.push(copy_codebook(context, permits, source, file).await?);
     }
     Ok(codebooks)
 }

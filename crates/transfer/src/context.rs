@@ -37,11 +37,27 @@ pub(crate) struct Context {
     pub verified_drop_ids: Mutex<BTreeSet<TransferId>>,
     /// Limits the installs of voters. The controller limits those of transfer targets.
     pub reinstall_permits: Semaphore,
+    pub peer_permits: DownloadPermits,
+    /// Separate from `peer_permits`, because a read of a hung store keeps its permits.
+    pub backup_store_permits: DownloadPermits,
+    pub write_limits: WriteLimits,
+}
+
+/// Bounds the memory of the downloads from one kind of source.
+pub(crate) struct DownloadPermits {
     /// Limits the downloads of restores, each of which buffers chunks of several files.
     pub restore_permits: Semaphore,
     /// One permit: a codebook is buffered whole, and concurrent installs need the same one.
     pub codebook_permit: Semaphore,
-    pub write_limits: WriteLimits,
+}
+
+impl DownloadPermits {
+    pub fn new(runtime: &Runtime) -> Self {
+        Self {
+            restore_permits: Semaphore::new(crate::restore::compute_max_download_count(runtime)),
+            codebook_permit: Semaphore::new(1),
+        }
+    }
 }
 
 impl Context {

@@ -187,7 +187,8 @@ impl Installer {
         let download = async {
             let source =
                 prepend_seed(&*context.snapshot_sources, self.target.shard_key, peers).await;
-            self.codebooks = copy_codebooks(context, &source, &manifest).await?;
+            self.codebooks =
+                copy_codebooks(context, &context.peer_permits, &source, &manifest).await?;
             self.staging
                 .stage_files(&source, manifest.get_files(), SpacePurpose::Replacement)
                 .await

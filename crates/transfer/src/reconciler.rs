@@ -26,7 +26,7 @@ use crate::{
     chunk_source::ChunkSource,
     codebooks::{copy_codebook, delete_unused_codebooks},
     conditions::describe_replicas,
-    context::Context,
+    context::{Context, DownloadPermits},
     drop_verification,
     garbage::{Supervision, collect_garbage},
     peer::{PeerSource, fetch_codebook_descriptor, start_server},
@@ -68,8 +68,8 @@ impl Reconciler {
             verified_drop_ids: Mutex::default(),
             stagings: Mutex::default(),
             reinstall_permits: Semaphore::new(MAX_CONCURRENT_REINSTALLS),
-            restore_permits: Semaphore::new(crate::restore::compute_max_download_count(&runtime)),
-            codebook_permit: Semaphore::new(1),
+            peer_permits: DownloadPermits::new(&runtime),
+            backup_store_permits: DownloadPermits::new(&runtime),
             write_limits: WriteLimits::new(runtime.get_available_memory_bytes()),
         });
         start_server(&context);
@@ -159,7 +159,7 @@ impl Reconciler {
             transport.clone(),
             &[source],
         ));
-        copy_codebook(&self.0, &source, &file).await
+        copy_codebook(&self.0, &self.0.peer_permits, &source, &file).await
     }
 }
 

@@ -21,7 +21,7 @@ const UNAVAILABILITY_TIMEOUT: Duration = Duration::from_secs(300);
 /// The approximate size of the buffers of one replica's download.
 const DOWNLOAD_MEMORY_BYTES: u64 = 24 << 20;
 
-/// The downloads of a node take at most an eighth of its memory.
+/// The downloads from one kind of source take at most an eighth of the node's memory.
 pub(crate) fn compute_max_download_count(runtime: &Runtime) -> usize {
     (runtime.get_available_memory_bytes() / 8 / DOWNLOAD_MEMORY_BYTES).max(1) as usize
 }
@@ -128,9 +128,13 @@ impl RestoreInstaller {
         if is_source_unavailable {
             open_shard().await?;
         }
-        let _permit = self.context.restore_permits.acquire().await;
+        let permits = match self.restore.contents.location {
+            FileLocation::Snapshot { .. } => &self.context.peer_permits,
+            FileLocation::Backup { .. } => &self.context.backup_store_permits,
+        };
+        let _permit = permits.restore_permits.acquire().await;
         let ShardSnapshot { manifest, source } = open_shard().await?;
-        let codebooks = copy_codebooks(&self.context, &source, &manifest).await?;
+        let codebooks = copy_codebooks(&self.context, permits, &source, &manifest).await?;
         self.staging
             .stage_files(&source, manifest.get_files(), SpacePurpose::Import)
             .await?;

@@ -1,6 +1,10 @@
 //! One node's connection to the backup store, with injected faults.
 
-use std::{fmt, future::ready, sync::Arc};
+use std::{
+    fmt,
+    future::{pending, ready},
+    sync::Arc,
+};
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
@@ -25,6 +29,8 @@ pub enum Fault {
     /// Reads report that the object does not exist.
     MissingObject,
     IncompleteListing,
+    /// Reads never return.
+    HungRead,
 }
 
 #[derive(Debug)]
@@ -106,6 +112,9 @@ impl ObjectStore for FaultyStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        if self.inject_fault(Fault::HungRead, path).is_err() {
+            return pending().await;
+        }
         self.inject_fault(Fault::MissingObject, path)?;
         if !options.head {
             self.inject_fault(Fault::UnreadableContent, path)?;

@@ -17,3 +17,4 @@ mod seeding;
 mod size_limits;
 mod snapshots;
 mod store_faults;
+mod waits;
