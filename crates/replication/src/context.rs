@@ -8,7 +8,10 @@ use liveshard_transport::Transport;
 use liveshard_wal::Wal;
 use parking_lot::Mutex;
 
-use crate::{barrier::ReadBarrier, entry_memory::EntryMemory, outbox::Outbox, stamps::Stamps};
+use crate::{
+    barrier::ReadBarrier, commit_record::CommitRecord, entry_memory::EntryMemory, outbox::Outbox,
+    stamps::Stamps,
+};
 
 #[derive(Clone, Debug)]
 pub struct ReplicationOptions {
@@ -42,12 +45,13 @@ pub(crate) struct Context {
     pub runtime: Runtime,
     pub transport: Transport,
     pub wal: Wal,
+    pub commit_record: CommitRecord,
     pub options: ReplicationOptions,
     pub entry_memory: EntryMemory,
     pub outbox: Outbox,
     pub barrier: ReadBarrier,
     pub stamps: Arc<Stamps>,
     pub maintenance_node_ids: Mutex<BTreeSet<NodeId>>,
-    /// The groups that wait for the WAL's durable sequence to advance.
+    /// The groups that wait for the WAL's durable sequence, or that of `commit_record`, to advance.
     pub unsynced_replicas: Mutex<Vec<ReplicaId>>,
 }

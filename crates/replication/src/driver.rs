@@ -227,16 +227,20 @@ impl Group {
 
     pub(crate) fn confirm_writes(&self, durable_sequence: WalSequence) {
         self.step_driver(|driver| {
-            let write_count = driver
-                .unsynced_writes
-                .partition_point(|sequence| *sequence <= durable_sequence);
-            driver.unsynced_writes.drain(..write_count);
+            let (context, writes) = (&self.0.context, &mut driver.unsynced_writes);
+            let mut write_count = writes.partition_point(|sequence| *sequence <= durable_sequence);
             if write_count > 0
                 && (driver.raft.get_configuration()).is_quorum(|voter| voter == self.0.member)
-                && let Some(record) = &self.0.context.stamps.boot_record
             {
-                record.record_sole_voter_sequence(durable_sequence);
+                if let Some(record) = &context.stamps.boot_record {
+                    record.record_sole_voter_sequence(durable_sequence);
+                }
+                let record = &context.commit_record;
+                record.request_sequence(writes[write_count - 1]);
+                let last_sequence = durable_sequence.min(*record.recorded_sequence.borrow());
+                write_count = writes.partition_point(|sequence| *sequence <= last_sequence);
             }
+            writes.drain(..write_count);
             driver.raft.confirm_writes(write_count);
             if !driver.unsynced_writes.is_empty() {
                 self.subscribe_to_sync();

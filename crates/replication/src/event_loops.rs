@@ -44,6 +44,7 @@ impl Replication {
         runtime
             .spawn_task(self.clone().confirm_synced_writes())
             .detach();
+        runtime.spawn_task(self.clone().record_commits()).detach();
         runtime.spawn_task(self.clone().watch_peers()).detach();
         runtime.spawn_task(self.clone().run_ticker()).detach();
         runtime
@@ -130,12 +131,19 @@ impl Replication {
         }
     }
 
+    async fn record_commits(self) {
+        let context = &self.0.context;
+        (context.commit_record)
+            .run_write_loop(&context.runtime, &context.wal)
+            .await;
+    }
+
     async fn confirm_synced_writes(self) {
         let context = &self.0.context;
         let mut durable_sequences = context.wal.subscribe_durable_sequence();
+        let mut recorded_sequences = context.commit_record.recorded_sequence.subscribe();
         let mut replica_ids = Vec::new();
-        durable_sequences.mark_changed();
-        while durable_sequences.changed().await.is_ok() {
+        loop {
             let durable_sequence = *durable_sequences.borrow_and_update();
             if let Some(record) = &context.stamps.boot_record {
                 record.record_sequence(durable_sequence);
@@ -147,6 +155,12 @@ impl Replication {
                 .filter_map(|replica_id| self.find_group(replica_id))
             {
                 group.confirm_writes(durable_sequence);
+            }
+            // `context` owns both senders.
+            tokio::select! {
+                biased;
+                _ = durable_sequences.changed() => {}
+                _ = recorded_sequences.changed() => {}
             }
         }
     }

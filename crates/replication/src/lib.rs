@@ -11,6 +11,7 @@ mod barrier;
 mod boot_record;
 mod byte_budget;
 mod checkpoint;
+mod commit_record;
 mod context;
 mod deduplication;
 mod disk_check;

@@ -1,4 +1,5 @@
-//! Remembers that the WAL is shorter than the boot record, a peer's stamp or the shard map proves.
+//! Remembers that the WAL is shorter than the boot record, the commit record, a peer's stamp or the
+//! shard map proves.
 //!
 //! A replica with other voters recovers the missing records from them, as on an old disk (G8). A
 //! sole voter cannot, so it stays passive until an operator accepts the loss.
@@ -10,7 +11,10 @@ use liveshard_runtime::{Backoff, FileFormat, Runtime};
 use liveshard_wal::Wal;
 use tokio::time::sleep;
 
-use crate::{Member, Replication, ReplicationOptions, boot_record::read_previous_sequences};
+use crate::{
+    Member, Replication, ReplicationOptions, boot_record::read_previous_sequences,
+    commit_record::read_committed_sequence,
+};
 
 /// Keeps the evidence across restarts. Only `late_rejection` reads its content.
 pub(crate) const MARKER_PATH: &str = "wal-truncated";
@@ -63,9 +67,11 @@ pub(crate) async fn detect_truncation(
         );
         options.assumes_current_disk = false;
     }
-    if last_sequence < previous.sole_voter_sequence {
+    let sole_voter_sequence =
+        (previous.sole_voter_sequence).max(read_committed_sequence(runtime).await);
+    if last_sequence < sole_voter_sequence {
         MARKER_FORMAT
-            .write_file(runtime, path, &previous.sole_voter_sequence)
+            .write_file(runtime, path, &sole_voter_sequence)
             .await?;
     }
     let has_marker = runtime.get_disk().has_path(path).await?;
@@ -168,7 +174,10 @@ impl Replication {
         let (disk, path) = (context.runtime.get_disk(), Path::new(MARKER_PATH));
         loop {
             sleep(CHECK_INTERVAL).await;
-            if !disk.has_path(path).await.unwrap_or(true) {
+            // Without the sync, a power loss could undo the operator's acceptance.
+            if !disk.has_path(path).await.unwrap_or(true)
+                && disk.sync_parent_directory(path).await.is_ok()
+            {
                 return;
             }
             if !self.list_groups().is_empty()

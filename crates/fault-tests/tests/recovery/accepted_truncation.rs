@@ -2,6 +2,7 @@
 
 use itertools::Itertools;
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
+use liveshard_history::Write;
 use liveshard_model::{Alias, AliasOperation, OperatorService, Service};
 use liveshard_runtime::FileFormat;
 use liveshard_shard_map::Command;
@@ -445,5 +446,53 @@ fn salvaged_replica_does_not_rely_on_the_fence_of_its_stop() {
         assert_remains_unavailable(&workload, [damaged, lagging]).await;
         intact.restart_process();
         workload.finish_and_check().await;
+    });
+}
+
+/// A known issue; see `journal/undetected-wal-damage.md`.
+#[test]
+#[should_panic(expected = "the salvage has lost an intact write")]
+fn salvage_keeps_the_intact_writes_after_a_damaged_entry() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, host) = start_cluster(&simulation, 1).await;
+        upsert_marked_point(&host).await;
+        let write = Write::Upsert(workload.allocate_write_id());
+        workload.write_keys(&host, &[100], write).await.unwrap();
+        host.machine.kill_process();
+        damage_marked_batch(&host);
+        host.update_options(|options| options.salvages_corrupt_wal = true);
+        host.restart_process();
+        accept_truncation(&host).await;
+        assert_eq!(
+            count_points(&cluster).await,
+            STATIC_POINT_COUNT + 1,
+            "the salvage has lost an intact write"
+        );
+    });
+}
+
+/// A known issue; see `journal/undetected-wal-damage.md`.
+#[test]
+#[should_panic(expected = "the only metadata voter has given up its id")]
+fn only_metadata_voter_keeps_its_id_after_a_late_rejection() {
+    run_seeds(async |simulation| {
+        let (cluster, _, host) = start_cluster(&simulation, 2).await;
+        let (node_id, witness) = (host.get_node_id(), cluster.get_host(1));
+        let image = host.machine.get_disk().save_image();
+        upsert_marked_point(&host).await;
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        witness.machine.kill_process();
+        host.update_options(|options| options.replication.assumes_current_disk = true);
+        joins::reboot_from_image(&host, &image);
+        assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
+        witness.restart_process();
+        sleep(RECOVERY_TIMEOUT).await;
+        assert_eq!(
+            host.find_node_id(),
+            Some(node_id),
+            "the only metadata voter has given up its id"
+        );
+        accept_truncation(&host).await;
+        assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
     });
 }

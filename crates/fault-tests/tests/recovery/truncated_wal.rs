@@ -1,12 +1,18 @@
 //! The node with the only replica of a shard starts with an incomplete WAL.
 
+use std::path::PathBuf;
+
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT, create_point};
 use liveshard_model::{Filter, Payload, Service, WriteRequest};
+use liveshard_runtime::{BLOCK_BYTES, OpenMode, OpenOptions};
 use liveshard_simulator::wait_until;
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::{corrupt_wal::assert_start_is_refused, majority_loss::count_points, *};
+use super::{
+    accepted_truncation::accept_truncation, corrupt_wal::assert_start_is_refused,
+    majority_loss::count_points, *,
+};
 
 pub(super) const MARKER: &str = "marker_of_the_last_write";
 
@@ -36,18 +42,76 @@ pub(super) async fn upsert_marked_point(host: &Host) {
     write.await.unwrap();
 }
 
-pub(super) fn damage_marked_batch(host: &Host) {
+/// Returns the first of `paths` that contains `MARKER`, and its offset there.
+pub(super) fn find_marker(host: &Host, paths: Vec<PathBuf>) -> (PathBuf, u64) {
     let disk = host.machine.get_disk();
-    let location = disk.list_files("wal").into_iter().find_map(|path| {
+    let location = paths.into_iter().find_map(|path| {
         let content = disk.get_file_content(&path)?;
         let offset = content
             .windows(MARKER.len())
             .position(|window| window == MARKER.as_bytes())?;
         Some((path, offset as u64))
     });
-    let (path, offset) = location.unwrap();
+    location.unwrap()
+}
+
+fn find_marked_batch(host: &Host) -> (PathBuf, u64) {
+    let (path, offset) = find_marker(host, host.machine.get_disk().list_files("wal"));
     assert_eq!(path.extension().unwrap(), "log");
-    disk.flip_bit(path, offset);
+    (path, offset)
+}
+
+pub(super) fn damage_marked_batch(host: &Host) {
+    let (path, offset) = find_marked_batch(host);
+    host.machine.get_disk().flip_bit(path, offset);
+}
+
+/// Leaves the log as if the marked batch had never been written.
+async fn truncate_marked_batch(host: &Host) {
+    let ((path, offset), runtime) = (find_marked_batch(host), host.machine.restart_process());
+    let options = OpenOptions {
+        mode: OpenMode::Write,
+        ..OpenOptions::default()
+    };
+    let file = runtime
+        .get_disk()
+        .open_file_with(&path, options)
+        .await
+        .unwrap();
+    file.set_len(offset - offset % BLOCK_BYTES as u64)
+        .await
+        .unwrap();
+    file.sync_data().await.unwrap();
+}
+
+#[test]
+fn loss_of_the_last_write_before_a_power_loss_is_detected() {
+    for (host_count, is_truncated) in [(1, false), (1, true), (3, false), (3, true)] {
+        run_seeds(async |simulation| {
+            let (cluster, host) = write_marked_point(&simulation, host_count, 1).await;
+            for host in cluster.list_hosts() {
+                host.machine.cut_power();
+            }
+            match is_truncated {
+                true => truncate_marked_batch(&host).await,
+                false => damage_marked_batch(&host),
+            }
+            cluster.list_hosts().iter().for_each(Host::restart_process);
+            sleep(10 * GUARANTEE_TIMEOUT).await;
+            let count =
+                host.run_request(async |node| node.count_points(NAME, Filter::default()).await);
+            count
+                .await
+                .expect_err("the shard serves without an acknowledged write");
+            accept_truncation(&host).await;
+            // The loss is accepted only once.
+            for _ in 0..2 {
+                assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
+                host.machine.cut_power();
+                host.restart_process();
+            }
+        });
+    }
 }
 
 #[test]

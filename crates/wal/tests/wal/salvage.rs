@@ -173,3 +173,19 @@ fn salvage_keeps_a_new_term_after_the_summary_only_if_no_later_record_is_missing
         });
     }
 }
+
+/// A known issue; see `journal/undetected-wal-damage.md`.
+#[test]
+#[should_panic(expected = "an undamaged group has lost an entry")]
+fn salvage_keeps_a_new_term_of_an_undamaged_group_without_a_later_summary() {
+    run_scenario(async |node, wal| {
+        node.get_runtime().raise_cluster_version(ClusterVersion::V3);
+        commit_other_entry(&wal, 1, 1).await;
+        commit_damageable_entry(&wal).await;
+        commit_other_entry(&wal, 2, 2).await;
+        node.kill_process();
+        damage_entry(&node, 1).await;
+        let terms = read_other_terms(&node).await;
+        assert_eq!(terms, [1, 2], "an undamaged group has lost an entry");
+    });
+}

@@ -1,0 +1,40 @@
+# An only replica silently lost its last write before a power loss
+
+**Found by** the fix in `damaged-wal-end.md`, which listed it as a limit.
+
+**How it showed.** In simulation, a node lost power just after it acknowledged a write, and one bit of that batch flipped. It then served
+200 of 201 points. A truncated log had the same effect.
+
+**Cause.** Until a later write exists, such a disk equals one on which the power loss has interrupted the batch. The seal followed
+after 1 s, `wal-summary` after 2 s, and the boot record does not survive a reboot.
+
+**Fix.** A sole voter commits an entry only once `wal/commit-record` durably holds its WAL sequence. A shorter log then creates
+`wal-truncated`, like one that contradicts the boot record. The record is one block that is overwritten in place, beside the next batch.
+If a power loss damages it, the batch that it was to cover is unacknowledged, and proves the earlier ones.
+
+| Rejected by reasoning | Why |
+| --- | --- |
+| An empty batch before each acknowledgement | It costs the same, but a truncation or a missing file removes it too. |
+| `wal-summary` before each acknowledgement | It takes two syncs and a rename, and grows with the number of groups. |
+| Waiting in the loop that confirms all groups | Replicated shards would wait too. |
+
+**Test.** `loss_of_the_last_write_before_a_power_loss_is_detected` fails without the fix. It also showed that a power loss could undo the
+operator's deletion of `wal-truncated`, which the node now syncs. The changed timing exposed two other bugs:
+`creation-outran-its-count.md`, and a refused `recover metadata` that did not name the peer that had just returned.
+
+**Cost.** A write to an only replica waits for two durable writes in sequence instead of one. Other shards do not wait. Every start writes
+the new file of 4 KiB, which earlier releases ignore.
+
+## What remains
+
+The damaged write itself cannot be recovered: no copy exists. The loss of the whole directory `wal/` is still detected by `wal-summary`
+alone. These cases have tests that are expected to fail:
+
+- `salvage_keeps_the_intact_writes_after_a_damaged_entry`. The lost entry may have changed any point, and a later update or conditional
+  write depends on the state that it found. No replay of the rest can therefore be known to equal an acknowledged state. Only later
+  unconditional upserts and deletions could be kept, which would serve a state that the shard never had.
+- `salvage_keeps_a_new_term_of_an_undamaged_group_without_a_later_summary`. The log has (index 1, term 1), the damaged batch, and
+  (index 2, term 2). The readable bytes are the same whether or not that batch replaced index 1, so keeping index 2 is wrong for one of
+  the two histories. A fix needs the previous term in each append record, which is a new WAL format.
+- `only_metadata_voter_keeps_its_id_after_a_late_rejection`. That voter may have committed map versions whose numbers the witness
+  knows with another content. Keeping its id needs a proof that it has committed none. This was not attempted.
