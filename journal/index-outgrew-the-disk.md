@@ -21,6 +21,6 @@ with another file. A snapshot kept the old index files, the new ones did not fit
 **Cost.** Omitted indexes are written again as a whole, which needs space beside the snapshots that keep their old files. A restart or a restore
 from such a checkpoint builds them again.
 
-**Still open.** If the other file leaves more than a quarter of the reserve, but less than the checkpoint needs, the indexes are omitted
-all the same (`tests/known_issues/stores/omitted_index_after_partial_fill.py`). Deleting the snapshot ends that state, whereas nothing ended
-the old one, so the fix stays.
+**Limit.** If the other file leaves more than a quarter of the reserve, but less than the checkpoint needs, the indexes are omitted
+all the same. Deleting the snapshot ended that state, whereas nothing ended the old one, so the fix stayed.
+See `omitted-index-did-not-fit-again.md`.

@@ -169,6 +169,9 @@ pub trait File: Send + Sync {
 
     async fn get_len(&self) -> io::Result<u64>;
 
+    /// Returns the number of names of the file.
+    async fn get_link_count(&self) -> io::Result<u64>;
+
     /// Returns whether this handle is the only reference to the content: the file has no name and
     /// no other open handle.
     async fn is_last_reference(&self) -> io::Result<bool>;

@@ -247,6 +247,10 @@ impl File for WritableFile {
         self.file.get_len().await
     }
 
+    async fn get_link_count(&self) -> io::Result<u64> {
+        self.file.get_link_count().await
+    }
+
     async fn is_last_reference(&self) -> io::Result<bool> {
         self.file.is_last_reference().await
     }

@@ -376,6 +376,10 @@ impl File for HostFile {
         Ok(self.get_file().await?.metadata()?.len())
     }
 
+    async fn get_link_count(&self) -> io::Result<u64> {
+        Ok(self.get_file().await?.metadata()?.nlink())
+    }
+
     async fn is_last_reference(&self) -> io::Result<bool> {
         let file = self.get_file().await?;
         if file.metadata()?.nlink() > 0 {

@@ -105,6 +105,10 @@ impl FileSystem {
             .for_each(|file| file.handle_count = 0);
     }
 
+    pub fn get_link_count(&self, inode_id: InodeId) -> u64 {
+        self.entries.values().filter(|id| **id == inode_id).count() as u64
+    }
+
     pub fn is_last_reference(&self, inode_id: InodeId) -> bool {
         self.files[&inode_id].handle_count == 1 && self.entries.values().all(|id| *id != inode_id)
     }

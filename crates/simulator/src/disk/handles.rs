@@ -277,6 +277,11 @@ impl File for FileHandle {
             .len() as u64)
     }
 
+    async fn get_link_count(&self) -> io::Result<u64> {
+        let state = self.disk.lock_state()?;
+        Ok(state.file_system.get_link_count(self.inode_id))
+    }
+
     async fn is_last_reference(&self) -> io::Result<bool> {
         Ok(self
             .disk

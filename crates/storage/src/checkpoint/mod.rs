@@ -6,6 +6,7 @@ mod import_memory;
 mod index_check;
 mod loader;
 mod manifest;
+mod omitted_tables;
 mod queue;
 mod row_table;
 mod validation;
@@ -36,6 +37,8 @@ pub struct Checkpoint {
     files: BTreeMap<ContentHash, Arc<StoredFile>>,
     codebooks: BTreeMap<ContentHash, Arc<StoredCodebook>>,
     row_tables: RowTables,
+    /// The reusable files of each field index that was saved earlier, and did not fit in this checkpoint.
+    omitted_tables: RowTables,
 }
 
 impl Checkpoint {

@@ -24,11 +24,13 @@ pub(crate) struct RowChanges {
     pub vector_rows: RoaringBitmap,
     /// Fields whose index was built, which makes all their earlier files obsolete.
     pub built_fields: BTreeSet<JsonPath>,
+    /// Whether the preceding checkpoint has `omitted_tables`.
+    pub has_omitted_tables: bool,
 }
 
 impl RowChanges {
     fn has_index_changes(&self) -> bool {
-        !self.vector_rows.is_empty() || !self.built_fields.is_empty()
+        !self.vector_rows.is_empty() || !self.built_fields.is_empty() || self.has_omitted_tables
     }
 }
 
@@ -39,6 +41,8 @@ struct IndexDeferral {
     /// The end of the first of the consecutive checkpoints that deferred indexes.
     start_time: Instant,
     retry_time: Instant,
+    /// Whether the checkpoint keeps files whose snapshots may have been deleted since.
+    has_shared_files: bool,
     /// Keeps new points from taking the space of the indexes.
     _space_claim: SpaceClaim,
 }
@@ -139,7 +143,8 @@ impl CheckpointQueue {
     pub fn may_save_indexes(&self, free_bytes: u64, reserve_bytes: u64) -> bool {
         self.index_deferral.as_ref().is_none_or(|deferral| {
             free_bytes.saturating_sub(deferral.free_bytes) > deferral.free_bytes / 8
-                || free_bytes > reserve_bytes && Instant::now() >= deferral.retry_time
+                || (free_bytes > reserve_bytes || deferral.has_shared_files)
+                    && Instant::now() >= deferral.retry_time
         })
     }
 
@@ -169,7 +174,12 @@ impl State {
 
     /// Leaves `deferred_changes`, which did not fit in `free_bytes`, to the next checkpoint. If they
     /// are empty, ends the deferral.
-    pub fn update_index_deferral(&mut self, deferred_changes: RowChanges, free_bytes: u64) {
+    pub fn update_index_deferral(
+        &mut self,
+        deferred_changes: RowChanges,
+        free_bytes: u64,
+        has_shared_files: bool,
+    ) {
         let (queue, now) = (&mut self.checkpoints, Instant::now());
         let start_time =
             (queue.index_deferral.as_ref()).map_or(now, |deferral| deferral.start_time);
@@ -178,6 +188,7 @@ impl State {
             free_bytes,
             start_time,
             retry_time: now + retry_delay,
+            has_shared_files,
             _space_claim: self.context.claim_space(),
         });
         // A pending request is the next checkpoint, and has already taken its changes.
@@ -187,6 +198,7 @@ impl State {
         };
         changes.vector_rows |= deferred_changes.vector_rows;
         changes.built_fields.extend(deferred_changes.built_fields);
+        changes.has_omitted_tables = deferred_changes.has_omitted_tables;
     }
 
     fn writes_v1_files(&self) -> bool {

@@ -15,7 +15,7 @@ use liveshard_runtime::FileFormat;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::{field_file::encode_field_file, queue::RowChanges};
+use super::{Checkpoint, field_file::encode_field_file, queue::RowChanges};
 use crate::{PostingGroup, StoredFile, View, merge_policy::count_merge_inputs};
 
 pub(super) const POINT_FORMAT: FileFormat = FileFormat {
@@ -71,6 +71,15 @@ impl RowFile {
     }
 }
 
+/// Marks `changed_rows` as obsolete, and removes the files without a valid row.
+pub(super) fn invalidate_rows(files: &mut Vec<RowFile>, changed_rows: &RoaringBitmap) {
+    files.retain_mut(|file| {
+        file.obsolete_rows |= &file.valid_rows & changed_rows;
+        file.valid_rows -= changed_rows;
+        !file.valid_rows.is_empty()
+    });
+}
+
 pub(super) type RowTables = BTreeMap<TableKey, Vec<RowFile>>;
 
 pub(super) struct TablePlan {
@@ -85,11 +94,11 @@ pub(super) struct PlannedFile {
     pub weight: u64,
 }
 
-/// Plans the tables of `view`, which differs from `previous_tables` by `changes`.
+/// Plans the tables of `view`, which differs from `previous` by `changes`.
 pub(super) fn plan_tables(
     view: &View,
     changes: &RowChanges,
-    previous_tables: &RowTables,
+    previous: &Checkpoint,
     max_file_rows: u64,
     is_space_low: bool,
 ) -> Vec<TablePlan> {
@@ -113,7 +122,7 @@ pub(super) fn plan_tables(
         .sorted()
         .dedup();
     keys.map(|key| {
-        let files = previous_tables.get(&key).cloned().unwrap_or_default();
+        let files = previous.list_reusable_files(&key);
         match &key {
             TableKey::Field(path) if changes.built_fields.contains(path) => key.plan_table(
                 view,
@@ -122,6 +131,12 @@ pub(super) fn plan_tables(
                 max_file_rows,
                 is_space_low,
             ),
+            TableKey::Field(_) if previous.omitted_tables.contains_key(&key) => {
+                let mut rows: RoaringBitmap = view.get_live_rows().iter().collect();
+                files.iter().for_each(|file| rows -= &file.valid_rows);
+                rows |= &changes.point_rows;
+                key.plan_table(view, files, &rows, max_file_rows, is_space_low)
+            }
             TableKey::Postings { .. } => key.plan_table(
                 view,
                 files,
@@ -163,11 +178,7 @@ impl TableKey {
         max_file_rows: u64,
         is_space_low: bool,
     ) -> TablePlan {
-        files.retain_mut(|file| {
-            file.obsolete_rows |= &file.valid_rows & changed_rows;
-            file.valid_rows -= changed_rows;
-            !file.valid_rows.is_empty()
-        });
+        invalidate_rows(&mut files, changed_rows);
         files.sort_by_cached_key(RowFile::estimate_valid_weight);
 
         let mut rows: RoaringBitmap = changed_rows

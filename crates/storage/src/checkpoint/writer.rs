@@ -1,6 +1,10 @@
 //! Writes the files and the manifest of a requested checkpoint.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+};
 
 use liveshard_model::{Error, JsonPath, Result, SpaceLevel, compute_reserve_bytes};
 use liveshard_runtime::{Backoff, SpacePurpose};
@@ -9,6 +13,7 @@ use roaring::RoaringBitmap;
 use super::{
     Checkpoint, MANIFEST_FILE_NAME, Manifest,
     manifest::{ExtentContent, LogEntry},
+    omitted_tables::collect_omitted_tables,
     queue::{CheckpointRequest, RowChanges},
     row_table::{PlannedFile, RowFile, RowTables, TableKey, plan_tables},
 };
@@ -62,30 +67,43 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
 
     // The request holds the only record of its changed rows, so it is retried until it succeeds.
     let (mut request, mut deferred_changes) = (Arc::new(request), None);
-    let mut omitted_fields = request.changes.built_fields.clone();
+    let previous = replica.checkpoint.load_full();
+    let indexed_fields: BTreeSet<_> = (request.view.field_indexes.iter())
+        .map(|(path, _)| JsonPath::clone(path))
+        .collect();
+    let mut omitted_fields = previous.list_unsaved_fields(&request.changes);
+    let mut omitted_tables = RowTables::new();
     let (mut backoff, mut was_disk_full) = (Backoff::for_background(), false);
     let checkpoint = loop {
         let had_space = measure_space().await.0 >= reserve_bytes / 4;
         let error = match write_checkpoint(replica, &request, &mut deferred_changes).await {
-            Ok(checkpoint) => break Arc::new(checkpoint),
+            Ok(checkpoint) => {
+                break Arc::new(Checkpoint {
+                    omitted_tables,
+                    ..checkpoint
+                });
+            }
             Err(error) => error,
         };
         // Only a checkpoint frees files, so indexes that do not fit are left to the next one.
         if let Error::DiskFull(_) = error {
-            // An index that is omitted must be saved again as a whole, so new indexes go first.
+            // An index that is omitted loses its unshared files, so new indexes go first.
             // Saved ones are not the cause if the disk was full before the attempt.
             if mem::replace(&mut was_disk_full, true) && had_space {
-                let indexes = request.view.field_indexes.iter();
-                omitted_fields.extend(indexes.map(|(path, _)| JsonPath::clone(path)));
+                omitted_fields.extend(indexed_fields.iter().cloned());
             }
+            let paths = &omitted_fields & &indexed_fields;
+            omitted_tables = collect_omitted_tables(&previous, &request.changes, paths).await;
             request = Arc::new(request.omit_fields(&omitted_fields));
             deferred_changes = Some(RowChanges {
-                built_fields: omitted_fields.clone(),
+                built_fields: request.changes.built_fields.clone(),
+                has_omitted_tables: !omitted_tables.is_empty(),
                 ..RowChanges::default()
             });
         }
         wait_before_retry(replica, &mut backoff, &error).await;
     };
+    drop(previous);
     if deferred_changes.is_some() {
         // Concurrent writes may have taken the space only briefly.
         free_bytes = free_bytes.min(measure_space().await.0);
@@ -96,9 +114,11 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
         .values()
         .flatten()
         .any(|file| file.is_collectible(true));
+    let has_shared_files = (checkpoint.omitted_tables.values()).any(|files| !files.is_empty());
     replica
         .submit_update(move |state| {
-            state.update_index_deferral(deferred_changes.unwrap_or_default(), free_bytes);
+            let changes = deferred_changes.unwrap_or_default();
+            state.update_index_deferral(changes, free_bytes, has_shared_files);
             state.checkpoints.is_running = false;
             state.checkpoints.has_collectible_rows = has_garbage;
         })
@@ -142,12 +162,12 @@ async fn write_row_tables(
     let is_space_low = replica.context.get_space_level() >= SpaceLevel::Low;
     let cluster_version = replica.get_runtime().get_cluster_version();
     let max_file_rows = replica.get_options().max_row_file_rows;
-    let built_fields = request.changes.built_fields.clone();
+    let unsaved_fields = previous.list_unsaved_fields(&request.changes);
     let job = move || {
         plan_tables(
             &request.view,
             &request.changes,
-            &previous.row_tables,
+            &previous,
             max_file_rows,
             is_space_low,
         )
@@ -175,7 +195,7 @@ async fn write_row_tables(
             }
             // Without a reservation, each attempt to save an index that does not fit fills the disk.
             let _space = match &plan.key {
-                TableKey::Field(path) if built_fields.contains(path) => {
+                TableKey::Field(path) if unsaved_fields.contains(path) => {
                     let (runtime, byte_count) = (replica.get_runtime(), content.len() as u64);
                     Some(
                         runtime
@@ -267,6 +287,7 @@ fn assemble_checkpoint(request: &CheckpointRequest, row_tables: RowTables) -> Ch
         files,
         codebooks,
         row_tables,
+        omitted_tables: RowTables::new(),
     }
 }
 

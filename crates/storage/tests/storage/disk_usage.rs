@@ -1,6 +1,6 @@
 //! Record files stay proportional to the live bytes, for any mix of record sizes.
 
-use std::time::Duration;
+use std::{ops::Range, path::Path, time::Duration};
 
 use liveshard_model::{FieldType, PayloadUpdate, PointChange, TextParams, Tokenizer};
 use liveshard_simulator::{Simulation, run_simulation};
@@ -9,7 +9,7 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    harness::{TestReplica, wait_for_background_work},
+    harness::{DIRECTORY, TestReplica, wait_for_background_work},
     workload::{
         Workload, create_change, create_deletion, create_payload, create_price_update,
         create_schema, create_targets,
@@ -109,29 +109,37 @@ fn compaction_starts_only_if_its_output_fits() {
     });
 }
 
+fn create_prefix_index(replica: &TestReplica) {
+    let params = TextParams {
+        tokenizer: Tokenizer::Prefix,
+        lowercase: true,
+        min_token_length: None,
+        max_token_length: None,
+    };
+    let targets = create_targets(None, &[("text", FieldType::Text(params))]);
+    replica.store.set_index_targets(targets);
+}
+
+async fn write_texts(replica: &mut TestReplica, ids: Range<u64>) {
+    for id in ids {
+        let words = (0..100).map(|index| format!("{id}x{index}abcdefghijklmno"));
+        let payload = create_payload(json!({"text": Vec::from_iter(words).join(" ")}));
+        let change = PointChange::UpdatePayload(PayloadUpdate::Replace(payload));
+        replica.apply_write(create_change([id], change)).await;
+    }
+}
+
 #[test]
 fn checkpoint_omits_a_saved_index_that_has_outgrown_the_disk() {
     run_simulation(6, async |simulation| {
         let mut replica = create_replica(&simulation).await;
-        let params = TextParams {
-            tokenizer: Tokenizer::Prefix,
-            lowercase: true,
-            min_token_length: None,
-            max_token_length: None,
-        };
-        let targets = create_targets(None, &[("text", FieldType::Text(params))]);
-        replica.store.set_index_targets(targets);
+        create_prefix_index(&replica);
         (replica.apply_write(Workload::new(6).generate_padded_upsert(0..100, 0))).await;
         replica.take_final_checkpoint().await;
 
         let disk = replica.node.get_disk().clone();
         disk.set_capacity(Some(disk.get_used_bytes() + 600_000));
-        for id in 0..100 {
-            let words = (0..100).map(|index| format!("{id}x{index}abcdefghijklmno"));
-            let payload = create_payload(json!({"text": Vec::from_iter(words).join(" ")}));
-            let change = PointChange::UpdatePayload(PayloadUpdate::Replace(payload));
-            replica.apply_write(create_change([id], change)).await;
-        }
+        write_texts(&mut replica, 0..100).await;
         let checkpoint = timeout(Duration::from_secs(60), replica.start_checkpoint());
         checkpoint.await.unwrap();
         assert!(replica.context.has_space_claim());
@@ -163,6 +171,68 @@ fn checkpoint_keeps_its_saved_index_while_another_program_fills_the_disk() {
         replica.reopen_store().await;
         let view = replica.store.load_view();
         assert!(view.get_field_index(&"price".parse().unwrap()).is_some());
+    });
+}
+
+/// A snapshot links the files of an index that exceeds the free space. Another program then leaves
+/// too little space for the changes of that index, during two checkpoints.
+async fn omit_index_beside_snapshot(simulation: &Simulation) -> TestReplica {
+    let mut replica = create_replica(simulation).await;
+    create_prefix_index(&replica);
+    (replica.apply_write(Workload::new(8).generate_padded_upsert(0..120, 0))).await;
+    write_texts(&mut replica, 0..100).await;
+    replica.take_final_checkpoint().await;
+    wait_for_background_work().await;
+    let (disk, runtime) = (replica.node.get_disk().clone(), replica.node.get_runtime());
+    let snapshot_directory = Path::new("snapshot");
+    (runtime
+        .get_disk()
+        .create_directory(snapshot_directory)
+        .await)
+        .unwrap();
+    for path in disk.list_files(DIRECTORY) {
+        let link_path = snapshot_directory.join(path.file_name().unwrap());
+        (runtime.get_disk().create_hard_link(&path, &link_path).await).unwrap();
+    }
+
+    let used_bytes = disk.get_used_bytes();
+    disk.set_capacity(Some(used_bytes + used_bytes / 16));
+    write_texts(&mut replica, 100..110).await;
+    replica.start_checkpoint().await;
+    replica.apply_write(create_deletion([1])).await;
+    replica.start_checkpoint().await;
+    assert!(replica.context.has_space_claim());
+    disk.set_capacity(Some(used_bytes + used_bytes / 2));
+    replica
+}
+
+#[test]
+fn omitted_index_reuses_the_files_that_a_snapshot_keeps() {
+    run_simulation(8, async |simulation| {
+        let mut replica = omit_index_beside_snapshot(&simulation).await;
+        wait_for_background_work().await;
+        assert!(!replica.context.has_space_claim(), "the index does not fit");
+        replica.restart_node().await;
+        let view = replica.store.load_view();
+        let index = view.get_field_index(&"text".parse().unwrap()).unwrap();
+        let rows = view.get_live_rows().iter();
+        assert_eq!(
+            rows.filter(|&row| index.get_key_count(row) > 100).count(),
+            109
+        );
+    });
+}
+
+/// A known issue; see `journal/omitted-index-did-not-fit-again.md`.
+#[test]
+#[should_panic(expected = "the index does not fit")]
+fn omitted_index_reuses_the_files_of_a_snapshot_after_a_restart() {
+    run_simulation(8, async |simulation| {
+        let mut replica = omit_index_beside_snapshot(&simulation).await;
+        replica.reopen_store().await;
+        create_prefix_index(&replica);
+        replica.take_final_checkpoint().await;
+        assert!(!replica.context.has_space_claim(), "the index does not fit");
     });
 }
 

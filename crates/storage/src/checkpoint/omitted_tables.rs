@@ -1,0 +1,61 @@
+//! Keeps the files of an omitted field index whose removal would free no space, so that a later
+//! checkpoint writes only the missing rows. See `journal/omitted-index-did-not-fit-again.md`.
+
+use std::{collections::BTreeSet, io};
+
+use liveshard_model::JsonPath;
+
+use super::{
+    Checkpoint,
+    queue::RowChanges,
+    row_table::{RowFile, RowTables, TableKey, invalidate_rows},
+};
+use crate::StoredFile;
+
+impl Checkpoint {
+    /// The files of an omitted table can lack rows.
+    pub(super) fn list_reusable_files(&self, key: &TableKey) -> Vec<RowFile> {
+        let files = self.row_tables.get(key).or(self.omitted_tables.get(key));
+        files.cloned().unwrap_or_default()
+    }
+
+    /// Returns the fields that this checkpoint has omitted, and those that `changes` has built.
+    pub(super) fn list_unsaved_fields(&self, changes: &RowChanges) -> BTreeSet<JsonPath> {
+        let omitted_paths = self.omitted_tables.keys().filter_map(|key| match key {
+            TableKey::Field(path) => Some(path),
+            _ => None,
+        });
+        omitted_paths
+            .chain(&changes.built_fields)
+            .cloned()
+            .collect()
+    }
+}
+
+/// Returns the `omitted_tables` of a checkpoint that differs from `previous` by `changes`, and lacks
+/// the indexes of `paths`.
+pub(super) async fn collect_omitted_tables(
+    previous: &Checkpoint,
+    changes: &RowChanges,
+    paths: BTreeSet<JsonPath>,
+) -> RowTables {
+    let mut tables = RowTables::new();
+    for path in paths.difference(&changes.built_fields) {
+        let key = TableKey::Field(path.clone());
+        let mut files = previous.list_reusable_files(&key);
+        invalidate_rows(&mut files, &changes.point_rows);
+        // Without an entry, the next checkpoint would write only the changed rows.
+        let shared_files = tables.entry(key).or_default();
+        for row_file in files {
+            if !row_file.file.is_suspect() && is_shared(&row_file.file).await.unwrap_or(false) {
+                shared_files.push(row_file);
+            }
+        }
+    }
+    tables
+}
+
+async fn is_shared(file: &StoredFile) -> io::Result<bool> {
+    let (disk, path) = (file.get_runtime().get_disk(), file.get_path());
+    Ok(disk.open_file(&path).await?.get_link_count().await? > 1)
+}
