@@ -17,7 +17,7 @@ use super::{
     *,
 };
 
-fn list_record_files(host: &Host) -> Vec<PathBuf> {
+pub(super) fn list_record_files(host: &Host) -> Vec<PathBuf> {
     let mut paths = host.machine.get_disk().list_files("replicas");
     paths.retain(|path| has_magic(host, path, b"LSRECORD"));
     paths

@@ -13,6 +13,7 @@ mod forgotten_voters;
 mod founding;
 mod full_disk;
 mod joins;
+mod lost_records;
 mod majority_loss;
 mod missing_identity;
 mod node_majority;

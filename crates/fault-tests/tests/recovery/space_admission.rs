@@ -242,3 +242,48 @@ fn exhausted_replica_installs_a_slightly_larger_checkpoint() {
         assert!(commits.get_hit_count() > 0);
     });
 }
+
+/// A known issue; see `journal/nearly-full-disks.md`.
+#[test]
+#[should_panic(expected = "the update has filled the follower")]
+fn payload_update_does_not_fill_a_follower_with_less_space_than_its_leader() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 3).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        for follower in &hosts[1..] {
+            set_free_bytes(follower, 2 << 20).await;
+        }
+        // A refusal would be correct too.
+        drop(merge_payload(&hosts[0], "text", 20_000).await);
+        sleep(Duration::from_secs(20)).await;
+        let keys = Vec::from_iter(STATIC_KEYS);
+        drop(workload.write_keys(&hosts[0], &keys, Write::Delete).await);
+        sleep(RECOVERY_TIMEOUT).await;
+        let write = Write::Upsert(workload.allocate_write_id());
+        let result = workload.write_keys(&hosts[0], &[100], write).await;
+        result.expect("the update has filled the followers, and deletions free nothing");
+    });
+}
+
+/// A known issue; see `journal/nearly-full-disks.md`.
+#[test]
+#[should_panic(expected = "the WAL has stalled")]
+fn deletions_continue_while_another_program_takes_all_freed_space() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 1).await;
+        let (workload, host) = (load_collection(&cluster, 1).await, cluster.get_host(0));
+        let disk = host.machine.get_disk().clone();
+        let _other_program = cluster.spawn_task(async move {
+            loop {
+                disk.set_capacity(Some(disk.get_used_bytes()));
+                sleep(Duration::from_millis(1)).await;
+            }
+        });
+        sleep(Duration::from_secs(5)).await;
+        for key in STATIC_KEYS {
+            let result = workload.write_keys(&host, &[key], Write::Delete).await;
+            result.expect("the WAL has stalled");
+        }
+    });
+}

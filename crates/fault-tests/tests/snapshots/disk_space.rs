@@ -40,3 +40,21 @@ fn import_whose_shards_fit_only_separately_is_refused() {
         });
     }
 }
+
+/// A known issue; see `journal/nearly-full-disks.md`.
+#[test]
+#[should_panic(expected = "one full disk has aborted the restore: DiskFull")]
+fn restore_completes_beside_one_full_disk_of_three() {
+    run_simulation(2, async |simulation| {
+        let fixture = Fixture::start(&simulation, 3, 10_000).await;
+        let host = fixture.cluster.get_host(0);
+        let backup = create_backup(host.clone()).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        let disk = fixture.cluster.get_host(2).machine.get_disk().clone();
+        disk.set_capacity(Some(
+            (disk.get_used_bytes() + backup.size_bytes * 3 / 4) * 8 / 7,
+        ));
+        let result = restore_target(host, RestoreInput::Backup { name: backup.name }).await;
+        result.expect("one full disk has aborted the restore");
+    });
+}
