@@ -255,8 +255,8 @@ impl Injector {
                 .map(|(&index, _)| workload.insert_new_key(&workload.nodes[index]));
             for (key, outcome) in join_all(writes).await {
                 ensure!(
-                    outcome != Outcome::Acknowledged,
-                    "G7: the minority {minority:?} acknowledged key {key}, sent {delay:?} after the split"
+                    outcome == Outcome::Refused,
+                    "G7: the minority {minority:?} did not refuse key {key}, sent {delay:?} after the split: {outcome:?}"
                 );
             }
             Ok(())

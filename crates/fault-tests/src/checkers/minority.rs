@@ -35,7 +35,7 @@ pub async fn check_minority_refuses_writes(
         };
         2 * members.iter().filter(|node| is_included(node.id)).count() < members.len()
     };
-    let check_write = |(host, key): (&Host, _)| {
+    let check_write = |host: &Host, key, response_timeout| {
         let (workload, host) = (workload.clone(), host.clone());
         let (index, was_minority) = (
             host.index,
@@ -47,7 +47,7 @@ pub async fn check_minority_refuses_writes(
                 .await
         });
         async move {
-            match timeout(RESPONSE_TIMEOUT, &mut write).await {
+            match timeout(response_timeout, &mut write).await {
                 Ok(result) => assert!(
                     result.is_err() || !was_minority,
                     "G7: host{index} acknowledged a write of key {key} on the minority side"
@@ -56,10 +56,10 @@ pub async fn check_minority_refuses_writes(
             }
         }
     };
-    let check_writes = || {
+    let check_writes = |response_timeout| {
         let writes = hosts.iter().cartesian_product(MUTABLE_KEYS.take(KEY_COUNT));
-        join_all(writes.map(check_write))
+        join_all(writes.map(|(host, key)| check_write(host, key, response_timeout)))
     };
-    tokio::join!(check_writes(), sleep(GUARANTEE_TIMEOUT));
-    check_writes().await;
+    tokio::join!(check_writes(GUARANTEE_TIMEOUT), sleep(GUARANTEE_TIMEOUT));
+    check_writes(RESPONSE_TIMEOUT).await;
 }
