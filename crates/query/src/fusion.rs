@@ -49,9 +49,9 @@ pub fn rank_by_formula(
 /// The best hit gets the highest score, also if the scores are distances.
 fn normalize_scores(hits: &mut [ScoredRecord], weight: f32) {
     let scores = Vec::from_iter(hits.iter().map(|hit| f64::from(hit.score)));
-    let direction = scores
-        .first()
-        .partial_cmp(&scores.last())
+    // An `mmr` ranking begins with its best score, but is otherwise unsorted.
+    let direction = (scores.iter().find(|&&score| score != scores[0]))
+        .and_then(|score| scores[0].partial_cmp(score))
         .map_or(0, |ordering| ordering as i8);
     let mean = scores.iter().sum::<f64>() / scores.len() as f64;
     let squared_errors = scores.iter().map(|score| (score - mean).powi(2));
@@ -100,4 +100,31 @@ fn rank_union(
     }
     hits.sort_unstable_by(|left, right| compare_scored_records(Distance::Dot, left, right));
     Ok(hits)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranking_that_ends_with_its_best_score_keeps_its_order() {
+        for scores in [[3.0, 1.0, 2.0, 3.0], [1.0, 3.0, 2.0, 1.0]] {
+            let mut hits = scores.map(|score| ScoredRecord {
+                score,
+                record: Record {
+                    id: PointId::Integer(0),
+                    version: 0,
+                    payload: None,
+                    vectors: None,
+                    order_value: None,
+                },
+            });
+            normalize_scores(&mut hits, 1.0);
+            let [best, worst, middle, duplicate] = hits.map(|hit| hit.score);
+            assert!(
+                best == duplicate && best > middle && middle > worst,
+                "{scores:?}"
+            );
+        }
+    }
 }
