@@ -52,6 +52,8 @@ pub struct PagePlan {
 pub struct Page {
     /// The hits that only a search without the projection has returned.
     pub missing_ids: BTreeSet<PointId>,
+    /// The page according to the last search alone, if there are several.
+    pub last_search_hits: Vec<ScoredRecord>,
     hits: Vec<ScoredRecord>,
     /// The next hits of the last search.
     spare_hits: Vec<ScoredRecord>,
@@ -127,6 +129,9 @@ impl PagePlan {
         for (index, search) in self.searches.iter().enumerate() {
             let is_last = index + 1 == self.searches.len();
             let mut hits = results.next().expect("each planned search has a result");
+            if is_last && index > 0 {
+                page.last_search_hits = hits.iter().skip(self.offset).cloned().collect();
+            }
             for hit in hits.extract_if(.., |hit| ranked_ids.contains(&hit.record.id)) {
                 if is_last && page.missing_ids.remove(&hit.record.id) {
                     page.hits.push(hit);

@@ -30,7 +30,7 @@ use super::{
     delegation::delegate_search,
     release_memory_above,
     router::WIDE_READ_NODE_COUNT,
-    search::{is_one_page, search_all_shards},
+    search::{SearchResults, is_one_page, search_all_shards},
 };
 use crate::{
     context::Context,
@@ -88,7 +88,7 @@ pub(super) async fn run_searches(
     context: &Context,
     target: &Target,
     requests: Vec<SearchRequest>,
-) -> TargetResult<Vec<Vec<ScoredRecord>>> {
+) -> TargetResult<SearchResults> {
     if is_one_page(&requests)
         && (requests.iter()).all(|request| is_coalescible(context, target, request))
     {
@@ -98,7 +98,12 @@ pub(super) async fn run_searches(
         match try_join_all(searches).await {
             // Another client's search may have exceeded a limit of the batch.
             Err(TargetError::Failed(Error::OutOfRange(_))) => release_memory_above(initial_bytes),
-            outcome => return outcome,
+            outcome => {
+                return Ok(SearchResults {
+                    rankings: outcome?,
+                    is_one_read: false,
+                });
+            }
         }
     }
     search_all_shards(context, target, requests.into(), false).await
@@ -167,7 +172,7 @@ async fn run_in_batch(
             RequestScope::with_admission(&context.runtime, senders.len(), Box::new(refuse_memory));
         let search = search_all_shards(context, target, requests.into(), true);
         let outcomes: Vec<_> = match scope.run_inline(Box::pin(search)).await {
-            Ok(results) => results.into_iter().map(Ok).collect(),
+            Ok(results) => results.rankings.into_iter().map(Ok).collect(),
             Err(error) => vec![Err(error); senders.len()],
         };
         for (sender, outcome) in senders.into_iter().zip(outcomes) {

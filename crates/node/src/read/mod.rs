@@ -4,6 +4,7 @@ mod coalescing;
 mod delegation;
 mod fan_out;
 mod groups;
+mod joined_hits;
 mod memory_retry;
 mod mmr;
 mod operations;

@@ -16,6 +16,7 @@ use liveshard_runtime::request_scope::{get_reserved_bytes, release_memory, reser
 
 use super::{
     coalescing::run_searches,
+    joined_hits::{JoinedHits, select_consistent_hits},
     mmr::MmrReranking,
     operations::{OrderPoints, Sample, SearchByExamples},
     prefetch::execute_prefetches,
@@ -173,10 +174,13 @@ pub(super) async fn execute_queries(
     if searches.is_empty() {
         return Ok(results);
     }
-    let mut outputs = run_searches(context, target, searches).await?.into_iter();
+    let search_results = run_searches(context, target, searches).await?;
+    let mut outputs = search_results.rankings.into_iter();
+    let mut joined_pages = Vec::new();
     let (mut lookups, mut incomplete_pages) = (Vec::new(), Vec::new());
     for (index, mut search, plan, reranking) in merges {
         let (page, distance) = (plan.select_hits(&mut outputs), search.distance);
+        let has_threshold = search.score_threshold.is_some();
         if !page.missing_ids.is_empty() {
             search
                 .filter
@@ -184,7 +188,12 @@ pub(super) async fn execute_queries(
                 .push(Condition::HasId(page.missing_ids.clone()));
             (search.limit, search.effort) = (page.missing_ids.len(), SearchEffort::Exact);
             lookups.push(search);
-            incomplete_pages.push((index, page, distance));
+            incomplete_pages.push((index, page, distance, has_threshold));
+            continue;
+        }
+        if plan.count_searches() > 1 && !search_results.is_one_read {
+            let page = JoinedHits::from_page(page, Vec::new(), distance, has_threshold);
+            joined_pages.push((index, page));
             continue;
         }
         let hits = page.into_hits(Vec::new(), distance);
@@ -199,9 +208,17 @@ pub(super) async fn execute_queries(
     }
     if !lookups.is_empty() {
         let outputs = Box::pin(run_searches(context, target, lookups)).await?;
-        for ((index, page, distance), hits) in incomplete_pages.into_iter().zip(outputs) {
-            results[index] = page.into_hits(hits, distance);
+        for ((index, page, distance, has_threshold), hits) in
+            incomplete_pages.into_iter().zip(outputs.rankings)
+        {
+            let page = JoinedHits::from_page(page, hits, distance, has_threshold);
+            joined_pages.push((index, page));
         }
+    }
+    let (indexes, pages): (Vec<_>, _) = joined_pages.into_iter().unzip();
+    let pages = select_consistent_hits(context, target, pages).await?;
+    for (index, hits) in indexes.into_iter().zip(pages) {
+        results[index] = hits;
     }
     Ok(results)
 }
@@ -299,7 +316,11 @@ async fn query_by_examples(
             search.limit,
         ));
     }
+    let is_one_read = results.len() == 1;
     let (page, mut outputs) = (page.select_hits(&mut results.into_iter()), Vec::new());
+    if is_one_read {
+        return Ok(page.into_hits(Vec::new(), Distance::Dot));
+    }
     let missing_count = page.missing_ids.len();
     if missing_count > 0 {
         let mut lookup = create_request(missing_count, request.projection.clone());
@@ -311,7 +332,9 @@ async fn query_by_examples(
         outputs = read_all_shards(context, target, SearchByExamples(lookup)).await?;
     }
     let missing_hits = merge_search_results(outputs, Distance::Dot, 0, missing_count);
-    Ok(page.into_hits(missing_hits, Distance::Dot))
+    let has_threshold = request.score_threshold.is_some();
+    let page = JoinedHits::from_page(page, missing_hits, Distance::Dot, has_threshold);
+    Ok((select_consistent_hits(context, target, vec![page]).await?).remove(0))
 }
 
 async fn query_without_vector(

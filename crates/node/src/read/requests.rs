@@ -27,6 +27,15 @@ pub(crate) async fn retrieve_points(
         .collection
         .config
         .validate_retrieve(ids, projection)?;
+    read_records(context, &target, ids, projection).await
+}
+
+pub(super) async fn read_records(
+    context: &Context,
+    target: &Target,
+    ids: &[PointId],
+    projection: &Projection,
+) -> TargetResult<Vec<Record>> {
     let shard_ids: BTreeSet<_> = ids
         .iter()
         .map(|&id| target.collection.route_point(id).key.shard_id)
@@ -35,7 +44,7 @@ pub(crate) async fn retrieve_points(
         ids: ids.to_vec(),
         projection: projection.clone(),
     };
-    let outputs = read_shards(context, &target, &Vec::from_iter(shard_ids), operation).await?;
+    let outputs = read_shards(context, target, &Vec::from_iter(shard_ids), operation).await?;
     Ok(merge_retrieved_records(outputs, ids))
 }
 

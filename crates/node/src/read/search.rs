@@ -12,7 +12,11 @@ use liveshard_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{ReadOperation, read_all_shards};
+use super::{
+    ReadOperation,
+    joined_hits::{JoinedHits, select_consistent_hits},
+    read_all_shards,
+};
 use crate::{
     context::Context,
     target::{Target, TargetResult},
@@ -32,6 +36,13 @@ pub(crate) struct Search {
     is_coalesced: bool,
 }
 
+pub(super) struct SearchResults {
+    /// One for each request.
+    pub rankings: Vec<Vec<ScoredRecord>>,
+    /// Whether all rankings have read each shard at the same instant.
+    pub is_one_read: bool,
+}
+
 /// Returns the first `limit` hits of each request. Their order does not depend on `limit`, and is
 /// by score except after [`append_new_hits`].
 pub(super) async fn search_all_shards(
@@ -39,14 +50,14 @@ pub(super) async fn search_all_shards(
     target: &Target,
     requests: Arc<[SearchRequest]>,
     is_coalesced: bool,
-) -> TargetResult<Vec<Vec<ScoredRecord>>> {
+) -> TargetResult<SearchResults> {
     let operation = Search {
         requests: requests.clone(),
         shard_count: Some(target.collection.config.shard_count),
         is_coalesced,
     };
     let mut outputs = read_all_shards(context, target, operation).await?;
-    let mut results = Vec::with_capacity(requests.len());
+    let (mut rankings, mut is_one_read) = (Vec::with_capacity(requests.len()), true);
     for (index, request) in requests.iter().enumerate() {
         let parts = (outputs.iter_mut()).map(|output| std::mem::take(&mut output[index]));
         let (mut hits, is_complete) = merge_partial_hits(parts, request);
@@ -59,14 +70,26 @@ pub(super) async fn search_all_shards(
             let outputs = read_all_shards(context, target, operation).await?;
             let (full_hits, _) = merge_partial_hits(outputs.into_iter().flatten(), request);
             // An earlier release does not sort the hits of a search that it has delegated.
-            if is_coalesced && context.runtime.get_cluster_version() < ClusterVersion::V3 {
-                hits.clear();
+            let needs_order =
+                is_coalesced && context.runtime.get_cluster_version() < ClusterVersion::V3;
+            if needs_order || request.effort == SearchEffort::Exact {
+                hits = full_hits;
+            } else {
+                append_new_hits(&mut hits, full_hits.clone(), request.limit);
+                let result = JoinedHits {
+                    hits,
+                    fallback_hits: full_hits,
+                };
+                hits = (select_consistent_hits(context, target, vec![result]).await?).remove(0);
             }
-            append_new_hits(&mut hits, full_hits, request.limit);
+            is_one_read = false;
         }
-        results.push(hits);
+        rankings.push(hits);
     }
-    Ok(results)
+    Ok(SearchResults {
+        rankings,
+        is_one_read,
+    })
 }
 
 /// Whether `requests` are like the searches of one `PagePlan`.
