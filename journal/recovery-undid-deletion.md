@@ -15,3 +15,14 @@ could reach a deposed leader whose log has another command at that version.
 
 **Cost.** One more metadata commit and map version per deletion, from cluster version 3. A survivor whose log ends between the
 two entries still undoes the deletion, like one that lacks it.
+
+## Not fixed: changes that no survivor has stored
+
+A change is acknowledged once a majority of the voters has logged it, and a recovery follows the loss of such a majority. A survivor that
+has stored neither the entry nor the map has the same disk as if the change had never been requested, so no recovery can restore it.
+If its log ends with a deletion, it has the same disk as in `deletion_that_no_survivor_has_applied_is_not_replayed`, where a replay
+loses acknowledged writes.
+
+Only an acknowledgement that waits for the disk of every node would help, and one dead node would then block all changes. A wait for
+the reachable nodes leaves the case of a survivor that was cut off, and lets one slow disk delay every change. Neither was built.
+`metadata_recovery_keeps_a_change_that_the_survivor_has_not_stored` shows it as an expected failure.

@@ -229,3 +229,25 @@ fn metadata_recovery_replays_an_acknowledged_deletion_and_later_commands() {
         assert_eq!(cluster.get_collection(NAME).config.replication_factor, 4);
     });
 }
+
+/// A known issue; see `journal/recovery-undid-deletion.md`.
+#[test]
+#[should_panic(expected = "the recovery undid an acknowledged change")]
+fn metadata_recovery_keeps_a_change_that_the_survivor_has_not_stored() {
+    run_seeds(async |simulation| {
+        let (cluster, _, hosts) = start_two_hosts(&simulation).await;
+        let survivor = &hosts[1];
+        let cache_writes = hold_cache_writes(survivor);
+        let deletion = survivor.run_request(async |node| node.delete_collection(NAME, false).await);
+        deletion.await.unwrap();
+        stop_hosts(&hosts).await;
+        drop(cache_writes);
+        survivor.restart_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        recover_metadata(survivor, true).await.unwrap();
+        assert!(
+            !cluster.has_collection(NAME),
+            "the recovery undid an acknowledged change"
+        );
+    });
+}
