@@ -46,6 +46,9 @@ impl Raft {
             self.wait_for_new_leader();
         }
         self.following.silent_audit_count = 0;
+        if self.contradicts_committed_entries(&append) {
+            return;
+        }
         self.replicated_index = append.replicated_index;
         if append.commit_id.term == self.get_term() {
             self.lower_catch_up_index(append.commit_id.index);
@@ -88,6 +91,16 @@ impl Raft {
         self.following.received_index = received_index;
         self.log
             .advance_commit_index(append.commit_id.index.min(received_index));
+    }
+
+    /// Whether the leader has replaced a committed entry, after a majority of the disks have lost it.
+    /// An acknowledgement would then count for entries that this replica lacks.
+    fn contradicts_committed_entries(&self, append: &Append) -> bool {
+        let commit_id = self.log.get_commit_id();
+        (append.entries.iter().map(|entry| entry.id))
+            .take_while(|id| id.index <= commit_id.index)
+            .chain([append.previous_id, append.commit_id])
+            .any(|id| id.index <= commit_id.index && id.term > commit_id.term)
     }
 
     pub(super) fn reject_append(&mut self, leader: Member, append: &Append) {
