@@ -99,13 +99,16 @@ async fn delete_retired_replicas(context: &Context, supervision: &Supervision) -
     // destroyed, a replica is not mistaken for a new one.
     let cache_result = context.cluster.wait_for_durable_map(map.version).await;
     runtime.pass_failpoint("transfer.delete_files").await;
+    let earlier_map = context.cluster.load_map_before_skip(map);
     for &replica_id in &retired_ids {
         let staging = Staging::new(runtime.clone(), replica_id);
         if !requeued_ids.contains(&replica_id) {
             staging.discard_files().await?;
         }
         let directory = staging.get_replica_directory();
-        if is_quarantine_required {
+        let is_redundant = (earlier_map.as_ref())
+            .is_some_and(|earlier_map| map.retains_replica_majority(earlier_map, replica_id));
+        if is_quarantine_required && !is_redundant {
             quarantine_directory(context, directory, replica_id).await?;
         } else {
             tracing::info!(%replica_id, "deleting a retired replica");

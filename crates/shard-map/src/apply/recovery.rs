@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use liveshard_model::{Error, MapVersion, NodeId, Result, ShardKey, TransferId};
+use liveshard_model::{Error, MapVersion, NodeId, ReplicaId, Result, ShardKey, TransferId};
 
 use super::{edit_shard, fences::clear_fences, nodes::remove_matching_nodes, remove_entries};
 use crate::{
@@ -25,6 +25,29 @@ impl ShardMap {
         self.has_recovery_after(earlier_map.version)
             && (self.metadata_group.voters.iter())
                 .all(|voter| voter.replica_id > earlier_map.get_last_replica_id())
+    }
+
+    /// Whether a majority of the group that `replica_id` had in `earlier_map` still votes in this map.
+    /// Each write that this group has committed is then on a current replica.
+    pub fn retains_replica_majority(&self, earlier_map: &ShardMap, replica_id: ReplicaId) -> bool {
+        let is_retained = |shard_key, replica: &Replica| {
+            !self.is_node_removed(replica.node_id)
+                && (self.get_shard(shard_key)).is_some_and(|shard| shard.replicas.contains(replica))
+        };
+        (earlier_map.iter_shards())
+            .find(|shard| {
+                shard
+                    .replicas
+                    .iter()
+                    .any(|replica| replica.replica_id == replica_id)
+            })
+            .is_some_and(|shard| {
+                let retained = shard
+                    .replicas
+                    .iter()
+                    .filter(|replica| is_retained(shard.key, replica));
+                shard.transfer.is_none() && 2 * retained.count() > shard.replicas.len()
+            })
     }
 }
 
