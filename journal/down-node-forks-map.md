@@ -26,8 +26,7 @@ map, and moves its unknown replicas to `orphaned/`. No wait ends earlier, so the
 peers had new addresses, and never became ready. It now accepts such a map if a voter predates the gap,
 which rules a recovery out. Accepting it also as a member was wrong: a further test recovered copies of two nodes, and an original adopted their map. An ignored peer's removal needs the same proof of a possible recovery. Test:
 `late_node_follows_moved_peers_across_skipped_versions`. A late node also moves the replicas that were rebuilt elsewhere to
-`orphaned/`, because the map does not show which ids the lost versions had. That costs disk space until an operator deletes them.
+`orphaned/`, because the map does not show which ids the lost versions had. See `late-node-kept-retired-replicas.md`.
 
-**Still open, by reading.** Each needs a rolled-back voter beside a lost one. There is no skip below cluster version 3, if
-the only node with the lost versions joined in them, or if the first leader was itself down during the announcement and commits
-a command before another voter leads.
+**Later findings.** The skip was omitted if the only node with the lost versions had joined in them, or if the leader had missed the
+announcement; see `returning-node-undid-metadata.md`, which adopts the third rejected option. There is no skip below cluster version 3.

@@ -3,17 +3,17 @@
 //!
 //! Before a metadata replica relies on an announced removal, all reachable nodes durably stop
 //! fetching maps from that node. The record is an empty file that is named after the node id. An
-//! unreachable node may have the same versions, so the leader then skips them.
+//! unreachable node, or one that joined in them, may have the same versions, so the leader skips them.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
-use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
 use liveshard_model::{ClusterVersion, MapVersion, NodeId, Result};
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::spans_recovery;
@@ -25,6 +25,7 @@ use crate::{
     Cluster, Membership,
     distribution::fetch_update,
     map_store::{MapStore, MapUpdate},
+    metadata::Voter,
     removal_markers::create_marker,
 };
 
@@ -41,6 +42,16 @@ impl Rpc for IgnoreMaps {
     const NAME: &'static str = "cluster.ignore_maps";
     const CLASS: TrafficClass = TrafficClass::Control;
     type Response = ();
+}
+
+/// Returns `MapStore::ignored_peers`. Requires cluster version 3.
+#[derive(Serialize, Deserialize)]
+struct ListIgnoredPeers;
+
+impl Rpc for ListIgnoredPeers {
+    const NAME: &'static str = "cluster.list_ignored_peers";
+    const CLASS: TrafficClass = TrafficClass::Control;
+    type Response = BTreeMap<NodeId, MapVersion>;
 }
 
 fn get_marker_path(node_id: NodeId) -> PathBuf {
@@ -60,6 +71,10 @@ pub(crate) async fn read_ignored_peers(runtime: &Runtime) -> BTreeSet<NodeId> {
 }
 
 pub(crate) fn register_handler(runtime: &Runtime, transport: &Transport, store: &Arc<MapStore>) {
+    let source = store.clone();
+    transport.register_handler(move |_, ListIgnoredPeers| {
+        std::future::ready(source.ignored_peers.lock().clone())
+    });
     let (runtime, store) = (runtime.clone(), store.clone());
     transport.register_handler(move |_, IgnoreMaps(node_id)| {
         let version = store.get_received_version();
@@ -70,8 +85,8 @@ pub(crate) fn register_handler(runtime: &Runtime, transport: &Transport, store: 
 }
 
 impl Membership {
-    /// Whether the metadata group may have lost versions after `applied_version`, and a peer that is not
-    /// ignored may have them.
+    /// Whether the metadata group may have lost versions after `applied_version`. Only the maps of all
+    /// members rule that out, including the ignored ones: another node may have joined in those versions.
     pub(crate) fn needs_version_skip(&self, applied_version: MapVersion) -> bool {
         let ignored_peers = self.store.ignored_peers.lock().clone();
         let map = self.store.load_received_map();
@@ -81,8 +96,42 @@ impl Membership {
         };
         map.cluster_version >= ClusterVersion::V3
             && (ignored_peers.values()).any(|&version| !spans_recovery(version, applied_version))
-            && (map.nodes.keys())
-                .any(|id| !ignored_peers.contains_key(id) && may_have_lost_versions(*id))
+            && map.nodes.keys().copied().any(may_have_lost_versions)
+    }
+}
+
+impl Voter {
+    /// Returns whether this node has learned, in the current term, which peers a quorum ignores. It may
+    /// have missed an announcement. If a version was lost, each quorum has one of the voters that
+    /// committed it, and those that remain have forgotten it and relied on the announcement.
+    pub(crate) async fn collect_ignored_peers(&self) -> bool {
+        let status = self.group.get_status();
+        if self.inspected_term.load(Ordering::SeqCst) == status.term {
+            return true;
+        }
+        let configuration = &status.effective_configuration;
+        let calls = configuration.list_voters().map(|voter| {
+            let call = self
+                .membership
+                .transport
+                .call(voter.node_id, &ListIgnoredPeers);
+            timeout(CALL_TIMEOUT, call).map(move |response| (voter, response))
+        });
+        let mut responses = FuturesUnordered::from_iter(calls);
+        let mut inspected_voters = BTreeSet::new();
+        while let Some((voter, response)) = responses.next().await {
+            let Ok(Ok(peers)) = response else { continue };
+            let mut ignored_peers = self.membership.store.ignored_peers.lock();
+            for (node_id, version) in peers {
+                ignored_peers.entry(node_id).or_insert(version);
+            }
+            inspected_voters.insert(voter);
+            if configuration.is_quorum(|voter| inspected_voters.contains(&voter)) {
+                self.inspected_term.store(status.term, Ordering::SeqCst);
+                return self.group.get_status().term == status.term;
+            }
+        }
+        false
     }
 }
 

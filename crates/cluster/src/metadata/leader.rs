@@ -96,6 +96,8 @@ pub(crate) struct Voter {
     pub replication: Replication,
     pub group: Group,
     pub applied_version: Arc<AtomicU64>,
+    /// The last term in which `collect_ignored_peers` succeeded.
+    pub inspected_term: AtomicU64,
     /// Whether `drive_upgrade` may propose a command for bindings that it has requested.
     pub is_raising_version: AtomicBool,
     pub unrecorded_deletion_version: Arc<AtomicU64>,
@@ -163,6 +165,11 @@ impl Voter {
         request_id: Option<RequestId>,
         command: &Command,
     ) -> Result<CommandOutcome, ProposeError> {
+        if self.membership.runtime.get_cluster_version() >= ClusterVersion::V3
+            && !self.collect_ignored_peers().await
+        {
+            return Err(ProposeError::NotLeader { leader: None });
+        }
         // A command would reuse a version that the log has lost.
         if self.lacks_version(self.membership.store.get_received_version())
             && self.confirm_version().await.is_err()
@@ -180,7 +187,7 @@ impl Voter {
                 .result
                 .is_ok()
             {
-                tracing::warn!(%version, "skipped the map versions that only unreachable peers may have");
+                tracing::warn!(%version, "skipped the map versions that the metadata group may have lost");
             }
         }
         let outcome = self.commit_entry(request_id, command).await?;

@@ -222,6 +222,7 @@ impl ReplicaHost {
             replication,
             group,
             applied_version,
+            inspected_term: 0.into(),
             is_raising_version: false.into(),
             unrecorded_deletion_version,
         })

@@ -15,6 +15,7 @@ mod full_disk;
 mod joins;
 mod lost_records;
 mod majority_loss;
+mod map_forks;
 mod missing_identity;
 mod node_majority;
 mod old_disk;
