@@ -1,6 +1,7 @@
 # A late node kept retired replicas
 
-**Found by** reading: it was the recorded cost of [the version skip](down-node-forks-map.md).
+**Found by** reading: it was the recorded cost of [the version skip](down-node-forks-map.md). An independent, model-run test showed it
+on real processes after the automatic replacement of a disk, and also on nodes that were up.
 
 **Symptom.** A node was down during a skip, and its replicas were rebuilt elsewhere. It moved them to `orphaned/`, where they took
 space until an operator deleted them.
@@ -8,12 +9,13 @@ space until an operator deleted them.
 **Cause.** The first garbage collection after a gap in the versions kept every retired replica, because it may be an only copy.
 
 **Fix.** The node compares the new map with its last one before the skip. It deletes a replica if a majority of that replica's group
-still votes, and the shard had no transfer. Each write of the group is then on a current replica. A recovery still keeps all.
+still votes, and the shard had no transfer. Each write of the group is then on a current replica. It also deletes a replica that was
+already retired before the skip. A recovery still keeps all.
 
 **Rejected.** Recording the last replica id before the skip, and deleting all up to it. A move can start before the lost versions and
 complete in them. Its target then has such an id, and the only copy.
 
-**Tests.** `late_node_deletes_a_replica_that_was_rebuilt_elsewhere` failed before the fix.
+**Tests.** `late_node_deletes_a_replica_that_was_rebuilt_elsewhere` and `replica_that_was_retired_just_before_a_skip_is_deleted` failed before the fix.
 `late_node_keeps_an_only_replica_that_moved_to_it_in_lost_versions` covers the opposite case.
 
 **Cost.** One more map in memory after a skip.

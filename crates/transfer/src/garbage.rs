@@ -85,8 +85,11 @@ async fn delete_retired_replicas(context: &Context, supervision: &Supervision) -
     retired_ids.extend(replication.list_stored_groups());
     retired_ids.retain(|id| !replica_ids.contains(id) && map.is_replica_retired(*id));
     // Only the lost metadata group may have known these replicas, and they may be the only copies.
-    let is_quarantine_required = map.has_recovery_after(MapVersion::default())
-        && map.has_recovery_after(read_deletion_version(context).await.unwrap_or_default());
+    let deletion_version = match map.has_recovery_after(MapVersion::default()) {
+        true => read_deletion_version(context).await.unwrap_or_default(),
+        false => MapVersion::default(),
+    };
+    let is_quarantine_required = map.has_recovery_after(deletion_version);
     if is_quarantine_required {
         // The end of each supervisor starts another scan.
         if replica_ids.iter().any(|id| map.is_replica_retired(*id)) {
@@ -99,15 +102,18 @@ async fn delete_retired_replicas(context: &Context, supervision: &Supervision) -
     // destroyed, a replica is not mistaken for a new one.
     let cache_result = context.cluster.wait_for_durable_map(map.version).await;
     runtime.pass_failpoint("transfer.delete_files").await;
-    let earlier_map = context.cluster.load_map_before_skip(map);
+    let earlier_map = (context.cluster.load_map_before_skip(map))
+        .filter(|earlier_map| !earlier_map.has_recovery_after(deletion_version));
     for &replica_id in &retired_ids {
         let staging = Staging::new(runtime.clone(), replica_id);
         if !requeued_ids.contains(&replica_id) {
             staging.discard_files().await?;
         }
         let directory = staging.get_replica_directory();
-        let is_redundant = (earlier_map.as_ref())
-            .is_some_and(|earlier_map| map.retains_replica_majority(earlier_map, replica_id));
+        let is_redundant = (earlier_map.as_ref()).is_some_and(|earlier_map| {
+            earlier_map.is_replica_retired(replica_id)
+                || map.retains_replica_majority(earlier_map, replica_id)
+        });
         if is_quarantine_required && !is_redundant {
             quarantine_directory(context, directory, replica_id).await?;
         } else {
@@ -155,7 +161,7 @@ async fn quarantine_directory(
     if !disk.has_path(directory).await? {
         return Ok(());
     }
-    tracing::warn!(%replica_id, "the recovered shard map lacks a replica; moving it to {}", target.display());
+    tracing::warn!(%replica_id, "the shard map lacks a replica after a recovery or a version skip; moving it to {}", target.display());
     disk.create_directory(Path::new(QUARANTINE_DIRECTORY))
         .await?;
     disk.rename_path(directory, &target).await?;

@@ -201,7 +201,11 @@ async fn check_late_cleanup(cluster: &TestCluster) {
     late.restart_process();
     wait_until(RECOVERY_TIMEOUT, || late.is_ready()).await;
     cluster.wait_for_convergence().await;
-    let paths = late.machine.get_disk().list_files("orphaned");
+    assert_no_orphans(&late);
+}
+
+fn assert_no_orphans(host: &Host) {
+    let paths = host.machine.get_disk().list_files("orphaned");
     assert!(paths.is_empty(), "a retired replica was kept: {paths:?}");
 }
 
@@ -215,6 +219,28 @@ fn late_node_deletes_a_replica_that_was_rebuilt_elsewhere() {
         assert_eq!(map.iter_node_members(late.get_node_id()).count(), 0);
         check_late_cleanup(&cluster).await;
         workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn replica_that_was_retired_just_before_a_skip_is_deleted() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        load_collection(&cluster, 3).await;
+        let hosts = cluster.list_hosts();
+        // The first scan after the restart has the cached map, and the second follows the skip.
+        let cache_writes = Vec::from_iter(hosts.iter().map(unstored_maps::hold_cache_writes));
+        cluster
+            .retry_request(async |node| node.delete_collection(NAME, false).await)
+            .await;
+        disk_waits::reboot_cluster(&cluster, &[]).await;
+        drop(cache_writes);
+        hosts[0].restart_with_empty_disk();
+        hosts[1..].iter().for_each(Host::restart_process);
+        wait_until(RECOVERY_TIMEOUT, || hosts.iter().all(Host::is_ready)).await;
+        cluster.wait_for_convergence().await;
+        assert!(cluster.load_latest_map().has_recovery_after(MapVersion(1)));
+        hosts.iter().for_each(assert_no_orphans);
     });
 }
 

@@ -12,7 +12,7 @@ use super::{
     *,
 };
 
-fn hold_cache_writes(host: &Host) -> Failpoint {
+pub(super) fn hold_cache_writes(host: &Host) -> Failpoint {
     host.machine
         .get_failpoints()
         .hold_failpoint("cluster.cache_map")
