@@ -49,14 +49,21 @@ impl Evidence {
                     && ids.is_subset(&self.reported_ids))
         })
     }
+
+    /// Whether only a fence can waive one of the absent voters.
+    pub fn needs_fence(&self) -> bool {
+        !(self.absences.values()).all(|&absence| self.is_waived_without_fence(absence))
+    }
+
+    fn is_waived_without_fence(&self, absence: Absence) -> bool {
+        self.is_disk_current || (self.has_all_voters && absence != Absence::Temporary)
+    }
 }
 
 /// Returns the voters without whose reports the replica may continue.
 pub fn list_waived_voters(evidence: &Evidence) -> BTreeSet<Member> {
     let is_waived = |voter, absence| {
-        evidence.is_disk_current
-            || evidence.is_voter_fenced(voter)
-            || (evidence.has_all_voters && absence != Absence::Temporary)
+        evidence.is_voter_fenced(voter) || evidence.is_waived_without_fence(absence)
     };
     (evidence.absences.iter())
         .filter(|(voter, absence)| is_waived(**voter, **absence))

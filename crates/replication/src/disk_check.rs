@@ -113,11 +113,18 @@ impl Replication {
 
     /// Replaces the waivers of `group`, so that none outlasts its evidence.
     pub(crate) fn refresh_waivers(&self, group: &Group) {
-        if group.0.driver.lock().raft.list_awaited_voters().is_empty() {
+        let is_waiting = |raft: &Raft| {
+            !raft.list_awaited_voters().is_empty() || raft.is_blocked_by_former_voter()
+        };
+        if !is_waiting(&group.0.driver.lock().raft) {
             return;
         }
         group.step_driver(|driver| {
-            let evidence = self.collect_evidence(group, driver);
+            let mut evidence = self.collect_evidence(group, driver);
+            // The log of a former voter counts only toward the waivers that rely on the fence.
+            if driver.raft.is_blocked_by_former_voter() && !evidence.needs_fence() {
+                evidence.recipient_ids = None;
+            }
             let (raft, waived_voters) = (&mut driver.raft, list_waived_voters(&evidence));
             let mut required_ids = evidence.recipient_ids.clone().unwrap_or_default();
             required_ids.retain(|id| waived_voters.iter().all(|voter| voter.replica_id != *id));

@@ -33,9 +33,11 @@ pub(crate) fn describe_replicas(context: &Context) -> BTreeMap<ShardKey, Replica
 }
 
 pub(crate) fn get_replica_condition(context: &Context, replica: &ShardReplica) -> ReplicaCondition {
-    let status = replica.get_group().get_status();
+    let group = replica.get_group();
+    let status = group.get_status();
     let space_level = context.storage.get_space_level();
-    if status.is_stopped || status.is_recovering || status.required_checkpoint_index.is_some() {
+    if status.is_stopped || group.is_awaiting_voter() || status.required_checkpoint_index.is_some()
+    {
         ReplicaCondition::Recovering
     } else if !replica.get_store().list_suspect_files().is_empty() {
         ReplicaCondition::Corrupt

@@ -6,10 +6,12 @@ use liveshard_fault_tests::{
     GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT,
     checkers::{REBOOT_TIMEOUT, check_reboot_beside_dead_host, check_service_returns},
 };
-use liveshard_simulator::DiskImage;
-use tokio::time::sleep;
+use liveshard_model::{OperatorService, Service};
+use liveshard_simulator::{DiskImage, wait_until};
+use tokio::time::{sleep, timeout};
 
 use super::{
+    majority_loss::write_unrecorded_point,
     old_disk::{assert_remains_unavailable, write_key},
     removals::{list_free_hosts, request_move},
     *,
@@ -17,7 +19,14 @@ use super::{
 
 /// Returns the three hosts of the shard. No rebuild starts during a test.
 async fn start_cluster(simulation: &Simulation) -> (TestCluster, Workload, [Host; 3]) {
-    let cluster = TestCluster::start_with_options(simulation, 5, |options| {
+    start_hosts(simulation, 5).await
+}
+
+async fn start_hosts(
+    simulation: &Simulation,
+    host_count: usize,
+) -> (TestCluster, Workload, [Host; 3]) {
+    let cluster = TestCluster::start_with_options(simulation, host_count, |options| {
         options.cluster.policy.rebuild_delay = 10 * RECOVERY_TIMEOUT
     })
     .await;
@@ -221,4 +230,93 @@ fn late_rejection_keeps_a_required_replica_that_relied_on_its_fence() {
         dead.restart_process();
         workload.finish_and_check().await;
     });
+}
+
+/// Beside a dead voter, a move removes the leader, whose last entry no other replica has. Both
+/// remaining voters then restart with fences that name it. Returns one of them, and the dead host.
+async fn restart_behind_former_leader(simulation: &Simulation) -> (Workload, Host, Host) {
+    let (cluster, workload, [dead, mut leader, mut follower]) = start_hosts(simulation, 9).await;
+    let (key, map) = (get_shard_key(&cluster), cluster.load_latest_map());
+    // The metadata group must not wait for the dead host.
+    let target = (list_free_hosts(&cluster).into_iter())
+        .find(|host| map.metadata_group.find_member(host.get_node_id()).is_none())
+        .unwrap();
+    let is_leader = |host: &Host| {
+        host.find_replica(key)
+            .unwrap()
+            .get_group()
+            .get_status()
+            .is_leader
+    };
+    dead.machine.cut_power();
+    sleep(REBOOT_TIMEOUT).await;
+    if is_leader(&follower) {
+        std::mem::swap(&mut leader, &mut follower);
+    }
+    let hosts = [&leader, &follower, &target];
+    let completions =
+        hosts.map(|host| (host.machine.get_failpoints()).hold_failpoint("transfer.complete"));
+    request_move(&leader, &target).await;
+    sleep(2 * REBOOT_TIMEOUT).await;
+    assert!(is_leader(&leader));
+    let messages = Vec::from_iter(itertools::iproduct!(hosts, hosts).map(|(from, to)| {
+        let replica_id = from
+            .find_replica(key)
+            .unwrap()
+            .get_group()
+            .get_member()
+            .replica_id;
+        let name = format!("replication.send.{replica_id}.{}", to.get_node_id());
+        from.machine.get_failpoints().hold_failpoint(&name)
+    }));
+    let request = write_unrecorded_point(&leader, 0);
+    timeout(Duration::from_millis(200), request)
+        .await
+        .unwrap_err();
+    drop(completions);
+    wait_until(GUARANTEE_TIMEOUT, || {
+        cluster.get_collection(NAME).shards[0]
+            .find_replica(leader.get_node_id())
+            .is_none()
+    })
+    .await;
+    leader.machine.kill_process();
+    follower.machine.cut_power();
+    target.machine.cut_power();
+    drop(messages);
+    hosts.into_iter().for_each(Host::restart_process);
+    (workload, follower, dead)
+}
+
+#[test]
+fn return_or_removal_of_the_fenced_voter_ends_the_wait_for_a_former_leader() {
+    for is_removed in [false, true] {
+        run_seeds(async |simulation| {
+            let (workload, voter, dead) = restart_behind_former_leader(&simulation).await;
+            assert_remains_unavailable(&workload, [&voter]).await;
+            if is_removed {
+                let dead_id = dead.get_node_id();
+                let overview = voter.run_request(async |node| node.get_overview().await);
+                let mut overview = overview.await.unwrap();
+                assert!(
+                    overview.metadata_leader_id.is_some() && !overview.is_available(),
+                    "{overview:?}"
+                );
+                let commands = overview
+                    .iter_remedies_mut()
+                    .map(|remedy| remedy.command.clone());
+                assert_eq!(
+                    Vec::from_iter(commands),
+                    [format!("liveshard remove {dead_id} --force")]
+                );
+                let removal =
+                    voter.run_request(async move |node| node.remove_node(dead_id, true).await);
+                removal.await.unwrap();
+            } else {
+                dead.restart_process();
+            }
+            check_service_returns(&workload, &voter).await;
+            workload.finish_and_check().await;
+        });
+    }
 }

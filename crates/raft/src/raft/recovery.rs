@@ -100,22 +100,43 @@ impl Raft {
         let Some(recovery) = &self.recovery else {
             return Vec::new();
         };
-        let can_vote = self.get_leader().is_some()
-            || (recovery.reports.iter()).any(|(member, (_, report))| {
-                // A learner cannot be elected.
-                report.configuration.has_voter(*member)
-                    && self.is_live(*member)
-                    && self.is_above_vote_floor(report.last_id)
-            });
+        let (can_vote, is_fence_insufficient) =
+            (self.can_vote(recovery), self.is_blocked_by_former_voter());
         let mut voters = self.list_awaited_voters();
         voters.retain(|voter| {
             *voter != self.member
                 && match self.is_recovering() {
                     true => recovery.lacks_report(*voter),
-                    false => !can_vote && !recovery.waived_nodes.contains(&voter.node_id),
+                    false => {
+                        is_fence_insufficient
+                            || (!can_vote && !recovery.waived_nodes.contains(&voter.node_id))
+                    }
                 }
         });
         voters
+    }
+
+    fn can_vote(&self, recovery: &Recovery) -> bool {
+        self.get_leader().is_some()
+            || (recovery.reports.iter()).any(|(member, (_, report))| {
+                // A learner cannot be elected.
+                report.configuration.has_voter(*member)
+                    && self.is_live(*member)
+                    && self.is_above_vote_floor(report.last_id)
+            })
+    }
+
+    /// Returns whether no live voter reaches the vote floor, but a required replica that a decision
+    /// has removed does. No leader can supply its last entries, which may have committed.
+    pub fn is_blocked_by_former_voter(&self) -> bool {
+        self.recovery.as_ref().is_some_and(|recovery| {
+            !self.can_vote(recovery)
+                && (recovery.reports.iter()).any(|(member, (_, report))| {
+                    recovery.required_ids.contains(&member.replica_id)
+                        && !self.get_newest_configuration().has_voter(*member)
+                        && self.is_above_vote_floor(report.last_id)
+                })
+        })
     }
 
     /// Counts the stored log of `voter` as its report, if a known log is at least as up to date and
