@@ -55,9 +55,16 @@ impl LogMonitor {
         self.lost_node_ids.lock().remove(&node_id);
     }
 
-    /// Ends the checks of a shard whose operator accepts the loss of committed entries.
-    pub fn record_shard_recovery(&self, shard_key: ShardKey) {
+    /// Runs `recovery`, which may lose committed entries. The checks of the shard then begin anew.
+    pub async fn run_shard_recovery<T>(
+        &self,
+        shard_key: ShardKey,
+        recovery: impl Future<Output = T>,
+    ) -> T {
         self.recovered_shard_keys.lock().insert(shard_key);
+        let (output, ()) = tokio::join!(recovery, sleep(2 * SAMPLE_INTERVAL));
+        self.recovered_shard_keys.lock().remove(&shard_key);
+        output
     }
 
     pub fn has_lost_disk(&self, node_id: NodeId) -> bool {
@@ -69,15 +76,12 @@ impl LogMonitor {
         let mut records = BTreeMap::<ReplicaId, ShardRecord>::new();
         loop {
             for shard in self.cluster.load_latest_map().iter_shards() {
+                let founder_id = shard.founding_replicas[0].replica_id;
                 if self.recovered_shard_keys.lock().contains(&shard.key) {
+                    records.remove(&founder_id);
                     continue;
                 }
-                self.check_shard(
-                    shard,
-                    records
-                        .entry(shard.founding_replicas[0].replica_id)
-                        .or_default(),
-                );
+                self.check_shard(shard, records.entry(founder_id).or_default());
             }
             sleep(SAMPLE_INTERVAL).await;
         }

@@ -108,7 +108,11 @@ impl Run {
         (voter_sets.iter()).all(|voters| self.has_intact_majority(voters, Some(node_id)))
     }
 
-    fn has_intact_majority(&self, voters: &[Replica], next_lost_id: Option<NodeId>) -> bool {
+    pub(super) fn has_intact_majority(
+        &self,
+        voters: &[Replica],
+        next_lost_id: Option<NodeId>,
+    ) -> bool {
         let map = self.cluster.load_latest_map();
         let is_lost = |&id: &NodeId| {
             Some(id) == next_lost_id

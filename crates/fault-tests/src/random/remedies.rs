@@ -84,14 +84,17 @@ impl Run {
             }
             ["liveshard", "recover", "shard", name, shard_id] => {
                 let (name, shard_id) = (name.to_owned(), ShardId(shard_id.parse().unwrap()));
-                let shard_key = self.cluster.get_collection(&name).shards[shard_id.0 as usize].key;
-                self.monitor.record_shard_recovery(shard_key);
-                host.run_request(async move |node| {
+                let shard = &self.cluster.get_collection(&name).shards[shard_id.0 as usize];
+                assert!(
+                    !self.has_intact_majority(&shard.replicas, None),
+                    "`{command}` names a shard with an intact majority"
+                );
+                let recovery = host.run_request(async move |node| {
                     node.recover_shard(&name, shard_id, None, true)
                         .await
                         .map(drop)
-                })
-                .await
+                });
+                self.monitor.run_shard_recovery(shard.key, recovery).await
             }
             ["liveshard", "serve", "--assume-current-disk"] => {
                 for host in waiting_hosts.filter(|host| self.has_intact_disk(host)) {
