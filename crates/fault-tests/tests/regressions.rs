@@ -3,10 +3,13 @@
 
 use std::{path::Path, time::Duration};
 
-use liveshard_fault_tests::{Host, RECOVERY_TIMEOUT, TestCluster, Workload, checkers::LogMonitor};
+use liveshard_fault_tests::{
+    Host, RECOVERY_TIMEOUT, TestCluster, Workload,
+    checkers::{LogMonitor, check_service_returns},
+};
 use liveshard_history::Write;
 use liveshard_model::{Error, Service};
-use liveshard_simulator::{DiskImage, DiskOperation, run_simulation, wait_until};
+use liveshard_simulator::{DiskImage, DiskOperation, Simulation, run_simulation, wait_until};
 use tokio::time::{sleep, timeout};
 
 const NAME: &str = "products";
@@ -231,45 +234,51 @@ fn disk_of_a_former_sole_voter_does_not_elect_itself() {
     });
 }
 
+/// Returns a host with an old disk that shards need, and the isolated host that can detect it.
+async fn hide_rollback(simulation: &Simulation) -> (TestCluster, Workload, [Host; 2]) {
+    let cluster = TestCluster::start(simulation, 4).await;
+    let voters = cluster.load_latest_map().metadata_group.voters.clone();
+    let (voter_hosts, witnesses): (Vec<_>, Vec<_>) =
+        (cluster.list_hosts().into_iter()).partition(|host| {
+            voters
+                .iter()
+                .any(|voter| voter.node_id == host.get_node_id())
+        });
+    let (host, node_id) = (&voter_hosts[0], voter_hosts[0].get_node_id());
+    let image = host.machine.get_disk().save_image();
+    let temporary = Workload::create_collection(&cluster, "temporary", 1, 4).await;
+    temporary.start_clients(2);
+    sleep(Duration::from_secs(3)).await;
+    temporary.stop_clients().await;
+    temporary.delete_collection(host, &[]).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+
+    // Only the isolated node keeps the stamps that expose the rollback.
+    simulation
+        .get_network()
+        .isolate_nodes([&witnesses[0].machine]);
+    for peer in &voter_hosts[1..] {
+        let runtime = peer.machine.get_runtime();
+        runtime
+            .get_disk()
+            .remove_file(Path::new("wal-stamps"))
+            .await
+            .unwrap();
+        peer.machine.kill_process();
+    }
+    restart_with_image(host, &image);
+    voter_hosts[1..].iter().for_each(Host::restart_process);
+    let workload = Workload::create_collection(&cluster, NAME, 3, 2).await;
+    workload.load_static_points(10).await;
+    assert!(cluster.load_latest_map().iter_node_members(node_id).count() > 0);
+    (cluster, workload, [host.clone(), witnesses[0].clone()])
+}
+
 #[test]
 fn old_disk_that_is_detected_late_keeps_its_new_replicas() {
     run_simulation(1, async |simulation| {
-        let cluster = TestCluster::start(&simulation, 4).await;
-        let voters = cluster.load_latest_map().metadata_group.voters.clone();
-        let (voter_hosts, witnesses): (Vec<_>, Vec<_>) = (cluster.list_hosts().into_iter())
-            .partition(|host| {
-                voters
-                    .iter()
-                    .any(|voter| voter.node_id == host.get_node_id())
-            });
-        let (host, node_id) = (&voter_hosts[0], voter_hosts[0].get_node_id());
-        let image = host.machine.get_disk().save_image();
-        let temporary = Workload::create_collection(&cluster, "temporary", 1, 4).await;
-        temporary.start_clients(2);
-        sleep(Duration::from_secs(3)).await;
-        temporary.stop_clients().await;
-        temporary.delete_collection(host, &[]).await.unwrap();
-        sleep(Duration::from_secs(5)).await;
-
-        // Only the isolated node keeps the stamps that expose the rollback.
-        simulation
-            .get_network()
-            .isolate_nodes([&witnesses[0].machine]);
-        for peer in &voter_hosts[1..] {
-            let runtime = peer.machine.get_runtime();
-            runtime
-                .get_disk()
-                .remove_file(Path::new("wal-stamps"))
-                .await
-                .unwrap();
-            peer.machine.kill_process();
-        }
-        restart_with_image(host, &image);
-        voter_hosts[1..].iter().for_each(Host::restart_process);
-        let workload = Workload::create_collection(&cluster, NAME, 3, 2).await;
-        workload.load_static_points(10).await;
-        assert!(cluster.load_latest_map().iter_node_members(node_id).count() > 0);
-
+        let (_, workload, [host, _]) = hide_rollback(&simulation).await;
+        let node_id = host.get_node_id();
         simulation.get_network().heal_partitions();
         sleep(Duration::from_secs(5)).await;
         // The peers must also accept the next process, whose WAL is still below the old stamp.
@@ -278,6 +287,24 @@ fn old_disk_that_is_detected_late_keeps_its_new_replicas() {
         workload.finish_and_check().await;
         assert_eq!(host.get_node_id(), node_id);
     });
+}
+
+#[test]
+fn repaired_disk_is_accepted_after_a_power_loss_of_its_witness() {
+    // A node saves the stamps of its peers every two seconds.
+    for phase_seconds in [0, 1] {
+        run_simulation(1, async |simulation| {
+            let (cluster, _, hosts) = hide_rollback(&simulation).await;
+            sleep(Duration::from_secs(phase_seconds)).await;
+            simulation.get_network().heal_partitions();
+            sleep(Duration::from_millis(800)).await;
+            let workload = Workload::create_collection(&cluster, "single", 8, 1).await;
+            hosts.iter().for_each(|host| host.machine.cut_power());
+            hosts.iter().for_each(Host::restart_process);
+            check_service_returns(&workload, &hosts[0]).await;
+            workload.finish_and_check().await;
+        });
+    }
 }
 
 #[test]

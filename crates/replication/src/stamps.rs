@@ -24,8 +24,8 @@ use liveshard_wal::{Wal, WalSequence};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::watch,
-    time::{Instant, sleep},
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -160,6 +160,8 @@ pub(crate) struct Stamps {
     /// The durable WAL sequence that the boot record has.
     pub recorded_sequence: AtomicU64,
     file: Mutex<StampFile>,
+    /// Starts the next save of `file` before `SAVE_INTERVAL` has passed.
+    save_request: Notify,
     verification: Mutex<Verification>,
     /// Locked after `verification`.
     rollback: Mutex<Option<Rollback>>,
@@ -206,6 +208,7 @@ impl Stamps {
             start_sequence: wal.get_durable_sequence(),
             recorded_sequence: AtomicU64::default(),
             file: Mutex::new(file.clone()),
+            save_request: Notify::new(),
             verification: Mutex::default(),
             rollback: Mutex::default(),
             truncation: watch::Sender::new(truncation),
@@ -268,6 +271,8 @@ impl Stamps {
         let record = file.peers.entry(from).or_default();
         if stamp.rollback == Some(Rollback::Repaired) && record.process_id != stamp.process_id {
             *record = PeerRecord::default();
+            // After a restart, the obsolete record would reject a current disk.
+            self.save_request.notify_one();
         }
         record.record_process_id(stamp.process_id);
         if record.process_id == stamp.process_id || record.durable_sequence <= stamp.start_sequence
@@ -503,9 +508,8 @@ impl Stamps {
 
     async fn save_changes(self: Arc<Self>, runtime: Runtime, mut saved_file: StampFile) {
         while !saved_file.is_behind {
-            self.found_behind
-                .run_until_cancelled(sleep(SAVE_INTERVAL))
-                .await;
+            let delay = timeout(SAVE_INTERVAL, self.save_request.notified());
+            self.found_behind.run_until_cancelled(delay).await;
             runtime.pass_failpoint("replication.save_stamps").await;
             let file = self.file.lock().clone();
             if file == saved_file || save_file(&runtime, &file).await {
