@@ -193,6 +193,42 @@ fn a_fall_of_recall_without_drift_is_reported_and_causes_a_training() {
 }
 
 #[test]
+fn training_with_little_memory_uses_a_smaller_sample_and_keeps_the_recall() {
+    const VECTOR_COUNT: u64 = 60_000;
+    let [full_bytes, reduced_bytes] = [1 << 30, 8 << 20].map(|available_bytes| {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start_with_options(&simulation, 1, |options| {
+                options.storage = StorageOptions::default();
+            });
+            let cluster = create_collection(cluster.await, Distance::Cosine).await;
+            (cluster.get_host(0).machine).set_available_memory_bytes(available_bytes);
+            for start in (0..VECTOR_COUNT).step_by(500) {
+                let create_vector = |id| generate_clustered_vector(id, 1.0);
+                upsert_vectors(&cluster, start..start + 500, create_vector).await;
+            }
+            wait_until(Duration::from_secs(60), || {
+                let collection = cluster.get_collection(COLLECTION);
+                (collection.codebooks.values())
+                    .any(|info| info.trained_vector_count == VECTOR_COUNT)
+            })
+            .await;
+            sleep(Duration::from_secs(20)).await;
+            let recall = measure_recall(&cluster).await;
+            assert!(
+                recall >= 0.95,
+                "recall is {recall} with {available_bytes} bytes"
+            );
+            cluster.get_collection(COLLECTION).codebooks[""].byte_count
+        })
+    });
+    // The number of lists is limited by the size of the sample.
+    assert!(
+        reduced_bytes < full_bytes / 10 * 9,
+        "the codebook has {reduced_bytes} bytes, and {full_bytes} with a full sample"
+    );
+}
+
+#[test]
 fn long_vectors_are_found_without_a_training() {
     run_simulation(1, async |simulation| {
         let (cluster, hash) =

@@ -36,6 +36,9 @@ const BULK_LOAD_GROWTH: f64 = 1.01;
 const BULK_LOAD_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_DEFERRED_GROWTH: u64 = 128;
 
+/// A shortage of memory reduces a sample to no fewer vectors, which still suffice for a projection.
+const MIN_REDUCED_SAMPLE_COUNT: usize = 16_384;
+
 /// Whether `vector_count` vectors need a first codebook, or one of another size.
 pub(crate) fn is_codebook_outgrown(
     collection: &Collection,
@@ -240,6 +243,14 @@ impl JobRunner for BackgroundRunner<'_> {
     }
 }
 
+/// Returns how many vectors a training can hold in `available_bytes` of memory. See
+/// `journal/training-exhausted-memory.md`.
+fn compute_max_sample_count(available_bytes: u64, dimension: usize) -> usize {
+    // A vector takes one byte per dimension. Reallocations, jobs and the calibration take the rest.
+    let peak_vector_bytes = 3 * dimension + 512;
+    MIN_REDUCED_SAMPLE_COUNT.max(available_bytes as usize / peak_vector_bytes)
+}
+
 async fn replace_codebook(
     context: &Context,
     collection: &Arc<Collection>,
@@ -253,7 +264,15 @@ async fn replace_codebook(
         context.runtime.generate_random_u64(),
     )
     .with_cluster_version(context.runtime.get_cluster_version());
-    let mut batches = sample_vectors(context, collection, vector_name, sample.get_target_count());
+    let target_count = sample.get_target_count();
+    let sample_count = target_count.min(compute_max_sample_count(
+        context.runtime.get_available_memory_bytes(),
+        collection.config.vectors[vector_name].dimension,
+    ));
+    if sample_count < target_count {
+        tracing::warn!(collection_id = %collection.id, vector_name, sample_count, target_count, "too little memory for a full training sample");
+    }
+    let mut batches = sample_vectors(context, collection, vector_name, sample_count);
     let mut is_empty = true;
     while let Some(batch) = batches.try_next().await? {
         is_empty &= batch.is_empty();
