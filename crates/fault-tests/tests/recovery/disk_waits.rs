@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use liveshard_fault_tests::GUARANTEE_TIMEOUT;
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
 use liveshard_model::{ClusterVersion, DiskWait, Error, OperatorService, Service};
 use liveshard_node::Node;
+use liveshard_simulator::wait_until;
 use tokio::time::sleep;
 
 use super::*;
@@ -213,5 +214,55 @@ fn removal_in_a_stamp_verdict_ends_the_wait_in_cluster_version_1() {
         sleep(GUARANTEE_TIMEOUT).await;
         run_proposed_removals(&hosts[0], 1).await;
         old_disk::write_key(&workload, &hosts[0]).await;
+    });
+}
+
+/// All nodes lose power before they cache the map that raises the cluster version. Host 2 returns
+/// with an empty disk.
+async fn replace_disk_after_uncached_upgrade(simulation: &Simulation) -> (TestCluster, Workload) {
+    let cluster = TestCluster::start_with_options(simulation, 3, |options| {
+        if options.cluster.bootstrap {
+            options.cluster.max_cluster_version = ClusterVersion::V2;
+        }
+    })
+    .await;
+    let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+    sleep(GUARANTEE_TIMEOUT).await;
+    let hold_cache =
+        |host: &Host| (host.machine.get_failpoints()).hold_failpoint("cluster.cache_map");
+    let _cache_writes = Vec::from_iter(hosts.iter().map(hold_cache));
+    hosts[0].update_options(|options| options.cluster.max_cluster_version = ClusterVersion::V3);
+    hosts[0].restart_process();
+    wait_until(RECOVERY_TIMEOUT, || {
+        cluster.load_latest_map().cluster_version == ClusterVersion::V3
+    })
+    .await;
+    hosts.iter().for_each(|host| host.machine.cut_power());
+    hosts[2].machine.get_disk().wipe_content();
+    hosts.iter().for_each(Host::restart_process);
+    (cluster, workload)
+}
+
+/// A known issue; see `journal/join-after-uncached-upgrade.md`.
+#[test]
+#[should_panic(expected = "the empty node has not joined")]
+fn empty_node_ends_the_wait_after_an_uncached_upgrade() {
+    run_seeds(async |simulation| {
+        let (cluster, _workload) = replace_disk_after_uncached_upgrade(&simulation).await;
+        sleep(RECOVERY_TIMEOUT).await;
+        assert!(
+            cluster.get_host(2).is_ready(),
+            "the empty node has not joined"
+        );
+    });
+}
+
+#[test]
+fn proposed_removal_ends_the_wait_after_an_uncached_upgrade() {
+    run_seeds(async |simulation| {
+        let (cluster, workload) = replace_disk_after_uncached_upgrade(&simulation).await;
+        sleep(10 * GUARANTEE_TIMEOUT).await;
+        run_proposed_removals(&cluster.get_host(0), 1).await;
+        workload.finish_and_check().await;
     });
 }
