@@ -1,6 +1,6 @@
 # A restore from a hung store delayed other restores
 
-**Found by** an independent, model-run test of backups. It remained after `hung-directory-store.md` and `restore-download-memory.md`.
+**Found by** the fix in `restore-download-memory.md`, which listed the wait as a cost.
 
 **How it showed.** While a restore read from a hung backup store, the restore of a local snapshot waited for that read's timeout.
 

@@ -3,7 +3,7 @@
 **Found by** the fix in `damaged-wal-end.md`, which listed it as a limit.
 
 **How it showed.** In simulation, a node lost power just after it acknowledged a write, and one bit of that batch flipped. It then served
-200 of 201 points. A truncated log had the same effect.
+200 of 201 points. A real process that was killed, and lost its boot record, served 100 of 200.
 
 **Cause.** Until a later write exists, such a disk equals one on which the power loss has interrupted the batch. The seal followed
 after 1 s, `wal-summary` after 2 s, and the boot record does not survive a reboot.
@@ -22,7 +22,8 @@ If a power loss damages it, the batch that it was to cover is unacknowledged, an
 operator's deletion of `wal-truncated`, which the node now syncs. The changed timing exposed two other bugs:
 `creation-outran-its-count.md`, and a refused `recover metadata` that did not name the peer that had just returned.
 
-**Cost.** A write to an only replica waits for two durable writes in sequence instead of one. Other shards do not wait. Every start writes
+**Cost.** A write to an only replica waits for two durable writes in sequence instead of one. On a busy machine, the median of 300
+single-point upserts rose from 4.0 to 4.8 ms to 7.8 to 8.3 ms in three alternating runs. Other shards do not wait. Every start writes
 the new file of 4 KiB, which earlier releases ignore.
 
 ## What remains
