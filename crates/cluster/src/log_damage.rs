@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
-use liveshard_model::NodeId;
+use liveshard_model::{NodeId, TransferId};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::Cluster;
+use crate::{Cluster, metadata::to_member};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -19,6 +19,8 @@ pub(crate) enum LogDamage {
     UnreadableMetadataCheckpoint,
     /// As the metadata leader, the node has found that the log lacks a committed version.
     OutdatedMetadataLog,
+    /// The target of this transfer may have the records that an only replica has lost.
+    UncancelledTransfer(TransferId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -38,8 +40,18 @@ impl Cluster {
             if cluster.client.replication.needs_truncation_acceptance() {
                 damages.push(LogDamage::TruncatedWal);
             }
+            let transfer_ids = cluster.list_awaited_cancellations();
+            damages.extend(transfer_ids.into_iter().map(LogDamage::UncancelledTransfer));
             std::future::ready(damages)
         });
+    }
+
+    fn list_awaited_cancellations(&self) -> Vec<TransferId> {
+        let members = (self.client.replication).list_replicas_awaiting_cancellation();
+        (self.load_map().iter_node_members(self.get_node_id()))
+            .filter(|(_, _, replica)| members.contains(&to_member(*replica)))
+            .filter_map(|(_, shard, _)| Some(shard.transfer.as_ref()?.id))
+            .collect()
     }
 
     /// Returns the nodes that report each kind of damage.

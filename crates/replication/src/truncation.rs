@@ -109,15 +109,20 @@ impl Replication {
         sole_voters.collect()
     }
 
+    /// Returns the only replicas that stay passive until an operator cancels their transfers.
+    pub fn list_replicas_awaiting_cancellation(&self) -> Vec<Member> {
+        let mut members = self.list_passive_sole_voters();
+        members.retain(|&member| self.is_awaiting_cancellation(member));
+        members
+    }
+
     pub(crate) fn log_awaited_cancellations(&self) {
-        for member in self.list_passive_sole_voters() {
-            if self.is_awaiting_cancellation(member) {
-                tracing::error!(
-                    replica_id = %member.replica_id,
-                    "the WAL has lost its last records, and this only replica waits until you \
-                     cancel the transfer of its shard"
-                );
-            }
+        for member in self.list_replicas_awaiting_cancellation() {
+            tracing::error!(
+                replica_id = %member.replica_id,
+                "the WAL has lost its last records, and this only replica waits until you \
+             cancel the transfer of its shard"
+            );
         }
     }
 

@@ -203,6 +203,7 @@ impl Cluster {
 }
 
 fn describe_damage(map: &ShardMap, damage: LogDamage, node_ids: Vec<NodeId>) -> Option<DiskWait> {
+    let cancellation;
     let (advice, (command, risk)) = match damage {
         LogDamage::TruncatedWal => (
             "The WAL has lost its last records. Start the peer with its current data directory, or \
@@ -213,6 +214,17 @@ fn describe_damage(map: &ShardMap, damage: LogDamage, node_ids: Vec<NodeId>) -> 
                 "The acknowledged writes that only those records had are lost",
             ),
         ),
+        LogDamage::UncancelledTransfer(transfer_id) => {
+            cancellation = format!("liveshard transfers cancel {transfer_id}");
+            (
+                "An only replica has lost its last records, which the target of its transfer may \
+                 have. To continue without them, cancel the transfer",
+                (
+                    cancellation.as_str(),
+                    "The acknowledged writes that only the target has are lost",
+                ),
+            )
+        }
         LogDamage::UnreadableMetadataCheckpoint => (
             "The file metadata/checkpoint is unreadable. The metadata leader replaces it. If there \
              is none although all other voters run, found a new metadata group",

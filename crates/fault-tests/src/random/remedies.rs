@@ -4,7 +4,10 @@
 use std::{path::Path, time::Duration};
 
 use liveshard_history::Write;
-use liveshard_model::{ClusterOverview, NodeId, OperatorService, Result, Service, ShardId};
+use liveshard_model::{
+    ClusterOperation, ClusterOverview, NodeId, OperatorService, Result, Service, ShardId,
+    TransferId,
+};
 use tokio::time::sleep;
 
 use super::Run;
@@ -103,6 +106,13 @@ impl Run {
                     host.update_options(|options| options.replication.assumes_current_disk = false);
                 }
                 Ok(())
+            }
+            ["liveshard", "transfers", "cancel", transfer_id] => {
+                let operation = ClusterOperation::CancelTransfers {
+                    transfer_ids: [TransferId(transfer_id.parse().unwrap())].into(),
+                };
+                host.run_request(async |node| node.run_operation(operation, false).await.map(drop))
+                    .await
             }
             ["rm", path] => {
                 for host in waiting_hosts {

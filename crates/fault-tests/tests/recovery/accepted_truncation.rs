@@ -220,6 +220,9 @@ fn only_replica_waits_for_the_cancellation_of_its_transfer() {
         assert_remains_unavailable(&workload, [&host]).await;
         let transfer = find_transfer().unwrap();
         let (shard_key, transfer_id) = (transfer.shard_key, transfer.id);
+        let [wait] = disk_waits::fetch_waits(&host).await.try_into().unwrap();
+        let expected_command = format!("liveshard transfers cancel {transfer_id}");
+        assert_eq!(wait.remedy.unwrap().command, expected_command);
         let cancellation = cluster.retry_request(|node| async move {
             let command = Command::abort_transfer(shard_key, transfer_id, "Cancelled");
             node.get_cluster().unwrap().submit_command(command).await
