@@ -147,7 +147,8 @@ impl Discovery {
     }
 
     /// Returns false for an announcement from another cluster, or from a second process with the id of
-    /// this node or of a reachable peer. A new address with a recovered map may be such a copy too.
+    /// this node or of a reachable peer. A new address with a recovered map may be such a copy too, or
+    /// a node that has joined one.
     fn record_announcement(&self, announcement: &Announcement) -> bool {
         let Announcement {
             node_id,
@@ -167,7 +168,11 @@ impl Discovery {
         if announcement.map_version > self.store.get_received_version() {
             state.learned_addresses.insert(peer_address.clone());
         }
-        if has_moved && spans_recovery(state.map.version, announcement.map_version) {
+        let is_member_address =
+            || (state.map.nodes.keys()).any(|&id| state.find_address(id) == Some(peer_address));
+        if spans_recovery(state.map.version, announcement.map_version)
+            && (has_moved || !is_member_address())
+        {
             return false;
         }
         let is_changed = (state.map.nodes.get(node_id))

@@ -471,3 +471,29 @@ fn recovered_copy_removes_no_node_of_the_original_cluster() {
         write_key(&workload, &originals[0]).await;
     });
 }
+
+#[test]
+fn node_that_joined_a_recovered_copy_removes_no_node_of_the_original_cluster() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, originals) = (load_collection(&cluster, 3).await, cluster.list_hosts());
+        sleep(GUARANTEE_TIMEOUT).await;
+        let (copy, added) = (cluster.add_host(), cluster.add_host());
+        (simulation.get_network()).isolate_nodes([&copy.machine, &added.machine]);
+        reboot_from_image(&copy, &originals[2].machine.get_disk().save_image());
+        sleep(REBUILD_DELAY).await;
+        let recovery = copy.run_request(async |node| node.recover_metadata(true).await);
+        recovery.await.unwrap();
+        let location = &cluster.load_latest_map().nodes[&copy.get_node_id()].location;
+        let address = location.peer_address.clone();
+        added.update_options(|options| options.cluster.join_addresses.push(address));
+        added.restart_process();
+        wait_until(RECOVERY_TIMEOUT, || added.is_ready()).await;
+
+        copy.machine.kill_process();
+        simulation.get_network().heal_partitions();
+        sleep(4 * REBUILD_DELAY).await;
+        assert!(originals.iter().all(Host::is_ready));
+        write_key(&workload, &originals[0]).await;
+    });
+}
