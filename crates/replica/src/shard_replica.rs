@@ -106,6 +106,19 @@ impl ShardReplica {
         }))
     }
 
+    /// Whether `shard` still has a majority of the members in the checkpoint `manifest`. Otherwise, a
+    /// recovery may have continued from a survivor that lacked writes of that checkpoint.
+    pub fn retains_checkpoint_majority(manifest: &Manifest, shard: &Shard) -> Result<bool> {
+        let Some(state) = CheckpointState::from_manifest(manifest)?.replication_state else {
+            return Ok(true);
+        };
+        let members = list_checkpoint_members(&state)?;
+        let retained_count = (shard.replicas.iter())
+            .filter(|&&replica| members.contains(&to_member(replica)))
+            .count();
+        Ok(2 * retained_count > members.len())
+    }
+
     /// Starts the Raft group of `replica` from the checkpoint of `store`.
     pub async fn start(
         replication: &Replication,

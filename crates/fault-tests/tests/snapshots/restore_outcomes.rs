@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use liveshard_fault_tests::{Host, RECOVERY_TIMEOUT, assert_error_contains};
 use liveshard_model::*;
-use liveshard_simulator::{DiskOperation, run_simulation, wait_until};
+use liveshard_simulator::{DiskOperation, Simulation, run_simulation, wait_until};
 use tokio::time::{sleep, timeout};
 
 use crate::fixture::*;
@@ -111,6 +111,77 @@ fn shard_that_was_recreated_empty_takes_the_contents_of_its_backup() {
             }
         });
     }
+}
+
+/// Recovers `SOURCE` from a survivor that has the keys below `survivor_count` and has missed an upsert
+/// of those below `backup_count`. Restores each shard from a backup, and returns the results, of which
+/// not all may be successes unless the points equal those of the backup.
+async fn restore_after_recovery_from_survivor(
+    simulation: &Simulation,
+    survivor_count: u64,
+    backup_count: u64,
+) -> Vec<Result<()>> {
+    let fixture = Fixture::start(simulation, 3, 0).await;
+    let cluster = &fixture.cluster;
+    let [first, second, survivor] = [0, 1, 2].map(|index| cluster.get_host(index));
+    if survivor_count > 0 {
+        (upsert_points(&first, SOURCE, 0..survivor_count).await).unwrap();
+    }
+    sleep(Duration::from_secs(2)).await;
+    survivor.machine.kill_process();
+    sleep(Duration::from_secs(2)).await;
+    (upsert_points(&first, SOURCE, 0..backup_count).await).unwrap();
+    let expected_points = fixture.read_points(SOURCE).await;
+    let name = create_backup(first.clone()).await.unwrap().name;
+    first.machine.cut_power();
+    second.machine.cut_power();
+    survivor.restart_process();
+    sleep(Duration::from_secs(20)).await;
+    let recovery = survivor.run_request(async |node| node.recover_metadata(true).await);
+    recovery.await.unwrap();
+
+    let mut results = Vec::new();
+    for id in (0..SHARD_COUNT).map(ShardId) {
+        cluster
+            .retry_request(|node| async move { node.recover_shard(SOURCE, id, None, true).await })
+            .await;
+        let input = RestoreInput::Backup { name: name.clone() };
+        let scope = create_scope(SOURCE, Some(id.0));
+        let result = restore_scope(&survivor, scope, input, RestoreOptions::default()).await;
+        results.push(result.map(drop));
+    }
+    assert!(
+        results.iter().any(Result::is_err) || fixture.read_points(SOURCE).await == expected_points,
+        "the restores succeeded without the points of the backup"
+    );
+    results
+}
+
+#[test]
+fn shard_that_was_recovered_from_an_unwritten_survivor_takes_the_contents_of_its_backup() {
+    run_simulation(3, async |simulation| {
+        for result in restore_after_recovery_from_survivor(&simulation, 0, 100).await {
+            result.unwrap();
+        }
+    });
+}
+
+#[test]
+fn shard_that_was_recovered_with_fewer_points_than_its_backup_refuses_the_restore() {
+    run_simulation(3, async |simulation| {
+        for result in restore_after_recovery_from_survivor(&simulation, 16, 100).await {
+            assert_invalid_input(result, "never rolls back");
+        }
+    });
+}
+
+/// A known issue; see `journal/restore-after-survivor-recovery.md`.
+#[test]
+#[should_panic(expected = "succeeded without the points of the backup")]
+fn shard_that_was_recovered_without_the_overwrites_of_its_backup_refuses_the_restore() {
+    run_simulation(3, async |simulation| {
+        restore_after_recovery_from_survivor(&simulation, 100, 100).await;
+    });
 }
 
 #[test]

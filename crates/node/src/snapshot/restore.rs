@@ -227,7 +227,8 @@ async fn plan_destination(
 }
 
 /// A snapshot can seed only a replica of its own group. If the shard has been recreated since, no
-/// other replica has its points, so the shard must take the contents.
+/// other replica has its points, so the shard must take the contents. The map does not record a
+/// recovery from a survivor, so a shard that has lost both points and replicas counts as recreated.
 async fn plan_own_shard(
     context: &Context,
     scope: &SnapshotScope,
@@ -241,10 +242,13 @@ async fn plan_own_shard(
         .get(&key.collection_id)
         .cloned();
     let collection = collection.ok_or_else(create_deletion_error)?;
-    count_target_points(context, scope, &collection, &[key.shard_id]).await?;
+    let point_count = count_target_points(context, scope, &collection, &[key.shard_id]).await?;
     let shard = &collection.shards[key.shard_id.0 as usize];
-    // A recovery creates a group with one founder.
-    if shard.founding_replicas.len() > 1 && shard.restored_version.is_none() {
+    // A recovery creates a group with one founder, or keeps at most two replicas.
+    if shard.founding_replicas.len() > 2
+        && shard.restored_version.is_none()
+        && (shard.founding_replicas.iter()).all(|founder| shard.replicas.contains(founder))
+    {
         return Ok(Destination::LiveShard(key));
     }
     let read_manifest = async {
@@ -258,7 +262,10 @@ async fn plan_own_shard(
                 "Cannot read the snapshot of {scope} within {MANIFEST_TIMEOUT:?}"
             ))
         })??;
-    if !ShardReplica::is_from_replaced_group(&manifest, shard)? {
+    if !ShardReplica::is_from_replaced_group(&manifest, shard)?
+        && (point_count >= manifest.get_point_count()
+            || ShardReplica::retains_checkpoint_majority(&manifest, shard)?)
+    {
         return Ok(Destination::LiveShard(key));
     }
     check_emptiness(context, scope, &collection, &[key.shard_id]).await?;
