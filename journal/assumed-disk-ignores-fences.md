@@ -12,6 +12,6 @@ quorum, and acknowledges 90 points. Restored from the image and started without 
 The flag had been the only way to continue after the death of that witness. `status` now names the witness, and the metadata
 replica accepts the announcement of its removal although its disk is current.
 
-**Tests.** `assumed_disk_enforces_its_recorded_fence` and `assumed_disk_waits_for_the_witness_of_its_stop_or_for_its_removal`.
+**Tests.** `assumed_disk_enforces_its_recorded_fence`. The witnessed stop was [later withdrawn](removed-witness-of-three.md), with its test.
 
 **Cost.** After a run without the flag, a start with it may need a metadata quorum or the witness.

@@ -53,6 +53,7 @@ returns. A node creates no fence while it reaches no metadata quorum.
 
 With three nodes, that group has no quorum without A and B. The third node then witnesses the stop: the next process has
 no recipients until C has heard it, and C answers from memory whether it has heard another one since.
+That rule [lost writes](removed-witness-of-three.md) and was withdrawn.
 
 ### Wrong guesses
 

@@ -14,8 +14,8 @@ had then lost two disks, which G8 allows to roll it back. But the old map revive
 
 Ignoring all removals is safe, but nothing then ends the wait beside dead witnesses. The image cannot tell whether a later process relied on a removal.
 
-**Fix.** The witnessed stop of a metadata voter is withdrawn, with its model and its hard state format. The witness of a cluster of three stays,
-because it is a replica of every shard that has three.
+**Fix.** The witnessed stop of a metadata voter is withdrawn, with its model and its hard state format. The witness of a cluster of three stayed,
+because it is a replica of every shard that has three. That was [wrong too](removed-witness-of-three.md).
 
 **Test.** `removed_witness_confirms_no_image_of_a_voter_that_has_taken_part_since`.
 

@@ -23,3 +23,4 @@ the snapshot, counts as recreated: it takes the contents if it was never written
 unless the shard still has all of at least three founders.
 
 **Remaining.** A recovered shard with at least as many points still gets 200, and keeps its own points. An expected failure shows it.
+By reading, so does a shard whose only replica lost writes but kept its id, as after a WAL salvage or beside corrupt files.

@@ -1,5 +1,7 @@
 # A second orderly reboot recorded no witnessed stop
 
+**The fix below was withdrawn** with the witnessed stop, which [lost writes](removed-witness-of-three.md). The bug is open.
+
 **Found by** an independent, model-run test of consensus.
 
 **How it showed.** One of three nodes was long dead. Another rebooted in order twice within `--rebuild-delay`, and then waited for it.

@@ -65,8 +65,6 @@ impl Cluster {
         if records_fences(&self.load_map()) {
             let _ = self.stop_progress.requested.set(());
             self.stop_progress.finished.wait().await;
-        } else {
-            self.client.replication.write_witnessed_stop().await;
         }
     }
 

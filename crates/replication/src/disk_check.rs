@@ -62,7 +62,6 @@ impl Replication {
     pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
         let mut node_ids = BTreeSet::new();
         for group in self.list_groups() {
-            node_ids.extend(group.find_awaited_witness());
             let is_removed = |node_id| self.is_node_removed(group.0.member, node_id);
             if self.lacks_verdicts_without(&group, is_removed) {
                 let context = &self.0.context;
@@ -168,8 +167,7 @@ impl Replication {
     fn collect_evidence(&self, group: &Group, Driver { raft, fences, .. }: &Driver) -> Evidence {
         let (member, configuration) = (group.0.member, raft.get_newest_configuration());
         Evidence {
-            is_disk_current: fences.is_stop_confirmed
-                || self.0.context.stamps.is_replica_intact(member.replica_id),
+            is_disk_current: self.0.context.stamps.is_replica_intact(member.replica_id),
             has_all_voters: (self.0.map_evidence.get())
                 .is_none_or(|map| map.has_all_voters(member, configuration)),
             voter_count: (configuration.voters.len()).max(configuration.incoming_voters.len()),

@@ -8,10 +8,7 @@ use liveshard_raft::{FencePlan, FenceState, LogId, MAX_FENCED_VOTER_COUNT};
 use liveshard_wal::WalSequence;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Group, checkpoint::encode_hard_state, context::Context, driver::Driver,
-    witnessed_stops::WitnessedStop,
-};
+use crate::{Group, checkpoint::encode_hard_state, context::Context, driver::Driver};
 
 /// A shorter outage of a voter, such as a reconnection, causes no metadata command.
 const MIN_FENCED_DOWNTIME: Duration = Duration::from_secs(2);
@@ -20,15 +17,13 @@ const MIN_FENCED_DOWNTIME: Duration = Duration::from_secs(2);
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StoredFences {
     fences: Vec<Fence>,
-    witnessed_stop: Option<WitnessedStop>,
+    /// Release 0.2.0 expects this field. It is ignored; see `journal/removed-witness-of-three.md`.
+    witnessed_stop: Option<(u64, NodeId)>,
 }
 
 #[derive(Default)]
 pub(crate) struct Fences {
     pub state: FenceState,
-    /// Whether a witness has confirmed that no process ran between the stop and this one.
-    pub is_stop_confirmed: bool,
-    pub witnessed_stop: Option<WitnessedStop>,
     /// The WAL record that holds the newest fence.
     sequence: WalSequence,
 }
@@ -37,7 +32,6 @@ impl Fences {
     pub fn new(stored: StoredFences, may_lack_fence: bool) -> Self {
         Self {
             state: FenceState::new(stored.fences, may_lack_fence),
-            witnessed_stop: stored.witnessed_stop,
             ..Self::default()
         }
     }
@@ -45,15 +39,12 @@ impl Fences {
     pub fn to_stored(&self) -> StoredFences {
         StoredFences {
             fences: self.state.get_stored_fences().to_vec(),
-            witnessed_stop: self.witnessed_stop,
+            witnessed_stop: None,
         }
     }
 
     pub fn compute_recipients(&self) -> Option<BTreeSet<ReplicaId>> {
-        match self.witnessed_stop.is_some() {
-            true => Some(BTreeSet::new()),
-            false => self.state.compute_recipients(),
-        }
+        self.state.compute_recipients()
     }
 }
 
@@ -151,6 +142,9 @@ impl Group {
     }
 }
 
-pub(crate) fn has_been_down_for(context: &Context, node_id: NodeId, duration: Duration) -> bool {
-    context.stamps.downtimes.find_downtime(node_id) >= Some(duration)
+/// A peer that this process has never heard counts as down since the start of this process.
+fn has_been_down_for(context: &Context, node_id: NodeId, duration: Duration) -> bool {
+    let status = context.transport.get_peer_status(node_id);
+    let silence_start = status.last_heard.unwrap_or(context.stamps.start_time);
+    status.is_down && silence_start.elapsed() >= duration
 }

@@ -16,7 +16,6 @@ mod context;
 mod deduplication;
 mod disk_check;
 mod disk_space;
-mod downtimes;
 mod driver;
 mod entry_memory;
 mod error;
@@ -33,7 +32,6 @@ mod status;
 mod stored_log;
 mod truncation;
 mod unapplied_commands;
-mod witnessed_stops;
 
 pub use checkpoint::{InitialState, get_checkpoint_log_id, list_checkpoint_members, remove_fences};
 pub use context::ReplicationOptions;

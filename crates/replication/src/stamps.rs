@@ -32,7 +32,6 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     ReplicationOptions,
     boot_record::{BootRecord, StartIds},
-    downtimes::Downtimes,
     late_rejection::is_rejection_recorded,
     truncation::Truncation,
 };
@@ -83,7 +82,7 @@ impl Message for Announcement {
 pub(crate) struct Verdict {
     process_id: u64,
     is_behind: bool,
-    /// The highest id of another process of the recipient that the sender has heard since its start.
+    /// Always `None`. Release 0.2.0 takes an id as proof of a current disk, which it is not.
     last_other_process_id: Option<u64>,
     /// The `awaited_nodes` whose removal the sender has requested.
     lost_nodes: BTreeSet<NodeId>,
@@ -111,18 +110,6 @@ struct StampFile {
 struct PeerRecord {
     process_id: u64,
     durable_sequence: WalSequence,
-    /// The two highest process ids that this process has heard, in descending order.
-    #[serde(skip)]
-    heard_process_ids: [Option<u64>; 2],
-}
-
-impl PeerRecord {
-    fn record_process_id(&mut self, process_id: u64) {
-        let ([first, second], id) = (self.heard_process_ids, Some(process_id));
-        if id != first {
-            self.heard_process_ids = [first.max(id), second.max(first.min(id))];
-        }
-    }
 }
 
 struct Delivery {
@@ -148,8 +135,7 @@ pub(crate) struct Stamps {
     transport: Transport,
     wal: Wal,
     options: ReplicationOptions,
-    start_time: Instant,
-    pub downtimes: Arc<Downtimes>,
+    pub start_time: Instant,
     /// `None` if the machine has no usable shared memory.
     pub boot_record: Option<BootRecord>,
     pub opening_replica_ids: Mutex<BTreeSet<ReplicaId>>,
@@ -200,7 +186,6 @@ impl Stamps {
             wal: wal.clone(),
             options: options.clone(),
             start_time: Instant::now(),
-            downtimes: Downtimes::start(runtime, transport),
             boot_record: boot_record.ok(),
             opening_replica_ids: Mutex::default(),
             lost_node_ids: Mutex::default(),
@@ -274,7 +259,6 @@ impl Stamps {
             // After a restart, the obsolete record would reject a current disk.
             self.save_request.notify_one();
         }
-        record.record_process_id(stamp.process_id);
         if record.process_id == stamp.process_id || record.durable_sequence <= stamp.start_sequence
         {
             record.process_id = stamp.process_id;
@@ -360,12 +344,9 @@ impl Stamps {
         if !self.accept_stamp(from, announcement.stamp) {
             return;
         }
-        self.downtimes.send_report(from);
-        let process_id = announcement.stamp.process_id;
-        let heard_ids = self.file.lock().peers[&from].heard_process_ids;
         let verdict = Verdict {
-            process_id,
-            last_other_process_id: heard_ids.into_iter().flatten().find(|&id| id != process_id),
+            process_id: announcement.stamp.process_id,
+            last_other_process_id: None,
             is_behind: false,
             lost_nodes: &announcement.awaited_nodes & &self.lost_node_ids.lock(),
             opening_replica_ids: self.opening_replica_ids.lock().clone(),
@@ -493,11 +474,6 @@ impl Stamps {
     /// Whether `node_id` has accepted the stamp of this process.
     pub fn has_verdict(&self, node_id: NodeId) -> bool {
         self.verification.lock().witnesses.contains_key(&node_id)
-    }
-
-    /// Returns the latest other process of this node that `witness_id` has heard since its own start.
-    pub fn find_previous_process_id(&self, witness_id: NodeId) -> Option<u64> {
-        (self.verification.lock().witnesses.get(&witness_id)?).last_other_process_id
     }
 
     pub fn is_replica_intact(&self, replica_id: ReplicaId) -> bool {

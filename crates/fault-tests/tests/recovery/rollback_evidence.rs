@@ -143,24 +143,23 @@ fn assumed_disk_enforces_its_recorded_fence() {
 }
 
 #[test]
-fn assumed_disk_waits_for_the_witness_of_its_stop_or_for_its_removal() {
+fn orderly_reboot_of_one_of_three_nodes_waits_for_the_dead_one_or_for_its_removal() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;
         let workload = load_collection(&cluster, 3).await;
-        let [returning, stopped, witness] = [0, 1, 2].map(|index| cluster.get_host(index));
+        let [dead, stopped, intact] = [0, 1, 2].map(|index| cluster.get_host(index));
         sleep(GUARANTEE_TIMEOUT).await;
-        returning.machine.kill_process();
+        dead.machine.cut_power();
         sleep(2 * REBUILD_DELAY).await;
         stopped.shut_down_node().await.unwrap();
         stopped.machine.cut_power();
-        witness.machine.cut_power();
-        returning.restart_process();
-        restart_with_assumed_disk(&stopped);
+        stopped.restart_process();
         sleep(REBUILD_DELAY).await;
         assert_write_fails(&workload, &stopped).await;
-        assert_status_names_wait(&stopped, &witness).await;
+        assert_status_names_wait(&stopped, &dead).await;
+        assert_status_names_wait(&intact, &dead).await;
 
-        let node_id = witness.get_node_id();
+        let node_id = dead.get_node_id();
         let removal = stopped.run_request(async move |node| node.remove_node(node_id, true).await);
         removal.await.unwrap();
         workload.finish_and_check().await;

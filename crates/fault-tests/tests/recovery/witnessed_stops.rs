@@ -1,4 +1,4 @@
-//! Orderly reboots that leave no metadata quorum, so that running nodes confirm the stop (G8).
+//! Orderly reboots that leave no metadata quorum, and whose stops no running node may confirm (G8).
 
 use futures::future::join_all;
 use liveshard_fault_tests::{
@@ -10,11 +10,14 @@ use liveshard_model::Service;
 use tokio::time::sleep;
 
 use super::{
-    old_disk::{power_off_in_order, write_key},
+    joins::reboot_from_image,
+    old_disk::{assert_remains_unavailable, power_off_in_order, write_key},
     *,
 };
 
+/// A known issue; see `journal/removed-witness-of-three.md`.
 #[test]
+#[should_panic(expected = "the replica is not the leader")]
 fn hosts_reboot_repeatedly_within_the_rebuild_delay_beside_a_dead_one() {
     run_seeds(async |simulation| {
         let rebuild_delay = 20 * REBUILD_DELAY;
@@ -181,5 +184,42 @@ fn removed_witness_confirms_no_image_of_a_voter_that_has_taken_part_since() {
         sleep(RECOVERY_TIMEOUT).await;
         // Only `dying` and the lost disk could have the collection.
         assert_ne!(has_metadata_quorum(&isolated).await, is_acknowledged);
+    });
+}
+
+/// The image and the removed node are a majority of the three nodes that both of them know.
+#[test]
+fn removed_witness_of_three_nodes_confirms_no_image_after_its_replacement() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, network) = (load_collection(&cluster, 3).await, simulation.get_network());
+        let [old, returning, witness] = [0, 1, 2].map(|index| cluster.get_host(index));
+        sleep(GUARANTEE_TIMEOUT).await;
+        returning.machine.kill_process();
+        sleep(2 * REBUILD_DELAY).await;
+        old.shut_down_node().await.unwrap();
+        old.machine.kill_process();
+        let image = old.machine.get_disk().save_image();
+
+        network.isolate_nodes([&witness.machine]);
+        returning.restart_process();
+        old.restart_process();
+        sleep(REBUILD_DELAY).await;
+        let node_id = witness.get_node_id();
+        let removal =
+            returning.run_request(async move |node| node.remove_node(node_id, true).await);
+        removal.await.unwrap();
+        let replacement = cluster.add_host();
+        network.isolate_nodes([&witness.machine]);
+        replacement.restart_process();
+        sleep(RECOVERY_TIMEOUT).await;
+        assert!(replacement.is_ready());
+        write_key(&workload, &returning).await;
+
+        old.machine.cut_power();
+        network.heal_partitions();
+        network.isolate_nodes([&old.machine, &witness.machine]);
+        reboot_from_image(&old, &image);
+        assert_remains_unavailable(&workload, [&old, &witness]).await;
     });
 }
