@@ -148,6 +148,20 @@ fn a_later_replication_factor_overrides_a_queued_or_running_request() {
     }
 }
 
+/// A known issue; see `journal/repeated-factor-aborts-drop.md`.
+#[test]
+#[should_panic(expected = "update 2 ended the drop")]
+fn a_repeated_replication_factor_aborts_no_requested_drop() {
+    let mut fixture = Fixture::new(5, 1).with_collection(1, 3);
+    fixture.request_operation(0, create_drop(1)).unwrap();
+    fixture.run_controller();
+    for update_number in 1..=2 {
+        fixture.set_replication_factor(3);
+        let is_running = (fixture.map.iter_transfers()).any(|transfer| transfer.is_running());
+        assert!(is_running, "update {update_number} ended the drop");
+    }
+}
+
 #[test]
 fn requests_over_the_limit_queue_and_can_be_aborted() {
     let mut fixture = Fixture::new(1, 1).with_collection(21, 1);
