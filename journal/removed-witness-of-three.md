@@ -22,3 +22,7 @@ so a peer of release 0.2.0 gets no confirmation either. The message `replication
 
 **Cost.** In a cluster of three, an orderly reboot beside a dead node waits until that node returns, is replaced or is removed, as
 `status` says. Two tests show that as expected failures. A restart of the process still needs no operator.
+
+**A changed test.** `image_from_an_orderly_shutdown_is_not_accepted_twice` hung the third disk before the two other nodes rebooted. Without a
+confirmed stop, both depend on that node's log, and the write that prepares the test failed. The disk now hangs after they have caught up, and a
+failpoint keeps its stamps unsaved until then. The assertions are the same.

@@ -188,9 +188,12 @@ fn image_from_an_orderly_shutdown_is_not_accepted_twice() {
             sleep(2 * REBUILD_DELAY).await;
             power_off_in_order(&old).await;
             let image = old.machine.get_disk().save_image();
-            lagging.machine.get_disk().hold_all_operations();
+            let saves =
+                (lagging.machine.get_failpoints()).hold_failpoint("replication.save_stamps");
             dead.restart_process();
             old.restart_process();
+            sleep(REBUILD_DELAY).await;
+            lagging.machine.get_disk().hold_all_operations();
             sleep(REBUILD_DELAY).await;
             write_key(&workload, &old).await;
 
@@ -199,6 +202,7 @@ fn image_from_an_orderly_shutdown_is_not_accepted_twice() {
             if is_witness_restarted {
                 lagging.restart_process();
             }
+            drop(saves);
             lagging.machine.get_disk().release_operations();
             old.machine.get_disk().restore_image(&image);
             old.restart_process();
