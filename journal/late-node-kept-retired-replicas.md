@@ -12,6 +12,10 @@ space until an operator deleted them.
 still votes, and the shard had no transfer. Each write of the group is then on a current replica. It also deletes a replica that was
 already retired before the skip. A recovery still keeps all.
 
+That was not enough: `replaced_disk_orphans_retired_replicas.py` still failed in two of three runs with a skip, probably because
+the replaced disk was in the same groups. The node therefore also deletes such a replica if the map has a replica from before the skip
+that its earlier map lacks. That map is then no lost version. Test: `late_node_whose_map_predates_a_surviving_replica_keeps_no_retired_one`.
+
 **Rejected.** Recording the last replica id before the skip, and deleting all up to it. A move can start before the lost versions and
 complete in them. Its target then has such an id, and the only copy.
 
@@ -20,6 +24,6 @@ complete in them. Its target then has such an id, and the only copy.
 
 **Cost.** One more map in memory after a skip.
 
-**Not fixed.** The node keeps the replicas of a deleted collection. The map has no record of deletions, so it can look the same if the
+**Not fixed.** Without that evidence, the node keeps the replicas of a deleted collection. The map has no record of deletions, so it can look the same if the
 creation was lost, and then these are the only copies. `late_node_deletes_a_replica_of_a_deleted_collection` shows it as an expected
 failure. The node also keeps a replica if half of its group has changed, or if it restarts between storing the map and the deletion.

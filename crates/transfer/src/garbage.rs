@@ -112,7 +112,7 @@ async fn delete_retired_replicas(context: &Context, supervision: &Supervision) -
         let directory = staging.get_replica_directory();
         let is_redundant = (earlier_map.as_ref()).is_some_and(|earlier_map| {
             earlier_map.is_replica_retired(replica_id)
-                || map.retains_replica_majority(earlier_map, replica_id)
+                || map.is_replica_redundant(earlier_map, replica_id)
         });
         if is_quarantine_required && !is_redundant {
             quarantine_directory(context, directory, replica_id).await?;

@@ -223,6 +223,26 @@ fn late_node_deletes_a_replica_that_was_rebuilt_elsewhere() {
 }
 
 #[test]
+fn late_node_whose_map_predates_a_surviving_replica_keeps_no_retired_one() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 4).await;
+        load_collection(&cluster, 4).await;
+        let hosts = cluster.list_hosts();
+        hosts[3].machine.kill_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        Workload::create_collection(&cluster, "other", 1, 3).await;
+        cluster
+            .retry_request(async |node| node.delete_collection(NAME, false).await)
+            .await;
+        disk_waits::reboot_cluster(&cluster, &hosts[1..3]).await;
+        hosts[0].restart_with_empty_disk();
+        sleep(6 * REBUILD_DELAY).await;
+        assert!(cluster.load_latest_map().has_recovery_after(MapVersion(1)));
+        check_late_cleanup(&cluster).await;
+    });
+}
+
+#[test]
 fn replica_that_was_retired_just_before_a_skip_is_deleted() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;

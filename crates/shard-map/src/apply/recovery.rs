@@ -27,27 +27,31 @@ impl ShardMap {
                 .all(|voter| voter.replica_id > earlier_map.get_last_replica_id())
     }
 
-    /// Whether a majority of the group that `replica_id` had in `earlier_map` still votes in this map.
-    /// Each write that this group has committed is then on a current replica.
-    pub fn retains_replica_majority(&self, earlier_map: &ShardMap, replica_id: ReplicaId) -> bool {
-        let is_retained = |shard_key, replica: &Replica| {
-            !self.is_node_removed(replica.node_id)
-                && (self.get_shard(shard_key)).is_some_and(|shard| shard.replicas.contains(replica))
+    /// Whether the retired `replica_id` cannot have the only copy of a write, although a
+    /// `Command::SkipVersions` follows `earlier_map`. It must have voted there in a shard without a
+    /// transfer. Then either a surviving command has retired it, or a majority of its group must remain.
+    pub fn is_replica_redundant(&self, earlier_map: &ShardMap, replica_id: ReplicaId) -> bool {
+        let Some(shard) = (earlier_map.iter_shards())
+            .filter(|shard| shard.transfer.is_none())
+            .find(|shard| (shard.replicas.iter()).any(|replica| replica.replica_id == replica_id))
+        else {
+            return false;
         };
-        (earlier_map.iter_shards())
-            .find(|shard| {
-                shard
-                    .replicas
-                    .iter()
-                    .any(|replica| replica.replica_id == replica_id)
+        let retained_count = (self.get_shard(shard.key).into_iter())
+            .flat_map(|current_shard| &current_shard.replicas)
+            .filter(|replica| {
+                shard.replicas.contains(replica) && !self.is_node_removed(replica.node_id)
             })
-            .is_some_and(|shard| {
-                let retained = shard
-                    .replicas
-                    .iter()
-                    .filter(|replica| is_retained(shard.key, replica));
-                shard.transfer.is_none() && 2 * retained.count() > shard.replicas.len()
-            })
+            .count();
+        2 * retained_count > shard.replicas.len() || self.is_proven_successor_of(earlier_map)
+    }
+
+    /// A lost version has allocated every id from before the skip, so one that lacks such an id was not lost.
+    fn is_proven_successor_of(&self, earlier_map: &ShardMap) -> bool {
+        let last_id = earlier_map.last_ids.replica;
+        (self.iter_shards().flat_map(|shard| &shard.replicas))
+            .map(|replica| replica.replica_id.0)
+            .any(|id| id > last_id && id / RECOVERY_ID_GAP == last_id / RECOVERY_ID_GAP)
     }
 }
 
