@@ -154,20 +154,13 @@ fn voter_that_has_committed_lost_versions_acknowledges_no_entry() {
         commit_versions(&cluster, &lagging, 1).await;
         forked.machine.cut_power();
         sleep(GUARANTEE_TIMEOUT).await;
-        lagging.restart_process();
-        let [_submission, submission] = submissions;
-        drop(submission);
-        commit_versions(&cluster, &old, 1).await;
         assert!(cluster.load_latest_map().is_staying(forked_id));
 
         reboot_from_image(&forked, &image);
         sleep(REBUILD_DELAY).await;
-        let result = create_collection(&lagging).await;
-        if !lagging.load_map().unwrap().is_staying(forked_id) {
-            return result.unwrap();
-        }
         // `forked` has proved the rollback before its removal, so `old` has given up its vote.
-        result.unwrap_err();
+        drop(submissions);
+        create_collection(&lagging).await.unwrap_err();
         forked.machine.cut_power();
         sleep(GUARANTEE_TIMEOUT).await;
         majority_loss::recover_metadata(&lagging, true)
