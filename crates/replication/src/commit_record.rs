@@ -31,6 +31,10 @@ impl CommitRecord {
             .send_modify(|sequence| *sequence = durable_sequence.max(*sequence));
     }
 
+    fn is_awaited(&self) -> bool {
+        *self.requested_sequence.borrow() > *self.recorded_sequence.borrow()
+    }
+
     /// Replaces the record of the previous process, so a truncation must be recorded by now. The first
     /// write precedes any request, so that later ones need no free space.
     pub async fn run_write_loop(&self, runtime: &Runtime, wal: &Wal) {
@@ -44,6 +48,9 @@ impl CommitRecord {
                     backoff.record_success();
                     self.recorded_sequence.send_replace(sequence);
                     drop(requests.wait_for(|requested| *requested > sequence).await);
+                }
+                Err(error) if error.kind() != io::ErrorKind::StorageFull && self.is_awaited() => {
+                    runtime.stop_node(format!("cannot write {PATH}: {error}; if the rest of the disk works, delete that file"));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot write {PATH}, for which only replicas wait");

@@ -115,6 +115,29 @@ fn loss_of_the_last_write_before_a_power_loss_is_detected() {
 }
 
 #[test]
+fn unwritable_commit_record_stops_only_a_node_with_a_sole_voter() {
+    for replication_factor in [1, 3] {
+        run_seeds(async |simulation| {
+            let (_cluster, host) = write_marked_point(&simulation, 3, replication_factor).await;
+            let (runtime, path) = (
+                host.machine.restart_process(),
+                PathBuf::from("wal/commit-record"),
+            );
+            runtime.get_disk().remove_file(&path).await.unwrap();
+            runtime.get_disk().create_directory(&path).await.unwrap();
+            host.restart_process();
+            sleep(10 * GUARANTEE_TIMEOUT).await;
+            if replication_factor == 1 {
+                let reason = host.machine.get_stop_reason().expect("the writes hang");
+                assert!(reason.contains("wal/commit-record"), "{reason}");
+            } else {
+                upsert_marked_point(&host).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn damaged_last_batch_is_refused_until_the_operator_accepts_the_loss() {
     for (host_count, assumes_current_disk) in [(1, false), (1, true), (3, false)] {
         run_seeds(async |simulation| {
