@@ -11,4 +11,4 @@ Each now has a simulation that is expected to fail. No fix was attempted.
 
 After the changed timing of `undetected-wal-damage.md`, `deleting_points_makes_full_disks_writable` failed on 1 of 78 further seeds
 (seed 9, with a quota), and before it on none of 76. The background jobs of one replica of three kept failing, its WAL then reached the
-quota, and the replica did not run again. Writes continued. The cause was not analyzed.
+quota, and the replica did not run again. Writes continued. See `election-stranded-a-full-replica.md`.

@@ -331,7 +331,12 @@ impl Supervisor {
             };
             match result {
                 Ok(manifest) => return Some(manifest),
-                Err(Error::DiskFull(_)) if self.installer.fits_without_old_files().await => {
+                // In a later term, the replica would stop and keep its files. It could not start
+                // again while the full disk suspends WAL commits.
+                Err(Error::DiskFull(_))
+                    if self.installer.fits_without_old_files().await
+                        && group.get_status().term == self.staging_term =>
+                {
                     return None;
                 }
                 Err(error) => self.installer.handle_failure(error).await,

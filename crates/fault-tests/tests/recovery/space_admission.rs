@@ -1,6 +1,6 @@
 //! Work that does not fit is refused before it takes the space that deletions need.
 
-use std::time::Duration;
+use std::{io::ErrorKind, time::Duration};
 
 use liveshard_fault_tests::{RECOVERY_TIMEOUT, create_write_request};
 use liveshard_history::Write;
@@ -8,7 +8,7 @@ use liveshard_model::{
     Error, Payload, PayloadUpdate, PointChange, PointId, PointSelector, Result, Service,
     WriteRequest,
 };
-use liveshard_simulator::wait_until;
+use liveshard_simulator::{DiskOperation, wait_until};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -218,6 +218,39 @@ fn outdated_replica_deletes_its_files_if_the_manifest_does_not_fit_beside_them()
         })
         .await;
         hosts[1].restart_process();
+        workload.finish_and_check().await;
+    });
+}
+
+/// A stopped replica cannot start while WAL commits are suspended, and only a running one learns
+/// that it may delete its files.
+#[test]
+fn outdated_replica_deletes_its_files_after_an_election_during_a_failed_copy() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 3).await;
+        let hosts = cluster.list_first_shard_hosts(NAME);
+        let (machine, disk) = (&hosts[2].machine, hosts[2].machine.get_disk());
+        machine.kill_process();
+        workload.load_static_points(3000).await;
+        sleep(Duration::from_secs(20)).await;
+        let fetch = (machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest");
+        hosts[2].restart_process();
+        fetch.wait_for_hits(1).await;
+        let replica = hosts[2].find_replica(get_shard_key(&cluster)).unwrap();
+        let group = replica.get_group().clone();
+        drop(replica);
+        let staging_term = group.get_status().term;
+
+        // No write fits until the outdated files are deleted.
+        disk.set_failure_kind(ErrorKind::StorageFull);
+        disk.set_failure_probability(DiskOperation::Write, 1.0);
+        hosts[0].restart_process();
+        wait_until(RECOVERY_TIMEOUT, || group.get_status().term > staging_term).await;
+        drop(fetch);
+        let path = format!("replicas/{}/manifest", group.get_member().replica_id);
+        wait_until(RECOVERY_TIMEOUT, || disk.get_file_content(&path).is_none()).await;
+        disk.set_failure_probability(DiskOperation::Write, 0.0);
         workload.finish_and_check().await;
     });
 }
