@@ -1,8 +1,9 @@
-//! Decides whether a point of the target equals its source.
+//! Decides whether a point of the target equals its source, and whether the source's replicas agree.
 
 use std::iter::zip;
 
 use liveshard_model::{Distance, VectorSchema, compute_norm};
+use serde_json::Value;
 
 use super::collection::Point;
 
@@ -12,6 +13,37 @@ const COSINE_TOLERANCE: f32 = 1e-5;
 pub fn are_points_equal(schema: &VectorSchema, source: &Point, target: &Point) -> bool {
     (source.payload.get() == target.payload.get() || are_payloads_equal(source, target))
         && (source.vector.get() == target.vector.get() || are_vectors_equal(schema, source, target))
+}
+
+/// Whether two peers of Qdrant show the same point, except that either may have rounded an integer
+/// from 2^63 to a float.
+pub fn are_replicas_equal(left: &Point, right: &Point) -> bool {
+    are_vectors_equal(&VectorSchema::new(), left, right)
+        && matches!((left.parse_payload(), right.parse_payload()), (Ok(left), Ok(right)) if are_equal_or_rounded(&left, &right))
+}
+
+fn are_equal_or_rounded(left: &Value, right: &Value) -> bool {
+    let is_rounded = |integer: &Value, float: &Value| {
+        integer.is_u64()
+            && !integer.is_i64()
+            && float.is_f64()
+            && integer.as_f64() == float.as_f64()
+    };
+    match (left, right) {
+        (Value::Array(left), Value::Array(right)) => {
+            left.len() == right.len()
+                && zip(left, right).all(|(left, right)| are_equal_or_rounded(left, right))
+        }
+        (Value::Object(left), Value::Object(right)) => {
+            left.len() == right.len()
+                && left.iter().all(|(key, left)| {
+                    right
+                        .get(key)
+                        .is_some_and(|right| are_equal_or_rounded(left, right))
+                })
+        }
+        _ => left == right || is_rounded(left, right) || is_rounded(right, left),
+    }
 }
 
 fn are_payloads_equal(source: &Point, target: &Point) -> bool {
@@ -47,7 +79,7 @@ mod tests {
         Distance::{Cosine, Dot},
         VectorParams,
     };
-    use serde_json::{Value, from_value, json};
+    use serde_json::{from_value, json};
 
     use super::*;
 

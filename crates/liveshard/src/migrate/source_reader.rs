@@ -3,11 +3,14 @@
 use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::Result;
+use futures::future::try_join_all;
+use itertools::Itertools;
 use liveshard_runtime::Backoff;
 use serde_json::{Value, json};
 
 use super::{
     collection::{Consistency, Point, PointId},
+    comparison::are_replicas_equal,
     schema::{list_entries, list_vectors, parse_dense_vectors},
     source::Source,
     staleness::Staleness,
@@ -137,18 +140,51 @@ impl SourceReader {
             points.append(&mut self.retrieve_points(&pending_ids, self.consistency).await?);
             pending_ids.retain(|id| !points.contains_key(id));
             // An id that this read omits too has been deleted since it was listed.
-            let diverged_points = self.retrieve_points(&pending_ids, Consistency::One).await?;
+            let mut diverged_points = BTreeMap::new();
+            for (id, point) in self.retrieve_points(&pending_ids, Consistency::One).await? {
+                match self.differs_only_by_rounding(&point).await? {
+                    true => points.insert(id, point),
+                    false => diverged_points.insert(id, point),
+                };
+            }
             if !diverged_points.is_empty() && !backoff.is_expired() {
                 backoff.wait_for_retry().await;
                 continue;
             }
-            for id in diverged_points.keys() {
+            for (id, point) in &diverged_points {
                 eprintln!("The replicas of the source differ in point {}.", json!(id));
+                if let Some(remedy) = &self.missing_urls_remedy
+                    && has_large_number(point)
+                {
+                    eprintln!(
+                        "Its payload has a number from 2^63, which Qdrant rounds between peers. {remedy}"
+                    );
+                }
             }
             let diverged_count = diverged_points.len() as u64;
             points.extend(diverged_points);
             return Ok((points, diverged_count));
         }
+    }
+
+    /// Only the peer that receives a write stores an integer from 2^63 exactly, so such replicas
+    /// differ after every upsert. Comparing them requires the URL of each peer.
+    async fn differs_only_by_rounding(&self, point: &Point) -> Result<bool> {
+        let peers = &self.source.peers;
+        if self.missing_urls_remedy.is_some() || peers.is_empty() || !has_large_number(point) {
+            return Ok(false);
+        }
+        let ids = [point.id];
+        let reads = (peers.iter())
+            .map(|peer| peer.retrieve_points(&ids, &self.with_vector, Consistency::One));
+        let responses = try_join_all(reads).await?;
+        let mut pairs = responses
+            .iter()
+            .flatten()
+            .chain([point])
+            .tuple_combinations();
+        Ok(responses.iter().all(|points| !points.is_empty())
+            && pairs.all(|(left, right)| are_replicas_equal(left, right)))
     }
 
     async fn retrieve_points(
@@ -197,15 +233,20 @@ impl SourceReader {
 
 /// Counts the floats of the payload that can result from an integer between 2^63 and 2^64 - 1.
 fn count_ambiguous_floats(point: &Point) -> usize {
-    fn count_in_value(value: &Value) -> usize {
-        let is_in_range = |float| (i64::MAX as f64..=u64::MAX as f64).contains(&float);
-        match value {
-            Value::Array(elements) => elements.iter().map(count_in_value).sum(),
-            Value::Object(object) => object.values().map(count_in_value).sum(),
-            _ => (value.is_f64() && value.as_f64().is_some_and(is_in_range)).into(),
-        }
+    count_large_numbers(&point.parse_payload().unwrap_or_default(), Value::is_f64)
+}
+
+fn has_large_number(point: &Point) -> bool {
+    count_large_numbers(&point.parse_payload().unwrap_or_default(), Value::is_number) > 0
+}
+
+/// Counts the numbers from 2^63 to 2^64 in `value` that satisfy `has_type`.
+fn count_large_numbers(value: &Value, has_type: fn(&Value) -> bool) -> usize {
+    let is_in_range = |float| (i64::MAX as f64..=u64::MAX as f64).contains(&float);
+    let count_in_child = |child| count_large_numbers(child, has_type);
+    match value {
+        Value::Array(elements) => elements.iter().map(count_in_child).sum(),
+        Value::Object(object) => object.values().map(count_in_child).sum(),
+        _ => (has_type(value) && value.as_f64().is_some_and(is_in_range)).into(),
     }
-    point
-        .parse_payload()
-        .map_or(0, |payload| count_in_value(&payload))
 }

@@ -70,7 +70,7 @@ impl Summary {
         }
         ensure!(
             self.diverged_point_count == 0,
-            "the replicas of the source differ in {} points, which are listed above. Upsert or delete them in Qdrant again",
+            "the replicas of the source differ in {} points, which are listed above. Upsert or delete them in Qdrant again, unless the list names another remedy",
             self.diverged_point_count
         );
         Ok(())

@@ -75,3 +75,33 @@ async fn integer_that_a_peer_has_rounded_is_read_from_its_replica() {
         .await;
     assert_eq!(point["payload"], json!({"hash": u64::MAX}));
 }
+
+#[tokio::test]
+async fn replicas_that_differ_only_by_a_rounded_integer_are_equal() {
+    let harness = Harness::start_cluster(1).await;
+    let mut replicas = MockQdrant::new(&[3, 3]).replicas;
+    replicas[0].get_mut(&1).unwrap()["payload"] = json!({"hash": u64::MAX});
+    replicas[1].get_mut(&1).unwrap()["payload"] = json!({"hash": u64::MAX as f64});
+    let (command, complete_command) = start_peers(replicas.clone()).await;
+    harness.run_command(&complete_command).await;
+    let point = harness
+        .fetch_result("GET /collections/copy/points/1", Value::Null)
+        .await;
+    assert_eq!(point["payload"], json!({"hash": u64::MAX}));
+    harness
+        .assert_command_fails(&format!("{command} --verify"), "Pass --source-peer-url")
+        .await;
+
+    for (key, value) in [
+        ("payload", json!({"hash": u64::MAX - 1})),
+        ("payload", json!({"hash": u64::MAX as f64, "other": 1})),
+        ("vector", json!([7, 7])),
+    ] {
+        let mut replicas = replicas.clone();
+        replicas[1].get_mut(&1).unwrap()[key] = value;
+        let (_, command) = start_peers(replicas).await;
+        harness
+            .assert_command_fails(&format!("{command} --verify"), "differ in point 1.")
+            .await;
+    }
+}
