@@ -25,3 +25,5 @@ vector codes, and shows that valid indexes stay.
 **Cost.** Each replica loads its shard once more, reads the records twice, and encodes each vector, which takes about 28 µs
 at 384 dimensions. Uploads were parsed on one node only. The time of a whole restore was not measured. Snapshots that the
 cluster holds are exempt, and nodes of earlier releases compare nothing.
+
+`forged_codebook_does_not_lower_recall` is expected to fail: a forged search effort gives a recall of 0.785 just after the restore.

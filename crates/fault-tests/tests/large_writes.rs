@@ -169,37 +169,59 @@ async fn count_points(host: &Host, filter: Filter) -> Result<u64> {
         .await
 }
 
+/// Deletes `deleted_count` points while every replica delays each step of that write. Returns its
+/// result, and that of a concurrent count through each of `hosts`.
+async fn count_during_slow_deletion(
+    hosts: &[Host],
+    deleted_count: u64,
+) -> (Result<u64>, Vec<Result<u64>>) {
+    let deletion = WriteRequest::Change {
+        selector: PointSelector::Ids((0..deleted_count).map(PointId::Integer).collect()),
+        change: PointChange::Delete,
+    };
+    let delay_steps = join_all(hosts.iter().map(async |host| {
+        loop {
+            let _failpoint = (host.machine.get_failpoints()).hold_failpoint("storage.apply_step");
+            sleep(Duration::from_millis(500)).await;
+        }
+    }));
+    let reads = join_all(hosts.iter().map(async |host| {
+        sleep(Duration::from_secs(1)).await;
+        count_points(host, Filter::default()).await
+    }));
+    tokio::select! {
+        biased;
+        _ = delay_steps => unreachable!(),
+        results = join(write_points(&hosts[0], deletion), reads) => results,
+    }
+}
+
 #[test]
 fn reads_outlast_a_long_write_on_all_replicas() {
     for host_count in [1, 3] {
         run_simulation(1, async |simulation| {
             let hosts = start_cluster(&simulation, host_count).await.list_hosts();
-            let deletion = WriteRequest::Change {
-                selector: PointSelector::Ids((0..2_000).map(PointId::Integer).collect()),
-                change: PointChange::Delete,
-            };
-            let delay_steps = join_all(hosts.iter().map(async |host| {
-                loop {
-                    let _failpoint =
-                        (host.machine.get_failpoints()).hold_failpoint("storage.apply_step");
-                    sleep(Duration::from_millis(500)).await;
-                }
-            }));
-            let reads = join_all(hosts.iter().map(async |host| {
-                sleep(Duration::from_secs(1)).await;
-                count_points(host, Filter::default()).await
-            }));
             let start_time = Instant::now();
-            let (result, counts) = tokio::select! {
-                biased;
-                _ = delay_steps => unreachable!(),
-                results = join(write_points(&hosts[0], deletion), reads) => results,
-            };
+            let (result, counts) = count_during_slow_deletion(&hosts, 2_000).await;
             result.unwrap();
             assert_eq!(counts, vec![Ok(POINT_COUNT - 2_000); host_count]);
             assert!(start_time.elapsed() > Duration::from_secs(20));
         });
     }
+}
+
+/// A read waits for the whole entry. See `journal/reads-behind-a-long-write.md`.
+#[test]
+#[should_panic(expected = "a count failed behind the write: Unavailable")]
+fn reads_succeed_during_a_write_that_exceeds_their_timeout() {
+    run_simulation(1, async |simulation| {
+        let hosts = start_cluster(&simulation, 3).await.list_hosts();
+        let (_, counts) = count_during_slow_deletion(&hosts, POINT_COUNT).await;
+        for count in counts {
+            let count = count.expect("a count failed behind the write");
+            assert!([0, POINT_COUNT].contains(&count), "counted {count} points");
+        }
+    });
 }
 
 fn create_text_point(key: u64, text: String) -> Point {

@@ -1,23 +1,33 @@
 //! Uploads and backups whose checksums are valid, and whose content no request could have written.
 
-use std::{collections::BTreeMap, io::Read};
+use std::{collections::BTreeMap, io::Read, time::Duration};
 
 use bytes::Bytes;
 use liveshard_backup::{BackupPlan, SnapshotIndex, list_files};
 use liveshard_fault_tests::{RECOVERY_TIMEOUT, create_point};
+use liveshard_index::Codebook;
 use liveshard_model::*;
 use liveshard_runtime::FileFormat;
+use liveshard_shard_map::CodebookInfo;
 use liveshard_simulator::{run_simulation, wait_until};
 use liveshard_storage::{
     FileDescriptor, IndexTargets, Manifest, ReplicaStore, ShardWrite, StorageContext,
 };
 use object_store::ObjectStoreExt;
+use tokio::time::sleep;
 
 use crate::fixture::*;
 
 /// Every shard of the archive has `point`, and a replication state that cannot be decoded.
 async fn build_archive(fixture: &Fixture, point: Point, shard_count: u32) -> Vec<u8> {
-    build_indexed_archive(fixture, point, shard_count, PayloadSchema::new()).await
+    build_indexed_archive(
+        fixture,
+        vec![point],
+        shard_count,
+        PayloadSchema::new(),
+        None,
+    )
+    .await
 }
 
 /// Declares the index of the field `former` as that of `tenant`.
@@ -29,12 +39,13 @@ fn rename_field(manifest: &Manifest) -> Manifest {
     postcard::from_bytes(&bytes).unwrap()
 }
 
-/// The archive has the indexes of `payload_schema`, after `rename_field`.
+/// The archive has the indexes of `payload_schema`, after `rename_field`, and that of `codebook`.
 async fn build_indexed_archive(
     fixture: &Fixture,
-    point: Point,
+    points: Vec<Point>,
     shard_count: u32,
     payload_schema: PayloadSchema,
+    codebook: Option<Codebook>,
 ) -> Vec<u8> {
     let machine = fixture.cluster.simulation.add_node("writer");
     let collection = fixture.cluster.get_collection(SOURCE);
@@ -48,8 +59,24 @@ async fn build_indexed_archive(
         Bytes::new(),
     );
     let store = store.await.unwrap();
+    let mut codebooks = BTreeMap::new();
+    if let Some(codebook) = codebook {
+        let content = codebook.to_bytes();
+        let byte_count = content.len() as u64;
+        let stored = context.get_codebook_store().save_codebook(content).await;
+        let info = CodebookInfo {
+            hash: stored.unwrap().get_hash(),
+            byte_count,
+            trained_vector_count: points.len() as u64,
+            source_node_id: NodeId(1),
+        };
+        codebooks.insert(VectorName::new(), info);
+    }
     store
-        .apply_write(1, ShardWrite::Upsert(vec![point.into()]))
+        .apply_write(
+            1,
+            ShardWrite::Upsert(points.into_iter().map(Into::into).collect()),
+        )
         .await
         .unwrap();
     let mut config = collection.config.clone();
@@ -59,7 +86,9 @@ async fn build_indexed_archive(
         .collect();
     store.set_index_targets(IndexTargets {
         payload_schema,
-        ..IndexTargets::default()
+        codebooks: (codebooks.iter())
+            .map(|(name, info)| (name.clone(), info.hash))
+            .collect(),
     });
     let is_indexed = || !store.load_view().get_statistics().is_indexing;
     wait_until(RECOVERY_TIMEOUT, is_indexed).await;
@@ -73,7 +102,7 @@ async fn build_indexed_archive(
         collection_name: SOURCE.into(),
         creation_time: Default::default(),
         config,
-        codebooks: BTreeMap::new(),
+        codebooks,
         manifests: (0..shard_count)
             .map(|id| (ShardId(id), manifest_file.clone()))
             .collect(),
@@ -304,7 +333,8 @@ fn forged_payload_index_hides_no_point() {
                 tuning: Payload::default(),
             };
             let payload_schema = [("former".parse().unwrap(), schema)].into();
-            let archive = build_indexed_archive(&fixture, point, 1, payload_schema).await;
+            let archive =
+                build_indexed_archive(&fixture, vec![point], 1, payload_schema, None).await;
             let input = match is_backup {
                 true => store_as_backup(&fixture, &archive).await,
                 false => create_upload(&archive),
@@ -314,6 +344,69 @@ fn forged_payload_index_hides_no_point() {
                 assert_eq!(count_tenant(&host, "b".into()).await, 1);
                 assert_eq!(count_tenant(&host, "a".into()).await, 0);
             }
+        });
+    }
+}
+
+/// Returns `codebook` with the lowest default effort of a search.
+fn forge_effort(codebook: &Codebook) -> Codebook {
+    /// The encoded size of `effort`, `estimated_recall` and `distortion`.
+    const SUFFIX_BYTES: usize = 40;
+    let mut bytes = postcard::to_stdvec(codebook).unwrap();
+    let (offset, late_fraction, confidence) = (bytes.len() - SUFFIX_BYTES, 1.0_f32, 0.0_f32);
+    postcard::to_slice(&(late_fraction, confidence), &mut bytes[offset..]).unwrap();
+    postcard::from_bytes(&bytes).unwrap()
+}
+
+/// Compares default searches of `TARGET` with exact ones.
+async fn measure_target_recall(fixture: &Fixture) -> f32 {
+    let host = fixture.cluster.get_host(0);
+    let (mut found_count, mut expected_count) = (0, 0);
+    for key in 0..20 {
+        let requests = Vec::from([SearchEffort::Default, SearchEffort::Exact].map(|effort| {
+            let vector = VectorInput::Vector(create_point(key, 1).vectors[""].clone());
+            QueryRequest {
+                effort,
+                ..QueryRequest::new(QueryTarget::Nearest(vector), 10)
+            }
+        }));
+        let query = host.run_request(async |node| node.query_points(TARGET, requests).await);
+        let results = query.await.unwrap();
+        let is_found = |id| results[0].iter().any(|hit| hit.record.id == id);
+        found_count += (results[1].iter())
+            .filter(|hit| is_found(hit.record.id))
+            .count();
+        expected_count += results[1].len();
+    }
+    found_count as f32 / expected_count as f32
+}
+
+/// A restore cannot verify a codebook. See `journal/forged-indexes.md`.
+#[test]
+#[should_panic(expected = "low recall with is_forged = true")]
+fn forged_codebook_does_not_lower_recall() {
+    const POINT_COUNT: u64 = 3000;
+    for is_forged in [false, true] {
+        run_simulation(0, async move |simulation| {
+            let fixture = Fixture::start(&simulation, 3, POINT_COUNT).await;
+            sleep(Duration::from_secs(30)).await;
+            let host = fixture.cluster.get_host(0);
+            let hash = fixture.cluster.get_collection(SOURCE).codebooks[""].hash;
+            let content = (host.machine.get_disk()).get_file_content(format!("codebooks/{hash}"));
+            let mut codebook = Codebook::from_bytes(&content.unwrap()).unwrap();
+            if is_forged {
+                codebook = forge_effort(&codebook);
+            }
+            let points = (0..POINT_COUNT).map(|key| create_point(key, 0)).collect();
+            let archive =
+                build_indexed_archive(&fixture, points, 1, PayloadSchema::new(), Some(codebook))
+                    .await;
+            restore_target(host, create_upload(&archive)).await.unwrap();
+            let recall = measure_target_recall(&fixture).await;
+            assert!(
+                recall >= 0.9,
+                "low recall with is_forged = {is_forged}: {recall}"
+            );
         });
     }
 }
