@@ -1,6 +1,6 @@
 //! Searches that read a shard several times, beside writes that are atomic per shard.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, time::Duration};
 
 use itertools::Itertools;
 use liveshard_fault_tests::{TestCluster, create_collection_request, create_write_request};
@@ -35,10 +35,17 @@ fn generate_vector(simulation: &Simulation) -> Vector {
         .collect()
 }
 
-fn generate_upsert(simulation: &Simulation, keys: &[u64]) -> WriteRequest {
+fn list_first_shard_keys(cluster: &TestCluster, key_count: usize) -> Vec<u64> {
+    let collection = cluster.get_collection(NAME);
+    let keys = (0..)
+        .filter(|&key| collection.route_point(PointId::Integer(key)).key.shard_id == ShardId(0));
+    keys.take(key_count).collect()
+}
+
+fn create_upsert(keys: &[u64], create_vector: impl Fn() -> Vector) -> WriteRequest {
     let points = keys.iter().map(|&key| Point {
         id: PointId::Integer(key),
-        vectors: [(VectorName::new(), generate_vector(simulation))].into(),
+        vectors: [(VectorName::new(), create_vector())].into(),
         payload: Payload::default(),
     });
     WriteRequest::Upsert(points.collect())
@@ -50,43 +57,31 @@ async fn write_points(cluster: &TestCluster, request: WriteRequest) {
     write.await.unwrap();
 }
 
-/// Repeats `writes`, each of which changes all points. Returns the hit count of each search.
-async fn check_searches(
+/// Repeats `writes` meanwhile.
+async fn run_searches(
     simulation: &Simulation,
     cluster: &TestCluster,
     writes: &[WriteRequest],
     create_query: impl Fn(Vector) -> QueryRequest,
-) -> Vec<usize> {
-    let (collection, is_finished) = (cluster.get_collection(NAME), Cell::new(false));
+) -> Vec<Vec<ScoredRecord>> {
+    let is_finished = Cell::new(false);
     let repeat_writes = async {
         for request in writes.iter().cycle().take_while(|_| !is_finished.get()) {
             write_points(cluster, request.clone()).await;
         }
     };
-    let mut hit_counts = Vec::new();
+    let mut results = Vec::new();
     let repeat_searches = async {
         for host in cluster.list_hosts().iter().cycle().take(SEARCH_COUNT) {
             let requests = vec![create_query(generate_vector(simulation))];
             let query =
                 host.run_request(|node| async move { node.query_points(NAME, requests).await });
-            let hits = query.await.unwrap().remove(0);
-            let versions = hits.iter().map(|ScoredRecord { record, .. }| {
-                (
-                    collection.route_point(record.id).key.shard_id,
-                    record.version,
-                )
-            });
-            let versions = versions.sorted().dedup().collect_vec();
-            assert!(
-                versions.iter().map(|(shard_id, _)| shard_id).all_unique(),
-                "G2: a shard has hits of several versions: {versions:?}"
-            );
-            hit_counts.push(hits.len());
+            results.push(query.await.unwrap().remove(0));
         }
         is_finished.set(true);
     };
     tokio::join!(repeat_writes, repeat_searches);
-    hit_counts
+    results
 }
 
 async fn check_searches_beside_updates(
@@ -95,13 +90,26 @@ async fn check_searches_beside_updates(
     keys: &[u64],
     create_query: impl Fn(Vector) -> QueryRequest,
 ) {
-    write_points(cluster, generate_upsert(simulation, keys)).await;
+    write_points(cluster, create_upsert(keys, || generate_vector(simulation))).await;
     // A large collection trains its codebook meanwhile.
     sleep(Duration::from_secs(20)).await;
     let limit = create_query(generate_vector(simulation)).limit;
     let writes = [create_write_request(keys, Write::Update(1))];
-    let hit_counts = check_searches(simulation, cluster, &writes, create_query).await;
-    assert_eq!(hit_counts, [limit; SEARCH_COUNT]);
+    let collection = cluster.get_collection(NAME);
+    for hits in run_searches(simulation, cluster, &writes, create_query).await {
+        let versions = hits.iter().map(|ScoredRecord { record, .. }| {
+            (
+                collection.route_point(record.id).key.shard_id,
+                record.version,
+            )
+        });
+        let versions = versions.sorted().dedup().collect_vec();
+        assert!(
+            versions.iter().map(|(shard_id, _)| shard_id).all_unique(),
+            "G2: a shard has hits of several versions: {versions:?}"
+        );
+        assert_eq!(hits.len(), limit);
+    }
 }
 
 fn create_example_query(vector: Vector) -> QueryRequest {
@@ -119,16 +127,12 @@ fn search_that_is_repeated_without_reduced_limits_is_atomic() {
     for effort in [SearchEffort::Default, SearchEffort::Exact] {
         run_simulation(1, async move |simulation| {
             let cluster = start_cluster(&simulation, 3, 3).await;
-            let collection = cluster.get_collection(NAME);
-            let keys = (0..100).filter(|&key| {
-                collection.route_point(PointId::Integer(key)).key.shard_id == ShardId(0)
-            });
+            let keys = list_first_shard_keys(&cluster, 30);
             let create_query = |vector| QueryRequest {
                 effort,
                 ..QueryRequest::new(QueryTarget::from_vector(vector), 10)
             };
-            check_searches_beside_updates(&simulation, &cluster, &keys.collect_vec(), create_query)
-                .await;
+            check_searches_beside_updates(&simulation, &cluster, &keys, create_query).await;
         });
     }
 }
@@ -176,21 +180,73 @@ fn page_of_example_searches_is_atomic() {
     });
 }
 
+/// Inserts and deletes 30 points of one shard beside `static_count` others. All have one vector, so they
+/// rank by id.
+fn check_searches_beside_insertions(
+    host_count: usize,
+    static_count: usize,
+    create_query: fn(Vector) -> QueryRequest,
+) {
+    run_simulation(1, async move |simulation| {
+        let cluster = start_cluster(&simulation, host_count, host_count as u32).await;
+        let (keys, vector) = (
+            list_first_shard_keys(&cluster, 30 + static_count),
+            generate_vector(&simulation),
+        );
+        let (keys, static_keys) = keys.split_at(30);
+        if static_count > 0 {
+            write_points(&cluster, create_upsert(static_keys, || vector.clone())).await;
+        }
+        let writes = [
+            create_upsert(keys, || vector.clone()),
+            create_write_request(keys, Write::Delete),
+        ];
+        let query = create_query(vector);
+        let expected = [[keys, static_keys].concat(), static_keys.to_vec()].map(|keys| {
+            let ids = keys.into_iter().map(PointId::Integer);
+            ids.skip(query.offset).take(query.limit).collect_vec()
+        });
+        let results = run_searches(&simulation, &cluster, &writes, |_| query.clone()).await;
+        let pages = results
+            .iter()
+            .map(|hits| hits.iter().map(|hit| hit.record.id).collect());
+        assert_eq!(BTreeSet::from_iter(pages), expected.into());
+    });
+}
+
 #[test]
 fn page_has_all_or_none_of_an_insertion() {
-    run_simulation(1, async |simulation| {
-        let (cluster, keys) = (
-            start_cluster(&simulation, 3, 1).await,
-            Vec::from_iter(0..30),
-        );
-        let writes = [
-            generate_upsert(&simulation, &keys),
-            create_write_request(&keys, Write::Delete),
-        ];
-        let hit_counts = check_searches(&simulation, &cluster, &writes, create_example_query).await;
-        assert_eq!(
-            hit_counts.into_iter().sorted().dedup().collect_vec(),
-            [0, 30]
-        );
+    check_searches_beside_insertions(3, 0, create_example_query);
+    check_searches_beside_insertions(3, 30, create_example_query);
+}
+
+#[test]
+fn page_with_a_threshold_has_all_or_none_of_an_insertion() {
+    check_searches_beside_insertions(3, 0, |vector| QueryRequest {
+        score_threshold: Some(-1.0),
+        ..create_example_query(vector)
+    });
+}
+
+#[test]
+fn offset_counts_all_or_none_of_an_insertion() {
+    check_searches_beside_insertions(3, 30, |vector| QueryRequest {
+        offset: 10,
+        limit: 10,
+        ..create_example_query(vector)
+    });
+}
+
+#[test]
+fn repeated_search_has_all_or_none_of_an_insertion() {
+    check_searches_beside_insertions(3, 30, |vector| {
+        QueryRequest::new(QueryTarget::from_vector(vector), 10)
+    });
+}
+
+#[test]
+fn coalesced_searches_have_all_or_none_of_an_insertion() {
+    check_searches_beside_insertions(9, 30, |vector| {
+        QueryRequest::new(QueryTarget::from_vector(vector), 30)
     });
 }

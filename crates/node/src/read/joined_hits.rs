@@ -1,85 +1,70 @@
 //! Results that join several reads of a shard, between which a write can apply (G2).
+//! See `journal/search-saw-part-of-a-write.md`.
 
-use std::collections::BTreeSet;
-
-use liveshard_model::{Distance, PointId, Projection, Record, ScoredRecord};
-use liveshard_query::Page;
+use liveshard_model::{Distance, PointId, ScoredRecord};
+use liveshard_query::{Page, compare_scored_records};
 use liveshard_runtime::request_scope::get_reserved_bytes;
 
-use super::{release_memory_above, requests::read_records};
-use crate::{
-    context::Context,
-    target::{Target, TargetResult},
-};
+use super::release_memory_above;
+use crate::target::TargetResult;
+
+/// The id and the version of each hit of each search.
+#[derive(PartialEq)]
+pub(super) struct HitVersions(Vec<Vec<(PointId, u64)>>);
+
+impl HitVersions {
+    pub fn from_rankings<'a>(rankings: impl IntoIterator<Item = &'a Vec<ScoredRecord>>) -> Self {
+        let rankings = rankings.into_iter();
+        Self(Vec::from_iter(
+            rankings.map(|hits| iterate_versions(hits).collect()),
+        ))
+    }
+}
+
+fn iterate_versions(hits: &[ScoredRecord]) -> impl Iterator<Item = (PointId, u64)> {
+    hits.iter().map(|hit| (hit.record.id, hit.record.version))
+}
 
 pub(super) struct JoinedHits {
     pub hits: Vec<ScoredRecord>,
-    /// The result of one of the reads alone. Its hits can differ from those of a stable page.
+    /// The result of one of the searches alone. Its hits can differ from those of a stable page.
     pub fallback_hits: Vec<ScoredRecord>,
-}
-
-type Versions = BTreeSet<(PointId, u64)>;
-
-fn collect_versions<'a>(records: impl Iterator<Item = &'a Record>) -> Versions {
-    records.map(|record| (record.id, record.version)).collect()
+    pub versions: HitVersions,
 }
 
 impl JoinedHits {
     /// `page` must have several searches. See [`Page::into_hits`].
-    pub(super) fn from_page(
+    pub fn from_page(
         mut page: Page,
         missing_hits: Vec<ScoredRecord>,
         distance: Distance,
-        has_score_threshold: bool,
+        versions: HitVersions,
     ) -> Self {
-        let fallback_hits = std::mem::take(&mut page.last_search_hits);
-        let mut hits = page.into_hits(missing_hits, distance);
-        // Without a threshold, a search is short only if it returns all matches.
-        if !has_score_threshold && hits.len() != fallback_hits.len() {
-            hits.clone_from(&fallback_hits);
-        }
+        let mut fallback_hits = std::mem::take(&mut page.last_search_hits);
+        fallback_hits.sort_by(|left, right| compare_scored_records(distance, left, right));
         Self {
-            hits,
+            hits: page.into_hits(missing_hits, distance),
             fallback_hits,
+            versions,
         }
     }
 
-    fn has_only_versions(&self, versions: &Versions) -> bool {
-        (self.hits.iter()).all(|hit| versions.contains(&(hit.record.id, hit.record.version)))
-    }
-
-    fn is_confirmed_by_fallback(&self) -> bool {
-        let records = self.fallback_hits.iter().map(|hit| &hit.record);
-        self.has_only_versions(&collect_versions(records))
-    }
-}
-
-/// Returns the `hits` of each result if those of each shard were current at one instant, and else
-/// its `fallback_hits`.
-pub(super) async fn select_consistent_hits(
-    context: &Context,
-    target: &Target,
-    results: Vec<JoinedHits>,
-) -> TargetResult<Vec<Vec<ScoredRecord>>> {
-    let results = results.into_iter();
-    let results = Vec::from_iter(results.map(|result| (result.is_confirmed_by_fallback(), result)));
-    let unconfirmed_hits = (results.iter())
-        .filter(|(is_confirmed, _)| !is_confirmed)
-        .flat_map(|(_, result)| &result.hits);
-    let ids = BTreeSet::from_iter(unconfirmed_hits.map(|hit| hit.record.id));
-    let mut current_versions = Versions::new();
-    if !ids.is_empty() {
-        let (ids, projection) = (Vec::from_iter(ids), Projection::default());
+    /// Returns `hits` if `repeated_searches` return the same versions, which then held at one instant
+    /// between both rounds. Otherwise returns `fallback_hits`. Runs no search if the two are equal.
+    pub async fn select_consistent_hits(
+        self,
+        repeated_searches: impl Future<Output = TargetResult<HitVersions>>,
+    ) -> TargetResult<Vec<ScoredRecord>> {
+        if iterate_versions(&self.hits).eq(iterate_versions(&self.fallback_hits)) {
+            return Ok(self.hits);
+        }
         let initial_bytes = get_reserved_bytes();
-        let records = Box::pin(read_records(context, target, &ids, &projection)).await?;
-        current_versions = collect_versions(records.iter());
+        let is_unchanged = repeated_searches.await? == self.versions;
         release_memory_above(initial_bytes);
+        Ok(if is_unchanged {
+            self.hits
+        } else {
+            self.fallback_hits
+        })
     }
-    let results = results.into_iter().map(|(is_confirmed, result)| {
-        match is_confirmed || result.has_only_versions(&current_versions) {
-            true => result.hits,
-            false => result.fallback_hits,
-        }
-    });
-    Ok(results.collect())
 }

@@ -16,7 +16,7 @@ use liveshard_runtime::request_scope::{get_reserved_bytes, release_memory, reser
 
 use super::{
     coalescing::run_searches,
-    joined_hits::{JoinedHits, select_consistent_hits},
+    joined_hits::{HitVersions, JoinedHits},
     mmr::MmrReranking,
     operations::{OrderPoints, Sample, SearchByExamples},
     prefetch::execute_prefetches,
@@ -156,18 +156,7 @@ pub(super) async fn execute_queries(
         let search_bytes = 2 * estimate_copy_bytes(&request.filter, &request.projection);
         reserve_memory(page.count_searches() * (search_bytes + size_of_val(&*vector))).await?;
         let search = plan_search(context, target, vector, request)?;
-        let shard_count = target.collection.shards.len();
-        for (PageSearch { depth, limit }, projection) in page.iterate_searches(&search.projection) {
-            searches.push(SearchRequest {
-                limit,
-                scope: Some(SearchScope {
-                    shard_count,
-                    limit: depth,
-                }),
-                projection,
-                ..search.clone()
-            });
-        }
+        searches.extend(create_searches(target, &page, &search, &search.projection));
         merges.push((index, search, page, reranking));
         tokio::task::coop::consume_budget().await;
     }
@@ -176,24 +165,21 @@ pub(super) async fn execute_queries(
     }
     let search_results = run_searches(context, target, searches).await?;
     let mut outputs = search_results.rankings.into_iter();
-    let mut joined_pages = Vec::new();
-    let (mut lookups, mut incomplete_pages) = (Vec::new(), Vec::new());
-    for (index, mut search, plan, reranking) in merges {
+    let (mut lookups, mut joined_pages) = (Vec::new(), Vec::new());
+    for (index, search, plan, reranking) in merges {
+        let rankings = &outputs.as_slice()[..plan.count_searches()];
+        let versions = (rankings.len() > 1).then(|| HitVersions::from_rankings(rankings));
         let (page, distance) = (plan.select_hits(&mut outputs), search.distance);
-        let has_threshold = search.score_threshold.is_some();
         if !page.missing_ids.is_empty() {
-            search
-                .filter
-                .must
-                .push(Condition::HasId(page.missing_ids.clone()));
-            (search.limit, search.effort) = (page.missing_ids.len(), SearchEffort::Exact);
-            lookups.push(search);
-            incomplete_pages.push((index, page, distance, has_threshold));
-            continue;
+            let mut lookup = search.clone();
+            (lookup.filter.must).push(Condition::HasId(page.missing_ids.clone()));
+            (lookup.limit, lookup.effort) = (page.missing_ids.len(), SearchEffort::Exact);
+            lookups.push(lookup);
         }
-        if plan.count_searches() > 1 && !search_results.is_one_read {
-            let page = JoinedHits::from_page(page, Vec::new(), distance, has_threshold);
-            joined_pages.push((index, page));
+        if let Some(versions) = versions
+            && !(search_results.is_one_read && page.missing_ids.is_empty())
+        {
+            joined_pages.push((index, search, plan, page, versions));
             continue;
         }
         let hits = page.into_hits(Vec::new(), distance);
@@ -206,21 +192,50 @@ pub(super) async fn execute_queries(
             }
         };
     }
-    if !lookups.is_empty() {
-        let outputs = Box::pin(run_searches(context, target, lookups)).await?;
-        for ((index, page, distance, has_threshold), hits) in
-            incomplete_pages.into_iter().zip(outputs.rankings)
-        {
-            let page = JoinedHits::from_page(page, hits, distance, has_threshold);
-            joined_pages.push((index, page));
+    let mut outputs = match lookups.is_empty() {
+        true => Vec::new(),
+        false => {
+            Box::pin(run_searches(context, target, lookups))
+                .await?
+                .rankings
         }
     }
-    let (indexes, pages): (Vec<_>, _) = joined_pages.into_iter().unzip();
-    let pages = select_consistent_hits(context, target, pages).await?;
-    for (index, hits) in indexes.into_iter().zip(pages) {
-        results[index] = hits;
+    .into_iter();
+    for (index, search, plan, page, versions) in joined_pages {
+        let missing_hits = match page.missing_ids.is_empty() {
+            true => Vec::new(),
+            false => outputs.next().expect("each lookup has a result"),
+        };
+        let result = JoinedHits::from_page(page, missing_hits, search.distance, versions);
+        let repeated_searches = async {
+            let searches = create_searches(target, &plan, &search, &Projection::default());
+            let results = run_searches(context, target, searches).await?;
+            Ok(HitVersions::from_rankings(&results.rankings))
+        };
+        results[index] = Box::pin(result.select_consistent_hits(repeated_searches)).await?;
     }
     Ok(results)
+}
+
+fn create_searches(
+    target: &Target,
+    plan: &PagePlan,
+    search: &SearchRequest,
+    projection: &Projection,
+) -> Vec<SearchRequest> {
+    let shard_count = target.collection.shards.len();
+    let searches = plan.iterate_searches(projection);
+    Vec::from_iter(
+        searches.map(|(PageSearch { depth, limit }, projection)| SearchRequest {
+            limit,
+            scope: Some(SearchScope {
+                shard_count,
+                limit: depth,
+            }),
+            projection,
+            ..search.clone()
+        }),
+    )
 }
 
 fn get_vector(input: &VectorInput) -> &Vector {
@@ -300,25 +315,32 @@ async fn query_by_examples(
         effort: request.effort,
         projection,
     };
-    let page = PagePlan::new(request.offset, request.limit, request.effort, is_paged)
+    let plan = &PagePlan::new(request.offset, request.limit, request.effort, is_paged)
         .with_result_size(request.limit, &request.projection);
     // Equal inputs share their vector until they are encoded.
     let input_count = examples.positive.len() + examples.negative.len();
     reserve_memory(input_count * params.dimension * size_of::<f32>()).await?;
-    let mut results = Vec::new();
-    for (search, projection) in page.iterate_searches(&request.projection) {
-        let operation = SearchByExamples(create_request(search.depth, projection));
-        let outputs = read_all_shards(context, target, operation).await?;
-        results.push(merge_search_results(
-            outputs,
-            Distance::Dot,
-            0,
-            search.limit,
-        ));
-    }
-    let is_one_read = results.len() == 1;
-    let (page, mut outputs) = (page.select_hits(&mut results.into_iter()), Vec::new());
-    if is_one_read {
+    let search_all_depths = |projection: &Projection| {
+        let searches = Vec::from_iter(plan.iterate_searches(projection));
+        async {
+            let mut rankings = Vec::new();
+            for (search, projection) in searches {
+                let operation = SearchByExamples(create_request(search.depth, projection));
+                let outputs = read_all_shards(context, target, operation).await?;
+                rankings.push(merge_search_results(
+                    outputs,
+                    Distance::Dot,
+                    0,
+                    search.limit,
+                ));
+            }
+            TargetResult::Ok(rankings)
+        }
+    };
+    let rankings = search_all_depths(&request.projection).await?;
+    let versions = HitVersions::from_rankings(&rankings);
+    let (page, mut outputs) = (plan.select_hits(&mut rankings.into_iter()), Vec::new());
+    if plan.count_searches() == 1 {
         return Ok(page.into_hits(Vec::new(), Distance::Dot));
     }
     let missing_count = page.missing_ids.len();
@@ -332,9 +354,12 @@ async fn query_by_examples(
         outputs = read_all_shards(context, target, SearchByExamples(lookup)).await?;
     }
     let missing_hits = merge_search_results(outputs, Distance::Dot, 0, missing_count);
-    let has_threshold = request.score_threshold.is_some();
-    let page = JoinedHits::from_page(page, missing_hits, Distance::Dot, has_threshold);
-    Ok((select_consistent_hits(context, target, vec![page]).await?).remove(0))
+    let result = JoinedHits::from_page(page, missing_hits, Distance::Dot, versions);
+    let repeated_searches = async {
+        let rankings = search_all_depths(&Projection::default()).await?;
+        Ok(HitVersions::from_rankings(&rankings))
+    };
+    result.select_consistent_hits(repeated_searches).await
 }
 
 async fn query_without_vector(

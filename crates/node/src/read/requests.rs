@@ -27,15 +27,6 @@ pub(crate) async fn retrieve_points(
         .collection
         .config
         .validate_retrieve(ids, projection)?;
-    read_records(context, &target, ids, projection).await
-}
-
-pub(super) async fn read_records(
-    context: &Context,
-    target: &Target,
-    ids: &[PointId],
-    projection: &Projection,
-) -> TargetResult<Vec<Record>> {
     let shard_ids: BTreeSet<_> = ids
         .iter()
         .map(|&id| target.collection.route_point(id).key.shard_id)
@@ -44,7 +35,7 @@ pub(super) async fn read_records(
         ids: ids.to_vec(),
         projection: projection.clone(),
     };
-    let outputs = read_shards(context, target, &Vec::from_iter(shard_ids), operation).await?;
+    let outputs = read_shards(context, &target, &Vec::from_iter(shard_ids), operation).await?;
     Ok(merge_retrieved_records(outputs, ids))
 }
 

@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use liveshard_model::{ClusterVersion, Result, ScoredRecord, SearchEffort, limits::ResultSize};
+use liveshard_model::{
+    ClusterVersion, Projection, Result, ScoredRecord, SearchEffort, limits::ResultSize,
+};
 use liveshard_query::{
     GroupedViews, PagePlan, PartialHits, SearchRequest, append_new_hits, merge_partial_hits,
     search_shard_groups,
@@ -14,7 +16,7 @@ use tokio::time::Instant;
 
 use super::{
     ReadOperation,
-    joined_hits::{JoinedHits, select_consistent_hits},
+    joined_hits::{HitVersions, JoinedHits},
     read_all_shards,
 };
 use crate::{
@@ -51,9 +53,10 @@ pub(super) async fn search_all_shards(
     requests: Arc<[SearchRequest]>,
     is_coalesced: bool,
 ) -> TargetResult<SearchResults> {
+    let shard_count = Some(target.collection.config.shard_count);
     let operation = Search {
         requests: requests.clone(),
-        shard_count: Some(target.collection.config.shard_count),
+        shard_count,
         is_coalesced,
     };
     let mut outputs = read_all_shards(context, target, operation).await?;
@@ -62,25 +65,31 @@ pub(super) async fn search_all_shards(
         let parts = (outputs.iter_mut()).map(|output| std::mem::take(&mut output[index]));
         let (mut hits, is_complete) = merge_partial_hits(parts, request);
         if !is_complete {
-            let operation = Search {
-                requests: [request.clone()].into(),
-                shard_count: None,
-                is_coalesced,
-            };
-            let outputs = read_all_shards(context, target, operation).await?;
-            let (full_hits, _) = merge_partial_hits(outputs.into_iter().flatten(), request);
+            let full_hits = search_once(context, target, request, None, is_coalesced).await?;
             // An earlier release does not sort the hits of a search that it has delegated.
             let needs_order =
                 is_coalesced && context.runtime.get_cluster_version() < ClusterVersion::V3;
             if needs_order || request.effort == SearchEffort::Exact {
                 hits = full_hits;
             } else {
+                let versions = HitVersions::from_rankings([&hits, &full_hits]);
                 append_new_hits(&mut hits, full_hits.clone(), request.limit);
                 let result = JoinedHits {
                     hits,
                     fallback_hits: full_hits,
+                    versions,
                 };
-                hits = (select_consistent_hits(context, target, vec![result]).await?).remove(0);
+                let repeated_searches = async {
+                    let request = &SearchRequest {
+                        projection: Projection::default(),
+                        ..request.clone()
+                    };
+                    Ok(HitVersions::from_rankings(&[
+                        search_once(context, target, request, shard_count, is_coalesced).await?,
+                        search_once(context, target, request, None, is_coalesced).await?,
+                    ]))
+                };
+                hits = Box::pin(result.select_consistent_hits(repeated_searches)).await?;
             }
             is_one_read = false;
         }
@@ -90,6 +99,23 @@ pub(super) async fn search_all_shards(
         rankings,
         is_one_read,
     })
+}
+
+/// With a `shard_count`, the result can be incomplete.
+async fn search_once(
+    context: &Context,
+    target: &Target,
+    request: &SearchRequest,
+    shard_count: Option<u32>,
+    is_coalesced: bool,
+) -> TargetResult<Vec<ScoredRecord>> {
+    let operation = Search {
+        requests: [request.clone()].into(),
+        shard_count,
+        is_coalesced,
+    };
+    let outputs = read_all_shards(context, target, operation).await?;
+    Ok(merge_partial_hits(outputs.into_iter().flatten(), request).0)
 }
 
 /// Whether `requests` are like the searches of one `PagePlan`.
