@@ -98,10 +98,20 @@ impl Cluster {
     }
 }
 
+/// Reads the cache file in `directory`, if it exists.
+pub(crate) async fn read_cached_map(
+    runtime: &Runtime,
+    directory: &Path,
+) -> io::Result<Option<Arc<ShardMap>>> {
+    CACHE_FORMAT
+        .read_file(runtime, &directory.join(CACHE_PATH))
+        .await
+}
+
 impl MapStore {
     /// Starts from the cached map if it is intact and newer than `initial_map`.
     pub async fn open_store(runtime: &Runtime, initial_map: Arc<ShardMap>) -> Self {
-        let cached_map = CACHE_FORMAT.read_file(runtime, Path::new(CACHE_PATH)).await;
+        let cached_map = read_cached_map(runtime, Path::new("")).await;
         let map = cached_map
             .inspect_err(|error| tracing::warn!(%error, "ignoring the cached shard map"))
             .unwrap_or_default()

@@ -2,21 +2,23 @@
 //!
 //! They are never served again. They may be the only copy of a shard that cannot be rebuilt, so
 //! they are kept until the predecessor's replicas are rebuilt, or until a rebuild needs their space.
+//! If one of its shards has been recreated instead, they move to `orphaned/`, which only an operator deletes.
 
-use std::{io, path::Path, time::Duration};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
 use itertools::Itertools;
 use liveshard_model::NodeId;
-use liveshard_runtime::Runtime;
-use liveshard_shard_map::Planner;
+use liveshard_runtime::{Backoff, Runtime};
+use liveshard_shard_map::{Planner, ShardMap};
 use tokio::time::sleep;
 
 use crate::{
     Cluster,
-    map_store::{MapStore, wait_for_map},
+    map_store::{MapStore, read_cached_map, wait_for_map},
 };
 
 const DIRECTORY: &str = "outdated";
+const ORPHAN_DIRECTORY: &str = "orphaned";
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The entries of the data directory that belong to one incarnation.
 const INCARNATION_PATHS: [&str; 9] = [
@@ -45,18 +47,77 @@ pub(crate) async fn quarantine_files(runtime: &Runtime, predecessor_id: NodeId) 
     disk.sync_directory(Path::new("")).await
 }
 
-/// Deletes the quarantined files once no shard has a replica on a removed node.
+/// Deletes the quarantined files once no shard has a replica on a removed node, unless they may be
+/// the last copy of a shard.
 pub(crate) async fn reclaim_files(runtime: &Runtime, store: &MapStore) {
     let directory = Path::new(DIRECTORY);
-    // The reclaimer retries after a disk error, and ignores a missing path.
+    // `release_files` retries after a disk error, and ignores a missing path.
     if runtime.get_disk().has_path(directory).await.unwrap_or(true) {
         wait_for_map(&mut store.subscribe_map(), |map| {
             (map.iter_shards().flat_map(|shard| shard.iter_members()))
                 .all(|member| !map.is_node_removed(member.node_id))
         })
         .await;
-        runtime.get_reclaimer().enqueue_removal(directory.into());
+        (runtime.spawn_task(release_files(runtime.clone(), store.load_map()))).detach();
     }
+}
+
+/// Deletes or preserves the quarantined files, and retries after a disk error.
+async fn release_files(runtime: Runtime, map: Arc<ShardMap>) {
+    let attempt_release = || async {
+        if may_hold_last_copy(&runtime, &map).await? {
+            return preserve_files(&runtime, &map).await;
+        }
+        runtime.get_reclaimer().enqueue_removal(DIRECTORY.into());
+        Ok(())
+    };
+    let log_error = |error: &io::Error| {
+        tracing::warn!(%error, "cannot inspect or move {DIRECTORY}/");
+        true
+    };
+    let _ = (Backoff::for_background().retry_operation(attempt_release, log_error)).await;
+}
+
+/// Whether `map` has replaced the group of a shard that a predecessor had a replica of.
+async fn may_hold_last_copy(runtime: &Runtime, map: &ShardMap) -> io::Result<bool> {
+    let (disk, directory) = (runtime.get_disk(), Path::new(DIRECTORY));
+    if !disk.has_path(directory).await? {
+        return Ok(false);
+    }
+    for entry in disk.list_directory(directory).await? {
+        let old_map = read_cached_map(runtime, &directory.join(&entry.name)).await;
+        let is_replaced = match (entry.name.parse(), old_map) {
+            (Ok(id), Ok(Some(old_map))) => {
+                old_map
+                    .iter_node_members(NodeId(id))
+                    .any(|(_, old_shard, _)| {
+                        (map.get_shard(old_shard.key)).is_some_and(|shard| {
+                            shard.founding_replicas != old_shard.founding_replicas
+                        })
+                    })
+            }
+            // A recreated shard has one founder.
+            _ => (map.iter_shards()).any(|shard| shard.founding_replicas.len() == 1),
+        };
+        if is_replaced {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Moves the quarantined files to `orphaned/outdated-<map version>/`.
+async fn preserve_files(runtime: &Runtime, map: &ShardMap) -> io::Result<()> {
+    let (disk, source) = (runtime.get_disk(), Path::new(DIRECTORY));
+    let target = Path::new(ORPHAN_DIRECTORY).join(format!("{DIRECTORY}-{}", map.version));
+    tracing::warn!(
+        "{DIRECTORY}/ may hold the last copy of a recreated shard; moving it to {}",
+        target.display()
+    );
+    disk.create_directory(Path::new(ORPHAN_DIRECTORY)).await?;
+    disk.rename_path(source, &target).await?;
+    disk.sync_parent_directory(&target).await?;
+    disk.sync_parent_directory(source).await
 }
 
 impl Cluster {
@@ -67,7 +128,9 @@ impl Cluster {
         while runtime.get_disk().has_path(directory).await.unwrap_or(true) {
             sleep(SPACE_CHECK_INTERVAL).await;
             let check_rebuilds = move |planner: Planner| is_deletion_required(planner, node_id);
-            if self.observe_and_plan(self.load_map(), check_rebuilds).await {
+            if self.observe_and_plan(self.load_map(), check_rebuilds).await
+                && let Ok(false) = may_hold_last_copy(runtime, &self.load_map()).await
+            {
                 tracing::warn!("deleting {DIRECTORY}/, because a rebuild does not fit beside it");
                 return runtime.get_reclaimer().enqueue_removal(directory.into());
             }
@@ -98,7 +161,7 @@ mod tests {
     use std::{sync::Arc, time::Duration};
 
     use liveshard_model::ClusterId;
-    use liveshard_shard_map::{JoinToken, NodeLocation, ShardMap};
+    use liveshard_shard_map::{JoinToken, NodeLocation};
     use liveshard_simulator::{DiskOperation, run_simulation, wait_until};
 
     use super::*;

@@ -1,7 +1,7 @@
 //! A node finds at its start that its WAL is corrupt.
 
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
-use liveshard_model::Service;
+use liveshard_model::{Service, ShardId};
 use liveshard_simulator::wait_until;
 use tokio::time::sleep;
 
@@ -147,6 +147,53 @@ fn outdated_files_are_deleted_early_only_if_the_rebuild_needs_their_space() {
             workload.finish_and_check().await;
             assert!(host.find_replica(get_shard_key(&cluster)).is_some());
         }
+    });
+}
+
+/// Corrupts the WALs of `hosts`, recovers their shard without them, and lets the first rejoin.
+async fn assert_files_outlast_recovery(cluster: &TestCluster, hosts: &[Host]) {
+    let (host, disk) = (&hosts[0], hosts[0].machine.get_disk());
+    let old_id = host.get_node_id();
+    hosts.iter().for_each(corrupt_wal);
+    let old_paths = [disk.list_files("replicas"), disk.list_files("wal")].concat();
+    sleep(4 * GUARANTEE_TIMEOUT).await;
+    cluster
+        .retry_request(|node| async move { node.recover_shard(NAME, ShardId(0), None, true).await })
+        .await;
+    host.update_options(|options| options.rejoins_if_wal_is_corrupt = true);
+    host.restart_process();
+    wait_until(RECOVERY_TIMEOUT, || {
+        host.find_node_id() > Some(old_id) && disk.list_files("outdated").is_empty()
+    })
+    .await;
+    let kept_paths = disk.list_files("orphaned");
+    for old_path in old_paths {
+        assert!(
+            kept_paths.iter().any(|path| path.ends_with(&old_path)),
+            "the last copy was deleted: {old_path:?}"
+        );
+    }
+}
+
+#[test]
+fn outdated_files_are_kept_after_their_shard_is_recreated_empty() {
+    run_seeds(async |simulation| {
+        let (cluster, _, hosts) = start_cluster(&simulation, 5, 2).await;
+        assert_files_outlast_recovery(&cluster, &hosts).await;
+    });
+}
+
+/// A known issue; see `journal/outdated-files-deleted-after-recovery.md`.
+#[test]
+#[should_panic(expected = "the last copy was deleted")]
+fn outdated_files_are_kept_after_a_recovery_from_a_lagging_survivor() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, hosts) = start_cluster(&simulation, 5, 3).await;
+        hosts[2].machine.kill_process();
+        sleep(GUARANTEE_TIMEOUT).await;
+        old_disk::write_key(&workload, &hosts[0]).await;
+        hosts[2].restart_process();
+        assert_files_outlast_recovery(&cluster, &hosts[..2]).await;
     });
 }
 
