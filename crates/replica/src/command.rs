@@ -19,12 +19,17 @@ pub enum ShardCommand {
     Seal(RestoreId),
     /// Reverts `Seal`. Propose it only after the map has aborted the restore.
     Unseal(RestoreId),
+    /// Since cluster version 3. Like `Write`, but a rejected `write` does not prevent a `Seal`.
+    TryWrite {
+        map_version: MapVersion,
+        write: ShardWrite,
+    },
 }
 
 impl ShardCommand {
     /// Whether the command stores new records, which every write but a deletion of points does.
     pub fn is_growth(&self) -> bool {
-        matches!(self, Self::Write { write, .. } if !write.is_deletion())
+        matches!(self, Self::Write { write, .. } | Self::TryWrite { write, .. } if !write.is_deletion())
     }
 
     pub fn to_bytes(&self) -> Bytes {

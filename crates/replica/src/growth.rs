@@ -30,7 +30,9 @@ pub async fn estimate_rewritten_bytes(
     view: &Arc<View>,
     command: &[u8],
 ) -> Result<u64> {
-    let Some(ShardCommand::Write { write, .. }) = decode_unless_upsert(command) else {
+    let Some(ShardCommand::Write { write, .. } | ShardCommand::TryWrite { write, .. }) =
+        decode_unless_upsert(command)
+    else {
         return Ok(0);
     };
     let estimated_bytes = estimate_write(view, &write);

@@ -18,9 +18,10 @@ pub(crate) async fn check_command_inputs(replica: &ShardReplica, command: &Bytes
         .run_apply_job(cost_ns, decode_command)
         .await
     {
-        Ok(ShardCommand::Write { map_version, write })
-            if map_version >= replica.get_minimum_map_version() =>
-        {
+        Ok(
+            ShardCommand::Write { map_version, write }
+            | ShardCommand::TryWrite { map_version, write },
+        ) if map_version >= replica.get_minimum_map_version() => {
             store.check_write_inputs(write).await
         }
         _ => Ok(()),

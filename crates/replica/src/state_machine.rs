@@ -62,16 +62,26 @@ impl StateMachine for ShardStateMachine {
         let command = (self.0.store.get_runtime())
             .run_apply_job(cost_ns, decode_command)
             .await;
-        let response = match command.map_err(io::Error::other)? {
-            ShardCommand::Write { map_version, .. } if map_version < minimum_version => {
+        let command = command.map_err(io::Error::other)?;
+        let state_after_rejection = match command {
+            ShardCommand::TryWrite { .. } => *self.0.restore_state.lock(),
+            _ => RestoreState::Written,
+        };
+        let response = match command {
+            ShardCommand::Write { map_version, .. }
+            | ShardCommand::TryWrite { map_version, .. }
+                if map_version < minimum_version =>
+            {
                 ShardResponse::StaleMap { minimum_version }
             }
-            ShardCommand::Write { .. } if !self.0.restore_state.lock().admit_write() => {
+            ShardCommand::Write { .. } | ShardCommand::TryWrite { .. }
+                if !self.0.restore_state.lock().admit_write() =>
+            {
                 ShardResponse::Rejected(Error::Unavailable(
                     "The shard refuses writes while it is being restored".into(),
                 ))
             }
-            ShardCommand::Write { mut write, .. } => {
+            ShardCommand::Write { mut write, .. } | ShardCommand::TryWrite { mut write, .. } => {
                 if self.0.version_offset.is_some() {
                     mark_versions_as_unique(&mut write);
                 }
@@ -80,7 +90,11 @@ impl StateMachine for ShardStateMachine {
                     .store
                     .apply_write(self.0.to_point_version(index), write)
                     .await;
-                match outcome.map_err(io::Error::other)? {
+                let outcome = outcome.map_err(io::Error::other)?;
+                if let WriteOutcome::PointNotFound(_) | WriteOutcome::Rejected(_) = outcome {
+                    *self.0.restore_state.lock() = state_after_rejection;
+                }
+                match outcome {
                     WriteOutcome::Applied => ShardResponse::Applied,
                     WriteOutcome::PointNotFound(id) => ShardResponse::PointNotFound(id),
                     WriteOutcome::Skipped(ids) => ShardResponse::Skipped(ids),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use liveshard_fault_tests::{Host, Workload};
 use liveshard_model::*;
 use liveshard_shard_map::{Command, TransferCause, TransferRequest};
-use liveshard_simulator::run_simulation;
+use liveshard_simulator::{Simulation, run_simulation};
 use tokio::time::sleep;
 
 use crate::fixture::*;
@@ -16,7 +16,7 @@ fn list_writes() -> Vec<WriteRequest> {
         PointSelector::Filter(Filter::default()),
         PointSelector::Ids((0..16).map(PointId::Integer).collect()),
     ];
-    let update = PointChange::UpdatePayload(PayloadUpdate::Replace(Payload::default()));
+    let update = create_payload_update();
     let create_writes = |selector: PointSelector| {
         [PointChange::Delete, update.clone()].map(|change| WriteRequest::Change {
             selector: selector.clone(),
@@ -136,5 +136,68 @@ fn shard_that_is_recreated_during_its_restore_is_sealed_again() {
         let replica = cluster.list_first_shard_hosts(TARGET)[0].find_replica(shards[0].key);
         assert_eq!(replica.unwrap().get_seal(), Some(id));
         drop(failpoint);
+    });
+}
+
+/// Backs up `SOURCE`, loses the only replica of shard 0 and recreates it empty. Returns a live host,
+/// the backup and the id of a lost point.
+async fn recreate_first_shard(simulation: &Simulation) -> (Fixture, Host, RestoreInput, PointId) {
+    let fixture = Fixture::start(simulation, 3, 50).await;
+    let cluster = &fixture.cluster;
+    cluster.set_replication_factor(SOURCE, 1).await;
+    cluster.wait_for_convergence().await;
+    let collection = cluster.get_collection(SOURCE);
+    let lost_id = (fixture.read_points(SOURCE).await.iter())
+        .map(|record| record.id)
+        .find(|&id| collection.route_point(id).key.shard_id == ShardId(0))
+        .unwrap();
+    let lost_host = cluster.list_first_shard_hosts(SOURCE).remove(0);
+    let host = cluster.get_host((lost_host.index + 1) % 3);
+    let name = create_backup(host.clone()).await.unwrap().name;
+    lost_host.machine.kill_process();
+    sleep(Duration::from_secs(20)).await;
+    cluster
+        .retry_request(
+            |node| async move { node.recover_shard(SOURCE, ShardId(0), None, true).await },
+        )
+        .await;
+    fixture.read_points(SOURCE).await;
+    (fixture, host, RestoreInput::Backup { name }, lost_id)
+}
+
+fn create_payload_update() -> PointChange {
+    PointChange::UpdatePayload(PayloadUpdate::Replace(Payload::default()))
+}
+
+async fn change_points(host: &Host, selector: PointSelector, change: PointChange) -> Result<u64> {
+    let request = WriteRequest::Change { selector, change };
+    host.run_request(async |node| node.write_points(SOURCE, request).await)
+        .await
+}
+
+#[test]
+fn restore_does_not_undo_a_write_by_filter_to_a_recreated_shard() {
+    for change in [PointChange::Delete, create_payload_update()] {
+        run_simulation(5, async move |simulation| {
+            let (_fixture, host, input, _) = recreate_first_shard(&simulation).await;
+            let selector = PointSelector::Filter(Filter::default());
+            change_points(&host, selector, change).await.unwrap();
+            let scope = create_scope(SOURCE, Some(0));
+            let result = restore_scope(&host, scope, input, RestoreOptions::default()).await;
+            assert_invalid_input(result, "never rolls back");
+        });
+    }
+}
+
+#[test]
+fn rejected_write_does_not_block_the_restore_of_a_recreated_shard() {
+    run_simulation(5, async |simulation| {
+        let (fixture, host, input, lost_id) = recreate_first_shard(&simulation).await;
+        let selector = PointSelector::Ids(vec![lost_id]);
+        let result = change_points(&host, selector, create_payload_update()).await;
+        assert_eq!(result, Err(Error::from_unknown_point(lost_id)));
+        let scope = create_scope(SOURCE, Some(0));
+        (restore_scope(&host, scope, input, RestoreOptions::default()).await).unwrap();
+        assert_eq!(fixture.read_points(SOURCE).await.len(), 50);
     });
 }

@@ -10,7 +10,7 @@ use tokio::{sync::Semaphore, time::Instant};
 use super::requests::ShardWriter;
 use crate::{
     context::Context,
-    read::{FindIds, FindVersions, read_shards},
+    read::{CollectStatistics, FindIds, FindVersions, read_shards},
     target::{Target, TargetError, TargetResult},
 };
 
@@ -45,6 +45,17 @@ impl FilteredChange {
             change,
             search_permits: Semaphore::new(MAX_CONCURRENT_SEARCH_COUNT),
         })
+    }
+
+    /// Runs `read` with one of `search_permits`.
+    async fn run_read<T>(&self, read: impl Future<Output = TargetResult<T>>) -> TargetResult<T> {
+        let _permit = self.search_permits.acquire().await;
+        let result = read.await;
+        // The write fails anyway, and its unavailable shards must not time out one after another.
+        if let Err(TargetError::Failed(_)) = result {
+            self.search_permits.close();
+        }
+        result
     }
 }
 
@@ -81,7 +92,12 @@ impl FilteredWrite {
                 match self.start {
                     Some(start) => {
                         self.find_matches(writer.context, writer.target, writer.shard_id, start)
-                            .await?
+                            .await?;
+                        if start == Bound::Unbounded && self.matches.is_empty() {
+                            // After a stale map, a restore may have added matches.
+                            (Box::pin(self.mark_empty_shard(writer)).await)
+                                .inspect_err(|_| self.start = Some(start))?;
+                        }
                     }
                     None => return Ok(()),
                 }
@@ -97,6 +113,17 @@ impl FilteredWrite {
                 false => (point_count * 5 / 4).min(MAX_BATCH_POINT_COUNT),
             };
         }
+    }
+
+    /// An empty shard may be unwritten, and a restore would then add points that this write has missed.
+    async fn mark_empty_shard(&self, writer: &ShardWriter<'_>) -> TargetResult<()> {
+        let (shard_ids, operation) = ([writer.shard_id], CollectStatistics(Vec::new()));
+        let read = read_shards(writer.context, writer.target, &shard_ids, operation);
+        let outputs = self.request.run_read(read).await?;
+        if outputs.iter().all(|statistics| statistics.point_count == 0) {
+            writer.mark_as_written().await?;
+        }
+        Ok(())
     }
 
     /// Returns a cursor for `read_ids` over the points that match the filter of any of `writes`,
@@ -159,13 +186,8 @@ impl FilteredWrite {
         start: Bound<PointId>,
     ) -> TargetResult<()> {
         let request = self.request.clone();
-        let _permit = request.search_permits.acquire().await;
-        let result = self.read_matches(context, target, shard_id, start).await;
-        // The write fails anyway, and its unavailable shards must not time out one after another.
-        if let Err(TargetError::Failed(_)) = result {
-            request.search_permits.close();
-        }
-        result
+        let read = self.read_matches(context, target, shard_id, start);
+        request.run_read(Box::pin(read)).await
     }
 
     async fn read_matches(

@@ -6,7 +6,9 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use liveshard_model::{ClusterVersion, Error, MapVersion, PointId, Result, ShardId, WriteRequest};
+use liveshard_model::{
+    ClusterVersion, Error, MapVersion, PointChange, PointId, Result, ShardId, WriteRequest,
+};
 use liveshard_replica::ShardCommand;
 use liveshard_runtime::request_scope::get_reserved_bytes;
 use liveshard_storage::ShardWrite;
@@ -180,17 +182,31 @@ impl ShardWriter<'_> {
         }
     }
 
-    /// Returns the points that `write` skipped.
-    pub async fn propose_write(&self, mut write: ShardWrite) -> TargetResult<Vec<PointId>> {
-        if !matches!(write, ShardWrite::Upsert(_))
-            && !write.is_deletion()
-            && self.context.runtime.get_cluster_version() >= ClusterVersion::V2
-        {
-            write = ShardWrite::WithValueLimit(Box::new(write));
-        }
+    /// Makes the shard refuse restores. No point changes, so the request can still start again.
+    pub async fn mark_as_written(&self) -> TargetResult<()> {
         let command = ShardCommand::Write {
             map_version: self.target.map_version,
-            write,
+            write: ShardWrite::Change {
+                ids: Vec::new(),
+                filter: None,
+                change: PointChange::Delete,
+            },
+        };
+        propose_to_shard(self.context, self.target, self.shard_id, command).await?;
+        Ok(())
+    }
+
+    /// Returns the points that `write` skipped.
+    pub async fn propose_write(&self, mut write: ShardWrite) -> TargetResult<Vec<PointId>> {
+        let is_update = !matches!(write, ShardWrite::Upsert(_)) && !write.is_deletion();
+        let cluster_version = self.context.runtime.get_cluster_version();
+        if is_update && cluster_version >= ClusterVersion::V2 {
+            write = ShardWrite::WithValueLimit(Box::new(write));
+        }
+        let map_version = self.target.map_version;
+        let command = match is_update && cluster_version >= ClusterVersion::V3 {
+            true => ShardCommand::TryWrite { map_version, write },
+            false => ShardCommand::Write { map_version, write },
         };
         let (index, skipped_ids) =
             propose_to_shard(self.context, self.target, self.shard_id, command).await?;
