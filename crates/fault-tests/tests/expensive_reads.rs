@@ -301,3 +301,31 @@ fn hedges_do_not_make_a_legal_read_exceed_the_limit_per_request() {
         result.unwrap();
     });
 }
+
+/// A known issue. The read exceeds the limit per request of both budgets, but grows in steps, so it
+/// reaches the limit of the smaller one first.
+#[test]
+#[should_panic(expected = "the oversized read got Err(Overloaded(")]
+fn oversized_read_is_out_of_range_after_the_memory_budget_shrinks() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let host = cluster.get_host(0);
+        host.machine.set_available_memory_bytes(256 << 20);
+        load_cluster(cluster, 3).await;
+        let run_oversized_read = async || {
+            let mut query = QueryRequest::new(QueryTarget::IdOrder, POINT_COUNT);
+            query.projection.payload = PayloadSelector::All;
+            host.run_request(async |node| node.query_points(NAME, vec![query; 4]).await.map(drop))
+                .await
+        };
+        assert_error_contains(run_oversized_read().await, "memory budget has a limit of");
+        host.machine.set_available_memory_bytes(128 << 20);
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(get_reserved_bytes(&host), 0);
+        let result = run_oversized_read().await;
+        assert!(
+            matches!(result, Err(Error::OutOfRange(_))),
+            "the oversized read got {result:?}"
+        );
+    });
+}
