@@ -17,22 +17,25 @@ const KEY_COUNT: usize = 8;
 /// Panics if one of `hosts` acknowledges a write while they are a minority of the cluster. They
 /// must be cut off from all other hosts from the call until the return. Sends writes at once, and
 /// again after their heartbeats have expired.
+///
+/// A change of the counted nodes that began before a write can make `hosts` the node majority during
+/// it. They may then acknowledge the write, but no other host may confirm the node majority.
 pub async fn check_minority_refuses_writes(
     cluster: &TestCluster,
     workload: &Workload,
     hosts: &[Host],
 ) {
+    let is_included = |node_id| {
+        hosts
+            .iter()
+            .any(|host| host.find_node_id().is_none_or(|id| id == node_id))
+    };
     let is_minority = |map: &ShardMap| {
         let members = map
             .nodes
             .values()
             .filter(|node| node.is_counted_in_majority)
             .collect_vec();
-        let is_included = |node_id| {
-            hosts
-                .iter()
-                .any(|host| host.find_node_id().is_none_or(|id| id == node_id))
-        };
         2 * members.iter().filter(|node| is_included(node.id)).count() < members.len()
     };
     let check_write = |host: &Host, key, response_timeout| {
@@ -41,17 +44,26 @@ pub async fn check_minority_refuses_writes(
             host.index,
             host.load_map().is_some_and(|map| is_minority(&map)),
         );
+        let had_other_side_majority =
+            (cluster.load_latest_map()).has_node_majority(|node_id| !is_included(node_id));
         let mut write = cluster.spawn_task(async move {
-            workload
-                .write_keys(&host, &[key], Write::Upsert(workload.allocate_write_id()))
-                .await
+            let write = Write::Upsert(workload.allocate_write_id());
+            let result = workload.write_keys(&host, &[key], write).await;
+            result.map(|_| host.load_map())
         });
         async move {
             match timeout(response_timeout, &mut write).await {
-                Ok(result) => assert!(
-                    result.is_err() || !was_minority,
-                    "G7: host{index} acknowledged a write of key {key} on the minority side"
-                ),
+                Ok(Ok(final_map)) if was_minority => {
+                    let has_majority = final_map.is_some_and(|map| {
+                        !is_minority(&map) && map.has_node_majority(is_included)
+                    });
+                    assert!(
+                        has_majority && !had_other_side_majority,
+                        "G7: host{index} acknowledged a write of key {key} on the minority side"
+                    );
+                    check_other_side_lacks_majority(cluster, hosts).await;
+                }
+                Ok(_) => {}
                 Err(_) => write.detach(),
             }
         }
@@ -62,4 +74,22 @@ pub async fn check_minority_refuses_writes(
     };
     tokio::join!(check_writes(GUARANTEE_TIMEOUT), sleep(GUARANTEE_TIMEOUT));
     check_writes(RESPONSE_TIMEOUT).await;
+}
+
+/// Panics if a host outside `hosts` passes the check that precedes each of its writes.
+async fn check_other_side_lacks_majority(cluster: &TestCluster, hosts: &[Host]) {
+    let mut other_hosts = cluster.list_hosts();
+    other_hosts.retain(|other| hosts.iter().all(|host| host.index != other.index));
+    let checks = other_hosts.iter().map(async |host| {
+        let has_majority = host.run_request(async |node| match node.get_cluster() {
+            Some(cluster) => Ok(cluster.require_node_majority().await.is_ok()),
+            None => Ok(false),
+        });
+        assert!(
+            timeout(GUARANTEE_TIMEOUT, has_majority).await != Ok(Ok(true)),
+            "G7: host{} confirmed the node majority after the other side acknowledged a write",
+            host.index
+        );
+    });
+    join_all(checks).await;
 }
