@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Membership, crash_loops::CrashLoopDetector, map_store::wait_for_map, metadata::Voter,
-    reports::collect_reports,
+    Membership, crash_loops::CrashLoopDetector, majority_changes::collect_durable_versions,
+    map_store::wait_for_map, metadata::Voter, reports::collect_reports,
 };
 
 const PLAN_INTERVAL: Duration = Duration::from_millis(100);
@@ -53,7 +53,12 @@ pub(crate) async fn run_controller(voter: &Voter) {
             *reports.lock() = collect_all_reports().await;
         }
     };
-    tokio::join!(refresh_reports, execute_plans(voter, &reports));
+    let durable_versions = Mutex::default();
+    tokio::join!(
+        refresh_reports,
+        collect_durable_versions(membership, &durable_versions),
+        execute_plans(voter, &reports, &durable_versions)
+    );
 }
 
 /// Refreshes the reports of the nodes on which a replica is starting, because drops wait for it.
@@ -70,13 +75,25 @@ async fn follow_starting_replicas(membership: &Membership, reports: &Mutex<Obser
     }
 }
 
-async fn execute_plans(voter: &Voter, reports: &Mutex<Observations>) {
+async fn execute_plans(
+    voter: &Voter,
+    reports: &Mutex<Observations>,
+    durable_versions: &Mutex<BTreeMap<NodeId, MapVersion>>,
+) {
     let store = &voter.membership.store;
     let mut maps = store.subscribe_received_map();
     let mut controller = Controller::new(&voter.membership);
     loop {
         let map = store.load_received_map();
-        let observations = reports.lock().clone();
+        let mut observations = reports.lock().clone();
+        observations.map_versions = (map.nodes.keys())
+            .map(|id| {
+                (
+                    *id,
+                    durable_versions.lock().get(id).copied().unwrap_or_default(),
+                )
+            })
+            .collect();
         let commands = controller.plan_commands(map.clone(), observations).await;
         let proposals = commands
             .into_iter()
@@ -140,10 +157,6 @@ impl<'a> Controller<'a> {
         self.record_failures(&map);
         observations.unreachable_durations = self.measure_downtimes(&map, &observations);
         observations.blocked_transfer_ids = self.list_blocked_transfers(&map, &observations);
-        let transport = &self.membership.transport;
-        observations.map_versions = (map.nodes.keys())
-            .map(|&id| (id, transport.get_peer_status(id).gauges.map_version))
-            .collect();
         observations.time_since_last_join =
             (self.node_times.values().max()).map_or(Duration::ZERO, Instant::elapsed);
         observations.backoff_failure_counts = (self.failures.iter())

@@ -28,6 +28,7 @@ mod legacy_removals;
 mod liveness;
 mod log_damage;
 mod lost_nodes;
+mod majority_changes;
 mod majority_probes;
 mod map_forks;
 mod map_store;

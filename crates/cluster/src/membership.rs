@@ -24,6 +24,7 @@ use crate::{
     join::Joiner,
     log_damage::LogDamage,
     lost_nodes::is_removal_committed,
+    majority_changes,
     majority_probes::{MajorityProbes, register_majority_handler},
     map_forks,
     map_store::MapStore,
@@ -117,6 +118,7 @@ pub async fn join_cluster(
     check.await.map_err(Error::InvalidInput)?;
     distribution::register_handlers(transport, &store);
     register_majority_handler(transport, store.clone());
+    majority_changes::register_handler(transport, store.clone());
     map_forks::register_handler(runtime, transport, &store);
     transport.set_map_version(map.version);
     transport.set_identity(map.cluster_id, node_id);

@@ -28,6 +28,11 @@ impl ShardMap {
                 .all(|change| self.is_majority_of(change.node_ids.iter().copied(), &is_heard))
     }
 
+    /// The map version that began the pending change of the counted nodes.
+    pub fn find_majority_change_version(&self) -> Option<MapVersion> {
+        Some(self.additions_v3.majority_change.as_ref()?.started_version)
+    }
+
     /// Whether the node counts before or after a pending change.
     pub fn is_node_counted(&self, node_id: NodeId) -> bool {
         self.nodes.get(&node_id).is_some_and(|node| {

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use itertools::iproduct;
-use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT, create_collection_request};
+use liveshard_fault_tests::{
+    GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT, checkers::check_minority_refuses_writes,
+    create_collection_request,
+};
 use liveshard_history::Write;
 use liveshard_model::{ClusterOperation, CreateCollection, OperatorService, Result, Service};
 use liveshard_simulator::wait_until;
@@ -269,5 +272,97 @@ fn node_with_a_stale_map_needs_the_majority_of_the_current_one() {
         (simulation.get_network()).isolate_nodes(counted_hosts.iter().map(|host| &host.machine));
         assert_error_contains(require_majority().await, "majority");
         assert_eq!(stale.load_map().unwrap().version, map.version);
+    });
+}
+
+/// Starts 11 nodes, of which 9 count. Returns 5 of those without the metadata quorum, and the other 6 nodes.
+async fn start_with_uncounted_nodes(
+    simulation: &Simulation,
+) -> (TestCluster, Workload, Vec<Host>, Vec<Host>) {
+    let cluster = TestCluster::start(simulation, 9).await;
+    let workload = Workload::create_collection(&cluster, NAME, 3, 3).await;
+    add_hosts(&cluster, &[0, 1]).await;
+    let (map, mut hosts) = (cluster.load_latest_map(), cluster.list_hosts());
+    hosts.sort_by_key(|host| {
+        let (node_id, voters) = (host.get_node_id(), &map.metadata_group.voters);
+        let is_voter = voters.iter().any(|voter| voter.node_id == node_id);
+        (!map.is_node_counted(node_id), is_voter, host.index == 0)
+    });
+    assert!(!map.is_node_counted(hosts[9].get_node_id()));
+    let other_hosts = hosts.split_off(5);
+    (cluster, workload, hosts, other_hosts)
+}
+
+/// Gives every node a replica, which begins a change of the counted nodes.
+fn begin_counting_all_nodes(cluster: &TestCluster) {
+    let (host, request) = (cluster.get_host(0), create_collection_request(11, 1));
+    let creation = async move {
+        host.run_request(async |node| node.create_collection("new", request).await)
+            .await
+    };
+    cluster.spawn_task(creation).detach();
+}
+
+fn counts_all_nodes(host: &Host) -> bool {
+    (host.load_map()).is_some_and(|map| map.nodes.values().all(|node| node.is_counted_in_majority))
+}
+
+#[test]
+fn only_one_side_writes_if_a_majority_change_completes_during_a_split() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, old_majority, new_majority) =
+            start_with_uncounted_nodes(&simulation).await;
+        let hold_maps =
+            |host: &Host| (host.machine.get_failpoints()).hold_failpoint("cluster.publish_map");
+        let old_holds = Vec::from_iter(old_majority.iter().map(hold_maps));
+        begin_counting_all_nodes(&cluster);
+        sleep(GUARANTEE_TIMEOUT).await;
+        let new_holds = Vec::from_iter(new_majority[1..].iter().map(hold_maps));
+        drop(old_holds);
+        wait_until(RECOVERY_TIMEOUT, || counts_all_nodes(&new_majority[0])).await;
+        assert!(!counts_all_nodes(&new_majority[1]));
+        (simulation.get_network()).isolate_nodes(old_majority.iter().map(|host| &host.machine));
+        tokio::join!(
+            check_minority_refuses_writes(&cluster, &workload, &new_majority),
+            check_minority_refuses_writes(&cluster, &workload, &old_majority),
+            async {
+                sleep(Duration::from_millis(100)).await;
+                drop(new_holds);
+            }
+        );
+    });
+}
+
+#[test]
+fn restarted_minority_does_not_return_to_its_former_majority() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, old_majority, new_majority) =
+            start_with_uncounted_nodes(&simulation).await;
+        let holds = Vec::from_iter(
+            (old_majority.iter())
+                .map(|host| (host.machine.get_failpoints()).hold_failpoint("cluster.cache_map")),
+        );
+        begin_counting_all_nodes(&cluster);
+        sleep(GUARANTEE_TIMEOUT).await;
+        (simulation.get_network()).isolate_nodes(old_majority.iter().map(|host| &host.machine));
+        for host in &old_majority {
+            host.machine.kill_process();
+        }
+        drop(holds);
+        for host in &old_majority {
+            host.restart_process();
+        }
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        let accepts_writes = async |host: &Host| {
+            let writes = (0..8).map(async |key| {
+                let write = Write::Upsert(workload.allocate_write_id());
+                workload.write_keys(host, &[key], write).await
+            });
+            join_all(writes).await.iter().any(Result::is_ok)
+        };
+        assert!(
+            !(accepts_writes(&old_majority[0]).await && accepts_writes(&new_majority[0]).await),
+            "both sides of the split acknowledged writes"
+        );
     });
 }

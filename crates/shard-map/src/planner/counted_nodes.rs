@@ -25,7 +25,7 @@ impl Planner<'_> {
         )
     }
 
-    /// Completes a pending change once a majority of the old set has received it, so that no side of a
+    /// Completes a pending change once a majority of the old set has stored it, so that no side of a
     /// split can still use only that set. Aborts it if only the old set has a reachable majority.
     ///
     /// Either is safe without the node majority, because the pending change gives no other side one.

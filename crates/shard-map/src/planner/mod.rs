@@ -55,7 +55,7 @@ pub struct Observations {
     pub backoff_failure_counts: BTreeMap<(ShardKey, NodeId), u32>,
     /// The running transfers whose shards have been unavailable for longer than a failover takes.
     pub blocked_transfer_ids: BTreeSet<TransferId>,
-    /// The map version in each node's latest heartbeat. A node that is absent here is assumed to have
+    /// A map version that each node has stored durably. A node that is absent here is assumed to have
     /// the current one.
     pub map_versions: BTreeMap<NodeId, MapVersion>,
     /// The time since a node last joined, or since the controller started if that is shorter.
