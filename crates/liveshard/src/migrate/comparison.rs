@@ -18,11 +18,16 @@ pub fn are_points_equal(schema: &VectorSchema, source: &Point, target: &Point) -
 /// Whether two peers of Qdrant show the same point, except that either may have rounded an integer
 /// from 2^63 to a float.
 pub fn are_replicas_equal(left: &Point, right: &Point) -> bool {
-    are_vectors_equal(&VectorSchema::new(), left, right)
-        && matches!((left.parse_payload(), right.parse_payload()), (Ok(left), Ok(right)) if are_equal_or_rounded(&left, &right))
+    are_vectors_equal(&VectorSchema::new(), left, right) && merge_payloads(left, right).is_some()
 }
 
-fn are_equal_or_rounded(left: &Value, right: &Value) -> bool {
+/// Returns the payload with each integer from 2^63 that either point has, or `None` if the payloads
+/// differ by more than the rounding of those.
+pub fn merge_payloads(left: &Point, right: &Point) -> Option<Value> {
+    merge_values(&left.parse_payload().ok()?, &right.parse_payload().ok()?)
+}
+
+fn merge_values(left: &Value, right: &Value) -> Option<Value> {
     let is_rounded = |integer: &Value, float: &Value| {
         integer.is_u64()
             && !integer.is_i64()
@@ -30,19 +35,14 @@ fn are_equal_or_rounded(left: &Value, right: &Value) -> bool {
             && integer.as_f64() == float.as_f64()
     };
     match (left, right) {
-        (Value::Array(left), Value::Array(right)) => {
-            left.len() == right.len()
-                && zip(left, right).all(|(left, right)| are_equal_or_rounded(left, right))
-        }
-        (Value::Object(left), Value::Object(right)) => {
-            left.len() == right.len()
-                && left.iter().all(|(key, left)| {
-                    right
-                        .get(key)
-                        .is_some_and(|right| are_equal_or_rounded(left, right))
-                })
-        }
-        _ => left == right || is_rounded(left, right) || is_rounded(right, left),
+        (Value::Array(left), Value::Array(right)) if left.len() == right.len() => zip(left, right)
+            .map(|(left, right)| merge_values(left, right))
+            .collect(),
+        (Value::Object(left), Value::Object(right)) if left.len() == right.len() => (left.iter())
+            .map(|(key, left)| Some((key, merge_values(left, right.get(key)?)?)))
+            .collect(),
+        _ if is_rounded(right, left) => Some(right.clone()),
+        _ => (left == right || is_rounded(left, right)).then(|| left.clone()),
     }
 }
 

@@ -6,11 +6,11 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use liveshard_runtime::Backoff;
-use serde_json::{Value, json};
+use serde_json::{Value, json, value::to_raw_value};
 
 use super::{
     collection::{Consistency, Point, PointId},
-    comparison::are_replicas_equal,
+    comparison::{are_replicas_equal, merge_payloads},
     schema::{list_entries, list_vectors, parse_dense_vectors},
     source::Source,
     staleness::Staleness,
@@ -113,9 +113,12 @@ impl SourceReader {
                         .retrieve_points(&[id], &self.with_vector, Consistency::One)
                         .await?
                         .pop()
-                    && count_ambiguous_floats(&other) < float_count
                 {
-                    *point = other;
+                    if let Some(payload) = merge_payloads(point, &other) {
+                        point.payload = to_raw_value(&payload)?;
+                    } else if count_ambiguous_floats(&other) < float_count {
+                        *point = other;
+                    }
                 }
             }
             if let Some(remedy) = &self.missing_urls_remedy

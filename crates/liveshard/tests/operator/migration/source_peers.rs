@@ -105,3 +105,21 @@ async fn replicas_that_differ_only_by_a_rounded_integer_are_equal() {
             .await;
     }
 }
+
+#[tokio::test]
+async fn each_integer_is_copied_from_the_replica_that_has_it() {
+    let harness = Harness::start_cluster(1).await;
+    let mut replicas = MockQdrant::new(&[3, 3]).replicas;
+    let (integer, float) = (u64::MAX, u64::MAX as f64);
+    replicas[0].get_mut(&1).unwrap()["payload"] = json!({"first": integer, "second": [float]});
+    replicas[1].get_mut(&1).unwrap()["payload"] = json!({"first": float, "second": [integer]});
+    let (_, command) = start_peers(replicas).await;
+    harness.run_command(&command).await;
+    let point = harness
+        .fetch_result("GET /collections/copy/points/1", Value::Null)
+        .await;
+    assert_eq!(
+        point["payload"],
+        json!({"first": integer, "second": [integer]})
+    );
+}
