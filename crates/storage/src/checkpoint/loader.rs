@@ -234,7 +234,7 @@ pub(super) fn reference_files(
         manifest,
         codebooks,
         row_tables: RowTables::new(),
-        omitted_tables: RowTables::new(),
+        omitted_tables: Default::default(),
     }
 }
 

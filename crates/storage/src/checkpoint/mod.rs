@@ -20,6 +20,7 @@ pub use import_memory::{DECODED_SIZE_FACTOR, ImportMemory};
 use liveshard_model::ContentHash;
 pub(crate) use loader::load_replica;
 pub use manifest::{MANIFEST_FILE_NAME, Manifest};
+use parking_lot::Mutex;
 pub(crate) use queue::CheckpointQueue;
 pub(crate) use writer::save_checkpoint;
 
@@ -38,7 +39,7 @@ pub struct Checkpoint {
     codebooks: BTreeMap<ContentHash, Arc<StoredCodebook>>,
     row_tables: RowTables,
     /// The reusable files of each field index that was saved earlier, and did not fit in this checkpoint.
-    omitted_tables: RowTables,
+    omitted_tables: Mutex<RowTables>,
 }
 
 impl Checkpoint {

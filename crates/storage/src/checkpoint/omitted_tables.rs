@@ -1,7 +1,7 @@
 //! Keeps the files of an omitted field index whose removal would free no space, so that a later
 //! checkpoint writes only the missing rows. See `journal/omitted-index-did-not-fit-again.md`.
 
-use std::{collections::BTreeSet, io};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use liveshard_model::JsonPath;
 
@@ -15,13 +15,15 @@ use crate::StoredFile;
 impl Checkpoint {
     /// The files of an omitted table can lack rows.
     pub(super) fn list_reusable_files(&self, key: &TableKey) -> Vec<RowFile> {
-        let files = self.row_tables.get(key).or(self.omitted_tables.get(key));
+        let omitted_tables = self.omitted_tables.lock();
+        let files = self.row_tables.get(key).or(omitted_tables.get(key));
         files.cloned().unwrap_or_default()
     }
 
     /// Returns the fields that this checkpoint has omitted, and those that `changes` has built.
     pub(super) fn list_unsaved_fields(&self, changes: &RowChanges) -> BTreeSet<JsonPath> {
-        let omitted_paths = self.omitted_tables.keys().filter_map(|key| match key {
+        let omitted_tables = self.omitted_tables.lock();
+        let omitted_paths = omitted_tables.keys().filter_map(|key| match key {
             TableKey::Field(path) => Some(path),
             _ => None,
         });
@@ -29,6 +31,19 @@ impl Checkpoint {
             .chain(&changes.built_fields)
             .cloned()
             .collect()
+    }
+
+    /// Releases the files of omitted tables whose snapshots have been deleted. No manifest lists
+    /// them, so this needs no disk space.
+    pub(crate) async fn release_unshared_files(&self) {
+        let tables = self.omitted_tables.lock().clone();
+        for row_file in tables.values().flatten() {
+            if let Ok(false) = is_shared(&row_file.file).await {
+                for files in self.omitted_tables.lock().values_mut() {
+                    files.retain(|other| !Arc::ptr_eq(&other.file, &row_file.file));
+                }
+            }
+        }
     }
 }
 

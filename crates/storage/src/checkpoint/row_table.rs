@@ -131,7 +131,7 @@ pub(super) fn plan_tables(
                 max_file_rows,
                 is_space_low,
             ),
-            TableKey::Field(_) if previous.omitted_tables.contains_key(&key) => {
+            TableKey::Field(_) if previous.omitted_tables.lock().contains_key(&key) => {
                 let mut rows: RoaringBitmap = view.get_live_rows().iter().collect();
                 files.iter().for_each(|file| rows -= &file.valid_rows);
                 rows |= &changes.point_rows;

@@ -79,7 +79,7 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
         let error = match write_checkpoint(replica, &request, &mut deferred_changes).await {
             Ok(checkpoint) => {
                 break Arc::new(Checkpoint {
-                    omitted_tables,
+                    omitted_tables: omitted_tables.into(),
                     ..checkpoint
                 });
             }
@@ -114,7 +114,8 @@ pub(crate) async fn save_checkpoint(replica: &Arc<Replica>) {
         .values()
         .flatten()
         .any(|file| file.is_collectible(true));
-    let has_shared_files = (checkpoint.omitted_tables.values()).any(|files| !files.is_empty());
+    let has_shared_files =
+        (checkpoint.omitted_tables.lock().values()).any(|files| !files.is_empty());
     replica
         .submit_update(move |state| {
             let changes = deferred_changes.unwrap_or_default();
@@ -287,7 +288,7 @@ fn assemble_checkpoint(request: &CheckpointRequest, row_tables: RowTables) -> Ch
         files,
         codebooks,
         row_tables,
-        omitted_tables: RowTables::new(),
+        omitted_tables: Default::default(),
     }
 }
 

@@ -135,6 +135,13 @@ pub(crate) async fn run_scheduler(replica: Arc<Replica>) {
 
 pub(crate) async fn wait_before_retry(replica: &Replica, backoff: &mut Backoff, error: &Error) {
     tracing::warn!(directory = %replica.directory.path.display(), %error, "background storage job failed and will be retried");
+    if let Error::DiskFull(_) = error {
+        replica
+            .checkpoint
+            .load_full()
+            .release_unshared_files()
+            .await;
+    }
     replica.get_runtime().pass_failpoint("storage.retry").await;
     backoff.wait_for_retry().await;
 }

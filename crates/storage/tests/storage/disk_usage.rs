@@ -129,6 +129,13 @@ async fn write_texts(replica: &mut TestReplica, ids: Range<u64>) {
     }
 }
 
+fn count_indexed_texts(replica: &TestReplica) -> usize {
+    let view = replica.store.load_view();
+    let index = view.get_field_index(&"text".parse().unwrap()).unwrap();
+    let rows = view.get_live_rows().iter();
+    rows.filter(|&row| index.get_key_count(row) > 100).count()
+}
+
 #[test]
 fn checkpoint_omits_a_saved_index_that_has_outgrown_the_disk() {
     run_simulation(6, async |simulation| {
@@ -213,13 +220,55 @@ fn omitted_index_reuses_the_files_that_a_snapshot_keeps() {
         wait_for_background_work().await;
         assert!(!replica.context.has_space_claim(), "the index does not fit");
         replica.restart_node().await;
-        let view = replica.store.load_view();
-        let index = view.get_field_index(&"text".parse().unwrap()).unwrap();
-        let rows = view.get_live_rows().iter();
-        assert_eq!(
-            rows.filter(|&row| index.get_key_count(row) > 100).count(),
-            109
-        );
+        assert_eq!(count_indexed_texts(&replica), 109);
+    });
+}
+
+#[test]
+fn snapshot_deletion_frees_an_omitted_index_on_a_full_disk() {
+    for has_unflushed_write in [false, true] {
+        run_simulation(8, async move |simulation| {
+            let mut replica = omit_index_beside_snapshot(&simulation).await;
+            let (disk, runtime) = (replica.node.get_disk().clone(), replica.node.get_runtime());
+            let initial_bytes = disk.get_used_bytes();
+            disk.set_capacity(Some(initial_bytes / 2));
+            for path in disk.list_files("snapshot") {
+                runtime.get_disk().remove_file(&path).await.unwrap();
+            }
+            if has_unflushed_write {
+                write_texts(&mut replica, 0..1).await;
+            }
+            replica.apply_write(create_deletion(5..120)).await;
+            let checkpoint = timeout(Duration::from_secs(120), replica.take_final_checkpoint());
+            checkpoint.await.expect("the checkpoint does not fit");
+            assert!(!replica.context.has_space_claim());
+            replica.restart_node().await;
+            assert_eq!(count_indexed_texts(&replica), 4);
+        });
+    }
+}
+
+/// A known issue; see `journal/obsolete-index-rows-blocked-checkpoints.md`.
+#[test]
+#[should_panic(expected = "the checkpoint does not fit")]
+fn checkpoint_frees_the_obsolete_rows_of_an_index_whose_rewrite_does_not_fit() {
+    run_simulation(9, async |simulation| {
+        let mut replica = create_replica(&simulation).await;
+        create_prefix_index(&replica);
+        (replica.apply_write(Workload::new(9).generate_padded_upsert(0..100, 0))).await;
+        write_texts(&mut replica, 0..100).await;
+        replica.take_final_checkpoint().await;
+        wait_for_background_work().await;
+        let disk = replica.node.get_disk().clone();
+        let initial_bytes = disk.get_used_bytes();
+        disk.set_capacity(Some(initial_bytes + initial_bytes / 50));
+        (replica.apply_write(create_deletion((0..100).filter(|id| id % 4 != 0)))).await;
+        let checkpoint = timeout(Duration::from_secs(120), replica.take_final_checkpoint());
+        checkpoint.await.expect("the checkpoint does not fit");
+        assert!(!replica.context.has_space_claim());
+        assert!(disk.get_used_bytes() < initial_bytes / 2);
+        replica.restart_node().await;
+        assert_eq!(count_indexed_texts(&replica), 25);
     });
 }
 
