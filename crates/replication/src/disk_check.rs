@@ -62,6 +62,7 @@ impl Replication {
     pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
         let mut node_ids = BTreeSet::new();
         for group in self.list_groups() {
+            node_ids.extend(group.find_awaited_witness());
             let is_removed = |node_id| self.is_node_removed(group.0.member, node_id);
             if self.lacks_verdicts_without(&group, is_removed) {
                 let context = &self.0.context;

@@ -236,6 +236,7 @@ impl Replication {
             let is_audit = tick_number == TICKS_PER_AUDIT;
             self.record_intact_replicas(&groups);
             for group in &groups {
+                self.release_witnessed_stop(group);
                 self.refresh_waivers(group);
             }
             if warning_time.elapsed() >= WARNING_INTERVAL {
