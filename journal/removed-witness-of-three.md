@@ -17,6 +17,7 @@ it applied the commands of one history to a map of the other.
 
 **Fix.** The rule is withdrawn. No process stores a stop or takes a stored one as evidence, and no verdict names an earlier process,
 so a peer of release 0.2.0 gets no confirmation either. The message `replication.downtime`, which selected the witness, is gone.
+The wait for the witness of a stored stop was dropped too, which was [wrong](upgrade-ignored-a-witnessed-stop.md).
 
 **Test.** `removed_witness_of_three_nodes_confirms_no_image_after_its_replacement`.
 

@@ -2,7 +2,9 @@
 
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, REBUILD_DELAY};
 use liveshard_history::Write;
-use liveshard_model::{OperatorService, Service};
+use liveshard_model::{Fence, NodeId, OperatorService, Service};
+use liveshard_runtime::FileFormat;
+use liveshard_wal::{Wal, WalOptions};
 use tokio::time::sleep;
 
 use super::{
@@ -164,6 +166,69 @@ fn orderly_reboot_of_one_of_three_nodes_waits_for_the_dead_one_or_for_its_remova
         removal.await.unwrap();
         workload.finish_and_check().await;
     });
+}
+
+/// Adds the witnessed stop of release 0.2.0 to each hard state of the stopped `host`.
+async fn write_witnessed_stop(host: &Host, witness_id: NodeId) {
+    type HardState = (u64, Option<(u64, u64)>);
+    const FORMAT: FileFormat = FileFormat {
+        magic: *b"LVSHARDS",
+        version: 2,
+    };
+    let runtime = host.machine.restart_process();
+    let task = runtime.clone().spawn_task(async move {
+        let wal = Wal::open(&runtime, WalOptions::default()).await.unwrap();
+        for replica_id in wal.list_groups() {
+            let encoded = wal.get_group_state(replica_id).unwrap().hard_state.unwrap();
+            let decoded = FORMAT.decode_by_version(&encoded, |version, body| match version {
+                1 => Ok((postcard::from_bytes(body)?, Vec::new())),
+                _ => postcard::from_bytes(body),
+            });
+            let (hard_state, fences): (HardState, Vec<Fence>) = decoded.unwrap();
+            let encoded = FORMAT.encode_value(&(hard_state, fences, Some((1_u64, witness_id))));
+            let sequence = wal.set_hard_state(replica_id, encoded);
+            wal.wait_until_durable(sequence).await;
+        }
+    });
+    task.try_join().await.unwrap();
+    host.machine.kill_process();
+}
+
+#[test]
+fn stop_of_release_0_2_0_waits_for_its_witness_or_for_its_removal() {
+    for is_witness_removed in [false, true] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, 3).await;
+            let (workload, network) =
+                (load_collection(&cluster, 3).await, simulation.get_network());
+            let [returning, upgraded, witness] = [0, 1, 2].map(|index| cluster.get_host(index));
+            let witness_id = witness.get_node_id();
+            sleep(GUARANTEE_TIMEOUT).await;
+            returning.machine.kill_process();
+            sleep(2 * REBUILD_DELAY).await;
+            upgraded.shut_down_node().await.unwrap();
+            write_witnessed_stop(&upgraded, witness_id).await;
+
+            network.isolate_nodes([&witness.machine]);
+            returning.restart_process();
+            for restart_host in [Host::restart_process, restart_with_assumed_disk] {
+                restart_host(&upgraded);
+                sleep(REBUILD_DELAY).await;
+                assert_write_fails(&workload, &returning).await;
+                assert_status_names_wait(&upgraded, &witness).await;
+            }
+
+            if is_witness_removed {
+                let removal = upgraded
+                    .run_request(async move |node| node.remove_node(witness_id, true).await);
+                removal.await.unwrap();
+                witness.machine.cut_power();
+            }
+            network.heal_partitions();
+            workload.finish_and_check().await;
+            assert!(upgraded.is_ready());
+        });
+    }
 }
 
 #[test]
