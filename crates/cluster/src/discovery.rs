@@ -303,7 +303,7 @@ impl Discovery {
     fn is_continuation_after_gap(&self, map: &ShardMap, snapshot: &ShardMap) -> bool {
         snapshot.cluster_id == map.cluster_id
             && snapshot.has_recovery_after(map.version)
-            && !snapshot.may_be_recovered_from(map)
+            && !snapshot.may_be_recovered_copy(map, self.node_id)
     }
 
     async fn exchange_announcements(self: Arc<Self>, address: String) {

@@ -302,3 +302,58 @@ fn late_node_deletes_a_replica_of_a_deleted_collection() {
         check_late_cleanup(&cluster).await;
     });
 }
+
+#[test]
+fn recovery_reuses_no_version_or_id_of_a_missed_skip() {
+    run_seeds(async |simulation| {
+        let (cluster, _workload) = skip_versions_beside_late_node(&simulation).await;
+        let (hosts, lost_map) = (cluster.list_hosts(), cluster.load_latest_map());
+        let (lost, survivor) = (&hosts[0], &hosts[3]);
+        assert!(lost_map.has_recovery_after(MapVersion(1)));
+        for host in &hosts[..3] {
+            host.machine.kill_process();
+        }
+        survivor.restart_process();
+        sleep(REBUILD_DELAY).await;
+        (majority_loss::recover_metadata(survivor, true).await).unwrap();
+        let map = survivor.load_map().unwrap();
+        assert!(map.has_recovery_after(lost_map.version));
+        assert!(map.is_node_removed(lost_map.get_last_node_id()));
+        assert!(map.metadata_group.voters[0].replica_id > lost_map.get_last_replica_id());
+
+        let workload = Workload::create_collection(&cluster, "later", 1, 1).await;
+        lost.restart_process();
+        wait_until(RECOVERY_TIMEOUT, || lost.get_exit().is_some()).await;
+        old_disk::write_key(&workload, survivor).await;
+    });
+}
+
+#[test]
+fn late_node_follows_a_skip_and_the_replacement_of_all_voters() {
+    run_seeds(async |simulation| {
+        let (cluster, _workload) = skip_versions_beside_late_node(&simulation).await;
+        let hosts = cluster.list_hosts();
+        let late = &hosts[3];
+        assert!(cluster.load_latest_map().has_recovery_after(MapVersion(1)));
+        cluster
+            .retry_request(async |node| node.delete_collection(NAME, false).await)
+            .await;
+        for added in [(); 3].map(|()| cluster.add_host()) {
+            added.restart_process();
+            wait_until(RECOVERY_TIMEOUT, || added.is_ready()).await;
+            let location = &cluster.load_latest_map().nodes[&added.get_node_id()].location;
+            let address = location.peer_address.clone();
+            late.update_options(|options| options.cluster.join_addresses.push(address));
+        }
+        for host in &hosts[..3] {
+            let node_id = host.get_node_id();
+            let coordinator = cluster.get_host(4);
+            let removal =
+                coordinator.run_request(async move |node| node.remove_node(node_id, false).await);
+            removal.await.unwrap();
+            wait_until(RECOVERY_TIMEOUT, || host.get_exit().is_some()).await;
+        }
+        late.restart_process();
+        wait_until(RECOVERY_TIMEOUT, || late.is_ready()).await;
+    });
+}

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use liveshard_model::{Error, MapVersion, NodeId, ReplicaId, Result, ShardKey, TransferId};
+use liveshard_model::{
+    ClusterVersion, Error, MapVersion, NodeId, ReplicaId, Result, ShardKey, TransferId,
+};
 
 use super::{edit_shard, fences::clear_fences, nodes::remove_matching_nodes, remove_entries};
 use crate::{
@@ -11,7 +13,10 @@ use crate::{
 };
 
 /// Exceeds the number of versions, and of ids of one kind, that only lost nodes can have seen.
-const RECOVERY_ID_GAP: u64 = 1_000_000_000;
+/// Releases 0.1.0 and 0.2.0 add this gap in a recovery.
+const SKIP_ID_GAP: u64 = 1_000_000_000;
+/// Also exceeds the skips that only lost nodes can have seen. Ids stay below 2^53 for 9,000 recoveries.
+const RECOVERY_ID_GAP: u64 = 1_000 * SKIP_ID_GAP;
 
 impl ShardMap {
     /// Whether a metadata recovery lies between `version` and this map.
@@ -25,6 +30,24 @@ impl ShardMap {
         self.has_recovery_after(earlier_map.version)
             && (self.metadata_group.voters.iter())
                 .all(|voter| voter.replica_id > earlier_map.get_last_replica_id())
+    }
+
+    /// Whether this map, which follows `earlier_map` of `node_id`, may descend from the recovery of a copy.
+    ///
+    /// A recovery by release 0.1.0 or 0.2.0 has the gap of a skip. It has either removed `node_id`, or
+    /// retained a copy of that node, which has registered another address.
+    pub fn may_be_recovered_copy(&self, earlier_map: &ShardMap, node_id: NodeId) -> bool {
+        let has_same_address = (self
+            .nodes
+            .get(&node_id)
+            .zip(earlier_map.nodes.get(&node_id)))
+        .is_some_and(|(node, earlier_node)| {
+            node.location.peer_address == earlier_node.location.peer_address
+        });
+        self.may_be_recovered_from(earlier_map)
+            && (self.version.0 / RECOVERY_ID_GAP > earlier_map.version.0 / RECOVERY_ID_GAP
+                || self.cluster_version < ClusterVersion::V3
+                || !has_same_address)
     }
 
     /// Whether the retired `replica_id` cannot have the only copy of a write, although a
@@ -51,13 +74,13 @@ impl ShardMap {
         let last_id = earlier_map.last_ids.replica;
         (self.iter_shards().flat_map(|shard| &shard.replicas))
             .map(|replica| replica.replica_id.0)
-            .any(|id| id > last_id && id / RECOVERY_ID_GAP == last_id / RECOVERY_ID_GAP)
+            .any(|id| id > last_id && id / SKIP_ID_GAP == last_id / SKIP_ID_GAP)
     }
 }
 
 /// Whether a recovery of the metadata group, or a `Command::SkipVersions`, lies between `version` and `later_version`.
 pub fn spans_recovery(version: MapVersion, later_version: MapVersion) -> bool {
-    later_version.0 / RECOVERY_ID_GAP > version.0 / RECOVERY_ID_GAP
+    later_version.0 / SKIP_ID_GAP > version.0 / SKIP_ID_GAP
 }
 
 /// Returns the first map of a new metadata group whose only voter is on `founder_id`. It supersedes
@@ -73,7 +96,7 @@ pub fn create_recovered_map(
     let mut map = map.clone();
     remove_lost_nodes(&mut map, lost_node_ids)?;
     map.require_node(founder_id)?;
-    add_id_gap(&mut map);
+    add_id_gap(&mut map, RECOVERY_ID_GAP);
     for node_id in map.nodes.clone().keys() {
         let node = Arc::make_mut(&mut map.nodes[node_id]);
         node.is_counted_in_majority = true;
@@ -97,7 +120,7 @@ pub fn create_recovered_map(
     Ok(map)
 }
 
-fn add_id_gap(map: &mut ShardMap) {
+fn add_id_gap(map: &mut ShardMap, gap: u64) {
     let ids = &mut map.last_ids;
     for counter in [
         &mut map.version.0,
@@ -106,7 +129,7 @@ fn add_id_gap(map: &mut ShardMap) {
         &mut ids.replica,
         &mut ids.transfer,
     ] {
-        *counter += RECOVERY_ID_GAP;
+        *counter += gap;
     }
 }
 
@@ -117,7 +140,7 @@ pub(super) fn skip_versions(map: &mut ShardMap, expected_version: MapVersion) ->
             "The map version is {previous_version}, expected {expected_version}"
         )));
     }
-    add_id_gap(map);
+    add_id_gap(map, SKIP_ID_GAP);
     Ok(())
 }
 

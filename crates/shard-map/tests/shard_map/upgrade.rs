@@ -50,3 +50,22 @@ fn only_the_first_of_a_concurrent_join_and_upgrade_succeeds() {
         assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
     }
 }
+
+#[test]
+fn recovered_copy_is_recognized_with_the_gap_of_each_release() {
+    let mut fixture = Fixture::new(3, 3);
+    let (original, [copied_id, lost_id]) = (fixture.map.clone(), [1, 2].map(NodeId));
+    fixture.map =
+        create_recovered_map(&original, copied_id, &[lost_id], &Default::default()).unwrap();
+    assert!(fixture.map.may_be_recovered_copy(&original, copied_id));
+
+    // The gap of releases 0.1.0 and 0.2.0.
+    fixture.map.version.0 = original.version.0 + 1_000_000_000;
+    fixture.run_command(Command::SetNodeLocation {
+        node_id: copied_id,
+        location: create_location(9, 0),
+    });
+    for node_id in [copied_id, lost_id] {
+        assert!(fixture.map.may_be_recovered_copy(&original, node_id));
+    }
+}
