@@ -1,8 +1,8 @@
 """Runs the scripts that show the open bugs, as expected failures, and those of `fixed_bugs.toml`.
 Requires root and cgroup v1.
 
-LIVESHARD_BINARY names a release build, LIVESHARD_PREVIOUS_BINARY release 0.1.0, and WEED_BINARY
-the server of SeaweedFS.
+LIVESHARD_BINARY names a release build, LIVESHARD_PREVIOUS_BINARY release 0.1.0,
+LIVESHARD_0_2_0_BINARY release 0.2.0, and WEED_BINARY the server of SeaweedFS.
 """
 
 import os
