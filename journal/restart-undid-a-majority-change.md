@@ -1,7 +1,7 @@
 # Both sides of a split wrote after a restart
 
 **Found by** a model-run review of the two steps of a [majority change](empty-nodes-took-the-node-majority.md), prompted by
-[a false alarm](g7-checker-used-an-outdated-map.md). It was shown in simulation only.
+[a false alarm](g7-checker-used-an-outdated-map.md). An independent check also showed it on real processes.
 
 **How it showed.** The counted nodes grew from 9 to 11. Five of the nine were cut off and killed before they had written their map cache.
 After their restart, both they and the other six acknowledged writes. Each shard still had one quorum, so G1 was not affected.
