@@ -17,17 +17,17 @@ TARGET = "/collections/copy"
 PROXY_PORT = 8000
 
 
-def check_update(binary: str, is_control: bool) -> list[str]:
+def check_change(binary: str, is_control: bool, field: str, value: object) -> list[str]:
     with Cluster(binary, 1) as cluster:
         cluster.start_nodes()
         node = cluster.nodes[0]
         node_url = f"http://127.0.0.1:{node.http_port}"
-        has_written = threading.Event()
+        written_points: list[object] = []
 
         def write_as_client() -> None:
-            point = build_point(1) | {"payload": {"writer": "client"}}
+            point = build_point(1) | {field: value}
             node.get_result("PUT", f"{TARGET}/points?wait=true", {"points": [point]})
-            has_written.set()
+            written_points.append(node.get_result("GET", f"{TARGET}/points/1"))
 
         class Proxy(BaseHTTPRequestHandler):
             def forward_request(self) -> None:
@@ -55,10 +55,18 @@ def check_update(binary: str, is_control: bool) -> list[str]:
         if is_control:
             write_as_client()
         exit_status = run_migration(f"http://127.0.0.1:{PROXY_PORT}", "--update")
-        require_condition(has_written.is_set(), "the client has written")
-        if node.get_result("GET", f"{TARGET}/points/1")["payload"] != {"writer": "client"}:
-            return [f"the client's write is reverted, and the pass exited with {exit_status}"]
+        proxy.shutdown()
+        proxy.server_close()
+        require_condition(bool(written_points), "the client has written")
+        if node.get_result("GET", f"{TARGET}/points/1") != written_points[-1]:
+            return [f"the client's {field} is reverted, and the pass exited with {exit_status}"]
         return []
+
+
+def check_update(binary: str, is_control: bool) -> list[str]:
+    vector = [-component for component in build_point(1)["vector"]]
+    violations = check_change(binary, is_control, "payload", {"writer": "client"})
+    return violations + check_change(binary, is_control, "vector", vector)
 
 
 if __name__ == "__main__":

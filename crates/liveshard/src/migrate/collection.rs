@@ -85,6 +85,8 @@ pub enum UpdateMode {
 struct UpsertRequest<'a> {
     points: &'a [Box<RawValue>],
     update_mode: UpdateMode,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    update_filter: Option<&'a Value>,
 }
 
 pub struct RemoteCollection {
@@ -209,8 +211,9 @@ impl RemoteCollection {
         Ok(page)
     }
 
-    pub async fn delete_points(&self, ids: &[PointId]) -> Result<()> {
-        self.send_update(Method::POST, &["points", "delete"], &json!({"points": ids}))
+    /// `selector` has the key `points` or `filter`.
+    pub async fn delete_points(&self, selector: &Value) -> Result<()> {
+        self.send_update(Method::POST, &["points", "delete"], selector)
             .await
     }
 
@@ -218,6 +221,7 @@ impl RemoteCollection {
         &self,
         points: impl Iterator<Item = &Point>,
         update_mode: UpdateMode,
+        update_filter: Option<&Value>,
     ) -> Result<()> {
         let points: Vec<_> = points.map(to_raw_value).collect::<Result<_, _>>()?;
         let mut remaining_points = points.as_slice();
@@ -235,6 +239,7 @@ impl RemoteCollection {
                 &UpsertRequest {
                     points: batch,
                     update_mode,
+                    update_filter,
                 },
             )
             .await?;

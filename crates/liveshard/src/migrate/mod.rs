@@ -13,6 +13,7 @@ mod marker;
 mod pass;
 mod plan;
 mod points;
+mod precondition;
 mod schema;
 mod source;
 mod source_reader;

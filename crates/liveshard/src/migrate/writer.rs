@@ -8,16 +8,18 @@ use std::{collections::BTreeMap, iter, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::sync::Mutex;
 
 use super::{
     collection::{Consistency, PointId, RemoteCollection, UpdateMode},
+    comparison::are_points_equal,
     compatibility::report_incompatible_points,
     digest::{Digest, EMPTY_DIGEST, compute_digest, predict_digest},
     marker::Marker,
     pass::Migration,
     points::{Difference, SOURCE_FAILURE, Synchronizer, TARGET_FAILURE},
+    precondition::split_into_chunks,
     schema::list_index_changes,
     source_reader::IdRange,
     state::{PassState, PendingWrite},
@@ -353,25 +355,84 @@ impl RangeWriter {
             state.pending_writes.append(&mut writes);
             state.save_state(&self.state_path)?;
         }
-        for ids in deleted_ids.chunks(self.synchronizer.batch_size.get()) {
-            self.target
-                .delete_points(ids)
-                .await
-                .context(TARGET_FAILURE)?;
+        if self.overwrites {
+            return (self.overwrite_points(difference, &deleted_ids).await).context(TARGET_FAILURE);
         }
-        // The modes keep a point that another client has created or deleted since the comparison.
-        for (is_present, mode) in [
-            (false, UpdateMode::InsertOnly),
-            (true, UpdateMode::UpdateOnly),
-        ] {
-            let points =
-                (points.values()).filter(|point| old_digests.contains_key(&point.id) == is_present);
-            let mode = if self.overwrites {
-                UpdateMode::Upsert
-            } else {
-                mode
-            };
-            (self.target.upsert_points(points, mode).await).context(TARGET_FAILURE)?;
+        (self.write_unchanged_points(difference, &deleted_ids).await).context(TARGET_FAILURE)?;
+        self.check_replaced_points(difference).await
+    }
+
+    async fn overwrite_points(
+        &self,
+        difference: &Difference,
+        deleted_ids: &[PointId],
+    ) -> Result<()> {
+        for ids in deleted_ids.chunks(self.synchronizer.batch_size.get()) {
+            self.target.delete_points(&json!({"points": ids})).await?;
+        }
+        let points = difference.upserted_points.values();
+        self.target
+            .upsert_points(points, UpdateMode::Upsert, None)
+            .await
+    }
+
+    /// Skips a point that another client has created or deleted since the comparison, or that fails
+    /// its precondition.
+    async fn write_unchanged_points(
+        &self,
+        difference: &Difference,
+        deleted_ids: &[PointId],
+    ) -> Result<()> {
+        let (target, preconditions) = (&self.target, &difference.preconditions);
+        for (ids, mut filter) in split_into_chunks(deleted_ids, |id| &preconditions[id]) {
+            // Avoids a scan of the collection.
+            filter["must"] = json!([{"has_id": ids}]);
+            target.delete_points(&json!({"filter": filter})).await?;
+        }
+        let (changed_points, missing_points): (Vec<_>, Vec<_>) =
+            (difference.upserted_points.values())
+                .partition(|point| preconditions.contains_key(&point.id));
+        target
+            .upsert_points(missing_points.into_iter(), UpdateMode::InsertOnly, None)
+            .await?;
+        for (points, filter) in
+            split_into_chunks(&changed_points, |point| &preconditions[&point.id])
+        {
+            target
+                .upsert_points(
+                    points.iter().copied(),
+                    UpdateMode::UpdateOnly,
+                    Some(&filter),
+                )
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the target has skipped a replacement or a deletion, which its response does not show.
+    async fn check_replaced_points(&self, difference: &Difference) -> Result<()> {
+        let Synchronizer {
+            schema, batch_size, ..
+        } = &*self.synchronizer;
+        let replaced_ids = Vec::from_iter(difference.replaced_digests.keys().copied());
+        for ids in replaced_ids.chunks(batch_size.get()) {
+            let points = self
+                .target
+                .retrieve_points(ids, &Value::Bool(true), Consistency::One);
+            let points = points.await.context(TARGET_FAILURE)?;
+            let expected_points = &difference.upserted_points;
+            let expected_count = ids
+                .iter()
+                .filter(|id| expected_points.contains_key(id))
+                .count();
+            let are_equal = points.iter().all(|point| {
+                (expected_points.get(&point.id))
+                    .is_some_and(|expected| are_points_equal(schema, expected, point))
+            });
+            ensure!(
+                are_equal && points.len() == expected_count,
+                describe_foreign_writes(&self.target)
+            );
         }
         Ok(())
     }

@@ -403,3 +403,93 @@ async fn copy_keeps_a_point_that_is_written_between_its_read_and_its_write() {
     );
     assert_refusal(&harness, &format!("{command} --update"), REFUSAL).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn update_keeps_a_payload_value_that_changes_between_its_read_and_its_write() {
+    for (line, change) in [
+        (
+            "PUT /collections/products/points",
+            json!({"points": [{"id": 35, "vector": [7, 7]}]}),
+        ),
+        (
+            "POST /collections/products/points/delete",
+            json!({"points": [35]}),
+        ),
+    ] {
+        let harness = Harness::start_cluster(1).await;
+        harness.create_products().await;
+        let command = format_command(&harness.get_url()) + " --update";
+        harness.run_command(&command).await;
+        harness.fetch_result(line, change).await;
+        let url = format!("{}/collections/copy/points/payload", harness.get_url());
+        let write_before_pass = move |body: &mut Value| {
+            if body["points"].is_array() || body["filter"].is_object() {
+                let request = (create_client().post(&url).bearer_auth(API_KEY))
+                    .json(&json!({"points": [35], "payload": {"price": 1}}));
+                let response = block_in_place(|| Handle::current().block_on(request.send()));
+                assert_eq!(response.unwrap().status(), StatusCode::OK);
+            }
+            true
+        };
+        let target_url = start_proxy(harness.get_url(), write_before_pass).await;
+        let command = format!("{command} --url {target_url}");
+        harness.assert_command_fails(&command, REFUSAL).await;
+        assert_eq!(
+            read_target(&harness).await["points"][35]["payload"],
+            json!({"price": 1})
+        );
+        assert_refusal(&harness, &command, REFUSAL).await;
+    }
+}
+
+#[tokio::test]
+async fn update_replaces_and_deletes_unchanged_points_with_any_payload() {
+    let harness = Harness::start_cluster(1).await;
+    harness.create_products().await;
+    let indexed_keys = [
+        "keyword", "integer", "float", "bool", "text", "uuid", "datetime", "geo",
+    ];
+    for key in indexed_keys {
+        let index = json!({"field_name": key, "field_schema": key});
+        harness
+            .fetch_result("PUT /collections/products/index", index)
+            .await;
+    }
+    let values = json!([
+        null, true, 0, -0.0, 1.0, 0.1, 5e-324, 1e300, 9007199254740994.0, i64::MIN, i64::MAX, u64::MAX, u64::MAX - 1,
+        "", "Two \"Wörds\"\n", "x".repeat(65_536), "x".repeat(65_537), "2024-01-01T00:00:00Z",
+        "ABCDEF00-0000-4000-8000-000000000001", [], {}, [null, [1, [], [null]], {"a": ["b", 1.5]}],
+        {"lat": 1.5, "lon": 2}, Vec::from_iter(0..100), [[[[[[[[[[1]]]]]]]]]],
+    ]);
+    let keys = indexed_keys
+        .into_iter()
+        .chain(["", "0", "-", "a.b", "a[0]", "\"", "é"]);
+    let payloads = keys.flat_map(|key| {
+        values
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(move |value| json!({key: value}))
+    });
+    let payloads = Vec::from_iter(payloads.chain([Value::Null]));
+    let count = payloads.len() as u64;
+    let command = format_command(&harness.get_url()) + " --update";
+    for (vector, expected_counts) in [
+        ([1, 0], [0, 100 + count, 0, 0]),
+        ([0, 1], [100, 0, count, 0]),
+    ] {
+        let points = (100..)
+            .zip(&payloads)
+            .map(|(id, payload)| json!({"id": id, "vector": vector, "payload": payload}));
+        let body = json!({"points": Vec::from_iter(points)});
+        harness
+            .fetch_result("PUT /collections/products/points", body)
+            .await;
+        assert_eq!(run_pass(&harness, &command).await, expected_counts);
+    }
+    let body = json!({"points": Vec::from_iter(100..100 + count)});
+    harness
+        .fetch_result("POST /collections/products/points/delete", body)
+        .await;
+    assert_eq!(run_pass(&harness, &command).await, [100, 0, 0, count]);
+}
