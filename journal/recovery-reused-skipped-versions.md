@@ -13,4 +13,4 @@ a collection. When a lost node returned, the survivor adopted its map, and the c
 
 **Cost.** Ids have 13 digits after a recovery. They stay below 2^53 for 9,000 recoveries.
 
-**Remaining.** By reading, a recovery on a node that has missed another *recovery* still collides with it.
+A recovery on a node that had missed another *recovery* [still collided with it](second-recovery-reused-ids.md). That fix has raised the cost.

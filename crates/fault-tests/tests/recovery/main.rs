@@ -25,6 +25,7 @@ mod partitioned_coordinators;
 mod pinned_wal;
 mod readiness;
 mod removals;
+mod repeated_recoveries;
 mod replica_health;
 mod rollback_evidence;
 mod slow_drops;

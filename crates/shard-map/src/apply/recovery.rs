@@ -15,8 +15,11 @@ use crate::{
 /// Exceeds the number of versions, and of ids of one kind, that only lost nodes can have seen.
 /// Releases 0.1.0 and 0.2.0 add this gap in a recovery.
 const SKIP_ID_GAP: u64 = 1_000_000_000;
-/// Also exceeds the skips that only lost nodes can have seen. Ids stay below 2^53 for 9,000 recoveries.
+/// Also exceeds the skips that only lost nodes can have seen.
 const RECOVERY_ID_GAP: u64 = 1_000 * SKIP_ID_GAP;
+/// Founders whose ids differ modulo this number share no range of ids. Ids stay below 2^53 for at
+/// least 140 recoveries.
+const FOUNDER_RANGE_COUNT: u64 = 64;
 
 impl ShardMap {
     /// Whether a metadata recovery lies between `version` and this map.
@@ -96,7 +99,8 @@ pub fn create_recovered_map(
     let mut map = map.clone();
     remove_lost_nodes(&mut map, lost_node_ids)?;
     map.require_node(founder_id)?;
-    add_id_gap(&mut map, RECOVERY_ID_GAP);
+    let gap = compute_recovery_gap(map.version, founder_id);
+    add_id_gap(&mut map, gap);
     for node_id in map.nodes.clone().keys() {
         let node = Arc::make_mut(&mut map.nodes[node_id]);
         node.is_counted_in_majority = true;
@@ -118,6 +122,16 @@ pub fn create_recovered_map(
     }
     check_invariants(&map).expect("a recovery preserves the invariants");
     Ok(map)
+}
+
+/// Returns the gap from `version` to the next range of `RECOVERY_ID_GAP` ids that belongs to `founder_id`.
+/// Lost nodes may have run recoveries that the founder has missed.
+fn compute_recovery_gap(version: MapVersion, founder_id: NodeId) -> u64 {
+    let next_range_index = version.0 / RECOVERY_ID_GAP + 1;
+    let skipped_range_count = (founder_id.0 + FOUNDER_RANGE_COUNT
+        - next_range_index % FOUNDER_RANGE_COUNT)
+        % FOUNDER_RANGE_COUNT;
+    (1 + skipped_range_count) * RECOVERY_ID_GAP
 }
 
 fn add_id_gap(map: &mut ShardMap, gap: u64) {

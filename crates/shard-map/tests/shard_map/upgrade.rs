@@ -69,3 +69,20 @@ fn recovered_copy_is_recognized_with_the_gap_of_each_release() {
         assert!(fixture.map.may_be_recovered_copy(&original, node_id));
     }
 }
+
+#[test]
+fn repeated_recoveries_of_different_founders_share_no_range_of_ids() {
+    let mut range_indexes = std::collections::BTreeSet::new();
+    let original = Fixture::new(9, 3).map;
+    for &founder_id in original.nodes.keys() {
+        let mut map = original.clone();
+        for _ in 0..140 {
+            let next_map =
+                create_recovered_map(&map, founder_id, &[], &Default::default()).unwrap();
+            assert!(next_map.may_be_recovered_copy(&map, founder_id));
+            map = next_map;
+            assert!(range_indexes.insert(map.get_last_node_id().0 / 1_000_000_000_000));
+        }
+        assert!(map.version.0 < 1 << 53);
+    }
+}
