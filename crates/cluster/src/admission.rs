@@ -64,13 +64,30 @@ impl Cluster {
         }
         let has_quorum = self.membership.refresh_map_from_voters().await;
         let map = self.predict_map(join.join_token).await;
-        for node_id in list_replaced_nodes(&map, join)? {
-            self.require_stopped_node(&map, node_id).await?;
+        let (join, earlier_maps) = &match self.advance_observed_version(&map, join).await {
+            Some(join) => {
+                let earlier_maps = self.list_maps_before_logged_joins(&map, &join).await;
+                (join, earlier_maps)
+            }
+            None => (join.clone(), Vec::new()),
+        };
+        let mut replaced_ids = Vec::new();
+        for map in earlier_maps.iter().chain([&map]) {
+            for node_id in list_replaced_nodes(map, join)? {
+                self.require_stopped_node(map, node_id).await?;
+            }
+            // Voters also wait for a predecessor whose removal is logged, but not in their cached maps.
+            replaced_ids.extend(map.list_predecessors(join)?);
         }
-        // Voters also wait for a predecessor whose removal is logged, but not in their cached maps.
-        let mut replaced_ids = map.list_predecessors(join)?;
         replaced_ids.retain(|&node_id| node_id <= map.get_last_node_id());
-        match self.check_join(&map, has_quorum, join).await {
+        let check = async {
+            // A leader may yet overwrite a logged join.
+            for earlier_map in earlier_maps {
+                self.check_join(earlier_map, has_quorum, join).await?;
+            }
+            self.check_join(&map, has_quorum, join).await
+        };
+        match check.await {
             Ok(guard) => {
                 let submission = self.submit_join(join, guard);
                 (self.announce_join(join, &replaced_ids, false, submission)).await?;
@@ -86,6 +103,53 @@ impl Cluster {
                 Err(error)
             }
         }
+    }
+
+    /// Returns `join` with the version in which its address was last registered, if only `predicted_map`
+    /// has that version. The joining node cannot observe it while the voters wait for its predecessor.
+    /// See `journal/join-behind-its-own-registration.md`.
+    async fn advance_observed_version(
+        &self,
+        predicted_map: &ShardMap,
+        join: &JoinNode,
+    ) -> Option<JoinNode> {
+        let (map, address) = (
+            self.membership.store.load_received_map(),
+            &join.location.peer_address,
+        );
+        let owner = predicted_map.find_address_owner(address)?;
+        // If a leader overwrote the move, the join would not remove the announced node.
+        let has_owner_moved =
+            (map.nodes.get(&owner.id)).is_some_and(|node| node.location.peer_address != *address);
+        if owner.location_version <= map.version.max(join.observed_version)
+            || join.observed_version < predicted_map.additions.upgrade_version
+            || has_owner_moved
+        {
+            return None;
+        }
+        // The request may be delayed, but this response is later than the registration.
+        let response = probe_address(&self.membership.transport, address, &Probe(None)).await;
+        matches!(response, Some(ProbeResponse::Joining)).then(|| JoinNode {
+            observed_version: owner.location_version,
+            ..join.clone()
+        })
+    }
+
+    /// Returns the map before each unapplied join that `predicted_map` has at the address of `join`.
+    async fn list_maps_before_logged_joins(
+        &self,
+        predicted_map: &Arc<ShardMap>,
+        join: &JoinNode,
+    ) -> Vec<Arc<ShardMap>> {
+        let (mut maps, address) = (Vec::new(), &join.location.peer_address);
+        while let Some(owner) = (maps.last().unwrap_or(predicted_map)).find_address_owner(address) {
+            let map = self.predict_map(owner.join_token).await;
+            if map.get_last_node_id() >= owner.id {
+                break;
+            }
+            maps.push(map);
+        }
+        maps
     }
 
     async fn require_stopped_node(&self, map: &ShardMap, node_id: NodeId) -> Result<()> {

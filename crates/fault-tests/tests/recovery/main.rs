@@ -32,6 +32,7 @@ mod slow_drops;
 mod space_admission;
 mod transfer_progress;
 mod truncated_wal;
+mod uncached_joins;
 mod unstored_maps;
 mod witnessed_stops;
 

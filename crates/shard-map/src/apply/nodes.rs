@@ -9,12 +9,17 @@ use crate::{
 };
 
 impl ShardMap {
+    /// Returns the member that has registered `address` last.
+    pub fn find_address_owner(&self, address: &str) -> Option<&Node> {
+        (self.nodes.values().map(AsRef::as_ref))
+            .filter(|node: &&Node| node.location.peer_address == address)
+            .max_by_key(|node| node.location_version)
+    }
+
     /// Returns the nodes that `join` replaces. Fails if its address has a newer owner.
     pub fn list_predecessors(&self, join: &JoinNode) -> Result<Vec<NodeId>> {
         let address = &join.location.peer_address;
-        let address_owner = (self.nodes.values())
-            .filter(|node| node.location.peer_address == *address)
-            .max_by_key(|node| node.location_version);
+        let address_owner = self.find_address_owner(address);
         if let Some(owner) = address_owner
             && owner.location_version > join.observed_version
         {
