@@ -23,3 +23,4 @@ test passed without the fix, because a file release repeated the purge after the
 
 **Limit.** With (index 1, term 1), a gap, and (index 2, term 2), the gap may hold (index 1, term 2) or only records of other groups. The
 WAL cannot distinguish these without a summary that follows the gap, so the salvage still drops index 2 and all later entries.
+[A later fix](salvage-lost-writes-of-other-shards.md) removes this limit from cluster version 3.

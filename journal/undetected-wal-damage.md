@@ -34,8 +34,7 @@ alone. These cases have tests that are expected to fail:
 - `salvage_keeps_the_intact_writes_after_a_damaged_entry`. The lost entry may have changed any point, and a later update or conditional
   write depends on the state that it found. No replay of the rest can therefore be known to equal an acknowledged state. Only later
   unconditional upserts and deletions could be kept, which would serve a state that the shard never had.
-- `salvage_keeps_a_new_term_of_an_undamaged_group_without_a_later_summary`. The log has (index 1, term 1), the damaged batch, and
-  (index 2, term 2). The readable bytes are the same whether or not that batch replaced index 1, so keeping index 2 is wrong for one of
-  the two histories. A fix needs the previous term in each append record, which is a new WAL format.
+  Two histories leave the same readable bytes: the lost entry created point 1, or it created point 2. A later `insert_only` of point 1
+  was acknowledged in both, and took effect only in the second.
 - `only_metadata_voter_keeps_its_id_after_a_late_rejection`. That voter may have committed map versions whose numbers the witness
   knows with another content. Keeping its id needs a proof that it has committed none. This was not attempted.

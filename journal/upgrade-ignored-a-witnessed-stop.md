@@ -10,10 +10,11 @@ A and B acknowledged 50 points while W was cut off. A returned from its image wi
 joins no quorum until W has heard it. A copy of the disk that runs 0.2.0 relies on that.
 
 **Fix.** A replica with a stored stop has no recipients until W has accepted its stamp or is removed, and `status` names W. The stop
-survives restarts. A WAL salvage, which dropped it, keeps it with a process id that no witness confirms (by reading; no test).
+survives restarts. A WAL salvage, which dropped it, keeps it with a process id that no witness confirms.
 No process creates a stop or takes one as evidence. A witness needs no change: its verdict ends the wait of a peer of 0.2.0, and confirms nothing.
 
-**Tests.** `stop_of_release_0_2_0_waits_for_its_witness_or_for_its_removal` and `histories/upgrade_ignores_witnessed_stop.py`.
+**Tests.** `stop_of_release_0_2_0_waits_for_its_witness_or_for_its_removal`, `salvage_keeps_the_witness_of_a_stop_without_its_process_id`
+and `histories/upgrade_ignores_witnessed_stop.py`.
 
 **Cost.** After such a stop, A and B serve nothing without W, as in 0.2.0.
 

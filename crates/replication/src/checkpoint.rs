@@ -101,8 +101,17 @@ pub(crate) async fn load_replica(
         wal.wait_until_durable(wal.get_submitted_sequence()).await;
     }
     let mut stored = stored.unwrap_or_default();
-    let (hard_state, fences) =
+    let (mut hard_state, fences) =
         decode_hard_state(stored.hard_state.take()).map_err(to_start_error)?;
+    // A salvage can keep the entries of a term without its hard state.
+    if let Some(&term) = stored.entry_terms.last()
+        && term > hard_state.term
+    {
+        hard_state = HardState {
+            term,
+            voted_for: None,
+        };
+    }
 
     let LogId { term, index } = state.applied_id;
     if index < stored.purged.index {

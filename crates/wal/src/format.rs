@@ -5,8 +5,11 @@
 //!
 //! Each use of a file has a random salt, which its batch headers repeat. Neither the previous
 //! content of a recycled file nor client data that imitates a batch header has that salt.
+//!
+//! From cluster version 3, a record can end with a [`RecordTrailer`], which only a salvage uses.
 
 use std::{
+    collections::BTreeMap,
     io,
     path::{Path, PathBuf},
 };
@@ -28,8 +31,10 @@ const FILE_FORMAT: FileFormat = FileFormat {
 };
 const BATCH_HEADER_BYTES: usize = 32;
 const CHECKSUM_BYTES: usize = size_of::<u32>();
+/// Precedes a [`RecordTrailer`]. No record starts with it, since no [`Mutation`] has that index.
+const TRAILER_TAG: u8 = 0x7f;
 
-/// An upper bound of the encoded size of a record or an entry, without its byte strings.
+/// An upper bound of the encoded size of a record or an entry, without its byte strings and trailer.
 const MAX_OVERHEAD_BYTES: usize = 40;
 
 /// No log reaches this index, sequence or batch number, and arithmetic below it cannot overflow.
@@ -101,6 +106,99 @@ pub(crate) struct Record {
     pub mutation: Mutation,
     /// Empty unless `mutation` is [`Mutation::Append`] or [`Mutation::Relocate`].
     pub entries: Vec<Entry>,
+    /// The term of the position before the first entry, if it is known and differs from the entry's.
+    pub previous_term: Option<u64>,
+}
+
+/// Follows each record that has a `previous_term` or shares its batch.
+#[derive(Serialize, Deserialize)]
+struct RecordTrailer {
+    previous_term: Option<u64>,
+    /// The result of [`compute_record_checksum`].
+    #[serde(with = "postcard::fixint::le")]
+    checksum: u32,
+    location: RecordLocation,
+}
+
+/// The position of a record in its batch. Its fixed size lets a salvage read the batch backward.
+#[derive(Serialize, Deserialize)]
+struct RecordLocation {
+    #[serde(with = "postcard::fixint::le")]
+    offset: u32,
+    #[serde(with = "postcard::fixint::le")]
+    index: u32,
+}
+
+/// `identity` is the salt, the batch number and the sequence, so a record is valid at one position only.
+fn compute_record_checksum(
+    identity: [u64; 3],
+    encoded_headers: &[u8],
+    extents: &[DataExtent],
+    previous_term: Option<u64>,
+) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(encoded_headers);
+    let data_checksums = extents.iter().map(|extent| u64::from(extent.checksum));
+    for value in data_checksums.chain(identity).chain(previous_term) {
+        hasher.update(&value.to_le_bytes());
+    }
+    hasher.finalize()
+}
+
+struct DecodedRecord<'a> {
+    record: Record,
+    extents: Vec<DataExtent>,
+    encoded_headers: &'a [u8],
+    /// That of the trailer, not yet verified.
+    checksum: Option<u32>,
+}
+
+/// Decodes the record at `offset` of the batch `content`, and advances `offset` past it.
+fn decode_record<'a>(
+    content: &'a Bytes,
+    offset: &mut usize,
+) -> postcard::Result<DecodedRecord<'a>> {
+    let ((mutation, headers), mut rest) =
+        postcard::take_from_bytes::<(Mutation, Vec<EntryHeader>)>(&content[*offset..])?;
+    let encoded_headers = &content[*offset..content.len() - rest.len()];
+    let (mut entries, mut extents) = (Vec::with_capacity(headers.len()), Vec::new());
+    for EntryHeader {
+        index,
+        term,
+        data_bytes,
+    } in headers
+    {
+        let offset = content.len() - rest.len();
+        let data = rest
+            .split_off(..data_bytes)
+            .ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        extents.push(DataExtent {
+            offset,
+            checksum: crc32fast::hash(data),
+        });
+        entries.push(Entry {
+            index,
+            term,
+            data: content.slice_ref(data),
+        });
+    }
+    let (mut previous_term, mut checksum) = (None, None);
+    if let [TRAILER_TAG, encoded @ ..] = rest {
+        let trailer: RecordTrailer;
+        (trailer, rest) = postcard::take_from_bytes(encoded)?;
+        (previous_term, checksum) = (trailer.previous_term, Some(trailer.checksum));
+    }
+    *offset = content.len() - rest.len();
+    Ok(DecodedRecord {
+        record: Record {
+            mutation,
+            entries,
+            previous_term,
+        },
+        extents,
+        encoded_headers,
+        checksum,
+    })
 }
 
 #[derive(Serialize, Deserialize)]
@@ -112,9 +210,14 @@ struct EntryHeader {
 
 impl Record {
     pub fn from_mutation(mutation: Mutation) -> Self {
+        Self::from_entries(mutation, Vec::new())
+    }
+
+    pub fn from_entries(mutation: Mutation, entries: Vec<Entry>) -> Self {
         Self {
             mutation,
-            entries: Vec::new(),
+            entries,
+            previous_term: None,
         }
     }
 
@@ -152,7 +255,7 @@ pub(crate) struct BatchHeader {
     payload_bytes: u32,
     pub salt: u64,
     pub batch_number: u64,
-    first_sequence: WalSequence,
+    pub first_sequence: WalSequence,
 }
 
 impl BatchHeader {
@@ -218,13 +321,15 @@ impl Batch {
         self.first_sequence + self.records.len() as u64 - 1
     }
 
-    /// Returns the padded batch and one extent for each entry.
-    pub fn encode_blocks(&self, salt: u64) -> (Bytes, Vec<DataExtent>) {
+    /// Returns the padded batch and one extent for each entry. `allows_trailers` requires cluster
+    /// version 3.
+    pub fn encode_blocks(&self, salt: u64, allows_trailers: bool) -> (Bytes, Vec<DataExtent>) {
         let estimated_bytes: usize = self.records.iter().map(Record::estimate_bytes).sum();
         let mut buffer = AlignedBuffer::with_capacity(BATCH_HEADER_BYTES + estimated_bytes);
         buffer.extend_from_slice(&[0; BATCH_HEADER_BYTES]);
         let mut extents = Vec::new();
-        for Record { mutation, entries } in &self.records {
+        for (sequence, record) in (self.first_sequence..).zip(&self.records) {
+            let (entries, previous_term) = (&record.entries, record.previous_term);
             let headers: Vec<_> = entries
                 .iter()
                 .map(|entry| EntryHeader {
@@ -233,15 +338,32 @@ impl Batch {
                     data_bytes: entry.data.len(),
                 })
                 .collect();
-            buffer.extend_from_slice(
-                &postcard::to_stdvec(&(mutation, headers)).expect("records support postcard"),
-            );
+            let location = RecordLocation {
+                offset: buffer.len() as u32,
+                index: (sequence - self.first_sequence) as u32,
+            };
+            let encoded_headers = encode_value(&(&record.mutation, headers));
+            buffer.extend_from_slice(&encoded_headers);
             for entry in entries {
                 extents.push(DataExtent {
                     offset: buffer.len(),
                     checksum: crc32fast::hash(&entry.data),
                 });
                 buffer.extend_from_slice(&entry.data);
+            }
+            if allows_trailers && (self.records.len() > 1 || previous_term.is_some()) {
+                let checksum = compute_record_checksum(
+                    [salt, self.batch_number, sequence],
+                    &encoded_headers,
+                    &extents[extents.len() - entries.len()..],
+                    previous_term,
+                );
+                let trailer = RecordTrailer {
+                    previous_term,
+                    checksum,
+                    location,
+                };
+                buffer.extend_from_slice(&encode_value(&(TRAILER_TAG, trailer)));
             }
         }
         let payload_bytes =
@@ -262,32 +384,14 @@ impl Batch {
         content: &Bytes,
     ) -> postcard::Result<(Self, Vec<DataExtent>)> {
         let (mut records, mut extents) = (Vec::new(), Vec::new());
-        let mut rest = &content[BATCH_HEADER_BYTES..header.get_batch_bytes()];
-        while !rest.is_empty() {
-            let (mutation, headers): (Mutation, Vec<EntryHeader>);
-            ((mutation, headers), rest) = postcard::take_from_bytes(rest)?;
-            let mut entries = Vec::with_capacity(headers.len());
-            for EntryHeader {
-                index,
-                term,
-                data_bytes,
-            } in headers
-            {
-                let offset = header.get_batch_bytes() - rest.len();
-                let data = rest
-                    .split_off(..data_bytes)
-                    .ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
-                extents.push(DataExtent {
-                    offset,
-                    checksum: crc32fast::hash(data),
-                });
-                entries.push(Entry {
-                    index,
-                    term,
-                    data: content.slice_ref(data),
-                });
-            }
-            records.push(Record { mutation, entries });
+        let (content, mut offset) = (
+            content.slice(..header.get_batch_bytes()),
+            BATCH_HEADER_BYTES,
+        );
+        while offset < content.len() {
+            let decoded = decode_record(&content, &mut offset)?;
+            records.push(decoded.record);
+            extents.extend(decoded.extents);
         }
         Ok((
             Self {
@@ -298,4 +402,51 @@ impl Batch {
             extents,
         ))
     }
+
+    /// Returns each record of the damaged batch at the start of `content` that matches the checksum
+    /// of its trailer, as a valid batch of one record.
+    pub fn decode_intact_records(
+        header: &BatchHeader,
+        content: &Bytes,
+    ) -> Vec<(Self, Vec<DataExtent>)> {
+        let content = content.slice(..header.get_batch_bytes().min(content.len()));
+        let verify_record = |decoded: DecodedRecord, index: u32| {
+            let sequence = header.first_sequence.checked_add(index.into())?;
+            let expected_checksum = compute_record_checksum(
+                [header.salt, header.batch_number, sequence],
+                decoded.encoded_headers,
+                &decoded.extents,
+                decoded.record.previous_term,
+            );
+            let batch = Self {
+                batch_number: header.batch_number,
+                first_sequence: sequence,
+                records: vec![decoded.record],
+            };
+            (decoded.checksum == Some(expected_checksum) && batch.is_valid())
+                .then_some((index, (batch, decoded.extents)))
+        };
+        let (mut batches, mut offset, mut index) = (BTreeMap::new(), BATCH_HEADER_BYTES, 0);
+        while let Ok(decoded) = decode_record(&content, &mut offset) {
+            batches.extend(verify_record(decoded, index));
+            index += 1;
+        }
+        // A damaged length hides the start of the next record, so the rest is read backward.
+        let mut end_offset = content.len();
+        while let Ok(location) = postcard::from_bytes::<RecordLocation>(
+            &content[end_offset - size_of::<RecordLocation>()..],
+        ) && let mut offset = location.offset as usize
+            && (BATCH_HEADER_BYTES..end_offset).contains(&offset)
+            && let Ok(decoded) = decode_record(&content, &mut offset)
+            && let Some((index, batch)) = verify_record(decoded, location.index)
+        {
+            batches.insert(index, batch);
+            end_offset = location.offset as usize;
+        }
+        batches.into_values().collect()
+    }
+}
+
+fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("records support postcard")
 }

@@ -112,10 +112,7 @@ impl Wal {
                 valid_indexes.contains(&first_index),
                 "replica {replica_id} appends at index {first_index}, expected {valid_indexes:?}"
             );
-            Record {
-                mutation: Mutation::Append(replica_id),
-                entries,
-            }
+            Record::from_entries(Mutation::Append(replica_id), entries)
         })
     }
 

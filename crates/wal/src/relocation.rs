@@ -130,7 +130,7 @@ impl Wal {
                 true => Mutation::Append(chunk.replica_id),
                 false => Mutation::Relocate(chunk.replica_id),
             };
-            shared.enqueue_record(state, Record { mutation, entries })
+            shared.enqueue_record(state, Record::from_entries(mutation, entries))
         };
         shared.wait_until_durable(sequence).await;
         shared.maintenance_wakeup.notify_one();

@@ -22,6 +22,8 @@ pub(crate) struct SalvagedEntry {
     pub location: DataLocation,
     /// The number of gaps in the log before the entry's record.
     gap_count: u64,
+    /// The term of the preceding position, if the entry's record has it.
+    previous_term: Option<u64>,
 }
 
 #[derive(Default)]
@@ -43,8 +45,9 @@ impl SalvagedGroup {
     }
 
     /// Keeps the longest prefix that the group has once had. A record in a gap may have replaced
-    /// entries, so two on different sides of it are neighbors only in the same term, or if no
-    /// gap can have replaced the first before the second was written.
+    /// entries, so two on different sides of it are neighbors only in the same term, if the
+    /// second names the term of the first, or if no gap can have replaced the first before the
+    /// second was written.
     fn discard_unconfirmed_entries(
         &mut self,
         summary: Option<&GroupSummary>,
@@ -56,7 +59,10 @@ impl SalvagedGroup {
         for (
             &index,
             &SalvagedEntry {
-                term, gap_count, ..
+                term,
+                gap_count,
+                previous_term,
+                ..
             },
         ) in &self.entries
         {
@@ -67,6 +73,7 @@ impl SalvagedGroup {
             let is_confirmed = gap_count == previous_gap_count
                 || (gap_count > previous_gap_count && is_previous_current)
                 || term == previous.term
+                || previous_term == Some(previous.term)
                 || (is_summarized(previous) && is_summarized(position));
             if index != previous.index + 1 || term < previous.term || !is_confirmed {
                 break;
@@ -77,8 +84,18 @@ impl SalvagedGroup {
     }
 }
 
+/// A batch with a wrong checksum.
+struct DamagedBatch {
+    /// The result of [`Batch::decode_intact_records`].
+    intact_records: Vec<(Batch, Vec<DataExtent>)>,
+    file_number: u64,
+    offset: u64,
+}
+
 #[derive(Default)]
 struct Scan {
+    /// Is not applied until its successor shows that it was durable.
+    damaged_batch: Option<DamagedBatch>,
     groups: BTreeMap<ReplicaId, SalvagedGroup>,
     next_batch_number: u64,
     gap_count: u64,
@@ -135,19 +152,51 @@ impl Scan {
             && offset < content.len()
         {
             let rest = content.slice(offset..);
-            if let Some(header) = BatchHeader::from_content(&rest, salt)
-                && header.batch_number >= self.next_batch_number
+            let header = BatchHeader::from_content(&rest, salt)
+                .filter(|header| header.batch_number >= self.next_batch_number);
+            if let Some(header) = &header
                 && header.is_checksum_valid(&rest)
-                && let Ok((batch, extents)) = Batch::decode_content(&header, &rest)
+                && let Ok((batch, extents)) = Batch::decode_content(header, &rest)
                 && batch.is_valid()
             {
+                self.apply_damaged_batch(header);
+                self.gap_count += u64::from(batch.batch_number != self.next_batch_number);
+                self.next_batch_number = batch.batch_number + 1;
                 self.apply_batch(batch, extents, file_number, offset as u64);
                 offset += header.get_batch_bytes().next_multiple_of(BLOCK_BYTES);
             } else {
+                // The checksum of an intact record confirms the numbers in the header.
+                if let Some(header) = &header
+                    && let intact_records = Batch::decode_intact_records(header, &rest)
+                    && !intact_records.is_empty()
+                {
+                    self.apply_damaged_batch(header);
+                    self.damaged_batch = Some(DamagedBatch {
+                        intact_records,
+                        file_number,
+                        offset: offset as u64,
+                    });
+                }
                 offset += BLOCK_BYTES;
             }
         }
         Ok(())
+    }
+
+    /// Applies the intact records of the batch before `successor`, each after a gap. A recovery
+    /// reuses the sequences of a torn batch, so its records are never applied.
+    fn apply_damaged_batch(&mut self, successor: &BatchHeader) {
+        let Some(damaged) = self.damaged_batch.take() else {
+            return;
+        };
+        for (batch, extents) in damaged.intact_records {
+            if batch.batch_number + 1 == successor.batch_number
+                && batch.first_sequence < successor.first_sequence
+            {
+                self.gap_count += 1;
+                self.apply_batch(batch, extents, damaged.file_number, damaged.offset);
+            }
+        }
     }
 
     fn apply_batch(
@@ -157,11 +206,10 @@ impl Scan {
         file_number: u64,
         offset: u64,
     ) {
-        self.gap_count += u64::from(batch.batch_number != self.next_batch_number);
-        self.next_batch_number = batch.batch_number + 1;
         let (gap_count, mut extents) = (self.gap_count, extents.into_iter());
         for (sequence, record) in (batch.first_sequence..).zip(batch.records) {
             self.apply_summary_before(sequence);
+            let mut previous_term = record.previous_term;
             let entries = record
                 .entries
                 .iter()
@@ -179,6 +227,7 @@ impl Scan {
                             term: entry.term,
                             location,
                             gap_count,
+                            previous_term: previous_term.replace(entry.term),
                         },
                     )
                 });
@@ -232,6 +281,80 @@ impl Scan {
             let states = (summary.groups.iter())
                 .map(|(id, group)| (*id, group.hard_state.clone(), group.purged));
             self.apply_checkpoint(states.collect());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::Record;
+
+    const SALT: u64 = 7;
+
+    /// Encodes one hard state for each of `replica_ids`.
+    fn encode_batch(batch_number: u64, first_sequence: u64, replica_ids: &[u64]) -> Vec<u8> {
+        let create_record =
+            |&id| Record::from_mutation(Mutation::SetHardState(ReplicaId(id), "vote".into()));
+        let records = replica_ids.iter().map(create_record).collect();
+        let batch = Batch {
+            batch_number,
+            first_sequence,
+            records,
+        };
+        batch.encode_blocks(SALT, true).0.to_vec()
+    }
+
+    fn scan_replica_ids(batches: &[Vec<u8>]) -> Vec<u64> {
+        let header = FileHeader {
+            file_number: 1,
+            salt: SALT,
+        };
+        let file = FileContent {
+            bytes: [header.to_block().to_vec(), batches.concat()]
+                .concat()
+                .into(),
+            unreadable_offsets: Vec::new(),
+        };
+        let mut scan = Scan::default();
+        scan.scan_file(1, &file).unwrap();
+        for group in scan.groups.values() {
+            assert_eq!(group.hard_state, Some("vote".into()));
+        }
+        scan.groups.keys().map(|id| id.0).collect()
+    }
+
+    #[test]
+    fn records_of_a_torn_batch_are_not_applied() {
+        let mut damaged = encode_batch(0, 1, &[1, 2]);
+        damaged[0] ^= 1;
+        for (successors, expected_ids) in [
+            (encode_batch(1, 3, &[3]), vec![1, 2, 3]),
+            (Vec::new(), vec![]),
+            (encode_batch(0, 1, &[]), vec![]),
+            (encode_batch(1, 1, &[3]), vec![3]),
+            (encode_batch(2, 3, &[3]), vec![3]),
+        ] {
+            assert_eq!(
+                scan_replica_ids(&[damaged.clone(), successors]),
+                expected_ids
+            );
+        }
+    }
+
+    #[test]
+    fn flipped_bit_after_the_batch_header_loses_at_most_one_record() {
+        for bit_index in 0..8 * 110 {
+            let mut damaged = encode_batch(0, 1, &[10, 20, 40]);
+            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+            let ids = scan_replica_ids(&[damaged, encode_batch(1, 4, &[80])]);
+            let is_in_header = bit_index < 8 * 32;
+            assert!(
+                (is_in_header || ids.len() >= 3)
+                    && ids.contains(&80)
+                    && ids.iter().all(|id| [10, 20, 40, 80].contains(id)),
+                "bit_index={bit_index}: {ids:?}"
+            );
         }
     }
 }

@@ -38,7 +38,8 @@ impl Shared {
         self.enqueue_record(state, record)
     }
 
-    pub fn enqueue_record(&self, mut state: MutexGuard<State>, record: Record) -> WalSequence {
+    pub fn enqueue_record(&self, mut state: MutexGuard<State>, mut record: Record) -> WalSequence {
+        record.previous_term = state.find_previous_term(&record);
         let sequence = state.apply_record(&record);
         state.pending_bytes += record.estimate_bytes();
         state.queue.push_back(record);
@@ -130,6 +131,19 @@ impl State {
 
     pub fn has_spare_file(&self) -> bool {
         self.files.contains_key(&(self.active_file_number + 1))
+    }
+
+    /// Returns [`Record::previous_term`] for the next record.
+    fn find_previous_term(&self, record: &Record) -> Option<u64> {
+        let (Mutation::Append(id) | Mutation::Relocate(id)) = &record.mutation else {
+            return None;
+        };
+        let (group, entry) = (self.groups.get(id)?, record.entries.first()?);
+        let term = match entry.index - 1 {
+            index if index == group.purged.index => group.purged.term,
+            index => group.get_term(index)?,
+        };
+        (term != entry.term).then_some(term)
     }
 
     /// Applies the next record, at submission or in a replay, and returns its sequence.

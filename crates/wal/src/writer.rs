@@ -5,6 +5,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use liveshard_model::ClusterVersion;
 use liveshard_runtime::Backoff;
 
 use crate::{
@@ -102,7 +103,8 @@ impl Writer {
 
     async fn write_batch(&mut self, batch: &Batch, record_bytes: usize) -> io::Result<()> {
         let file = self.select_file(record_bytes);
-        let (blocks, extents) = batch.encode_blocks(file.header.salt);
+        let allows_trailers = self.shared.runtime.get_cluster_version() >= ClusterVersion::V3;
+        let (blocks, extents) = batch.encode_blocks(file.header.salt, allows_trailers);
         let end_offset = self.offset + blocks.len() as u64;
         (file
             .commit_handle

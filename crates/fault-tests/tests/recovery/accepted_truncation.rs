@@ -1,7 +1,8 @@
 //! A node keeps its id and its only replicas when the operator accepts the loss of WAL records.
 
+use futures::future::join_all;
 use itertools::Itertools;
-use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, MUTABLE_KEYS, RECOVERY_TIMEOUT};
 use liveshard_history::Write;
 use liveshard_model::{Alias, AliasOperation, OperatorService, Service};
 use liveshard_runtime::FileFormat;
@@ -449,6 +450,28 @@ fn salvaged_replica_does_not_rely_on_the_fence_of_its_stop() {
         assert_remains_unavailable(&workload, [damaged, lagging]).await;
         intact.restart_process();
         workload.finish_and_check().await;
+    });
+}
+
+#[test]
+fn salvage_keeps_the_concurrent_writes_of_other_shards() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, host) = start_cluster(&simulation, 1).await;
+        let other = Workload::create_collection(&cluster, "other", 4, 1).await;
+        let write_other_keys = || {
+            join_all(MUTABLE_KEYS.take(8).map(async |key| {
+                let write = Write::Upsert(other.allocate_write_id());
+                other.write_keys(&host, &[key], write).await.unwrap();
+            }))
+        };
+        tokio::join!(write_other_keys(), upsert_marked_point(&host));
+        write_other_keys().await;
+        host.machine.kill_process();
+        damage_marked_batch(&host);
+        host.update_options(|options| options.salvages_corrupt_wal = true);
+        host.restart_process();
+        check_acceptance(&cluster, &workload, &host).await;
+        other.finish_and_check().await;
     });
 }
 

@@ -3,6 +3,7 @@
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, REBUILD_DELAY};
 use liveshard_history::Write;
 use liveshard_model::{Fence, NodeId, OperatorService, Service};
+use liveshard_replication::remove_fences;
 use liveshard_runtime::FileFormat;
 use liveshard_wal::{Wal, WalOptions};
 use tokio::time::sleep;
@@ -168,30 +169,97 @@ fn orderly_reboot_of_one_of_three_nodes_waits_for_the_dead_one_or_for_its_remova
     });
 }
 
+type HardState = (u64, Option<(u64, u64)>);
+const HARD_STATE_FORMAT: FileFormat = FileFormat {
+    magic: *b"LVSHARDS",
+    version: 2,
+};
+
 /// Adds the witnessed stop of release 0.2.0 to each hard state of the stopped `host`.
 async fn write_witnessed_stop(host: &Host, witness_id: NodeId) {
-    type HardState = (u64, Option<(u64, u64)>);
-    const FORMAT: FileFormat = FileFormat {
-        magic: *b"LVSHARDS",
-        version: 2,
-    };
     let runtime = host.machine.restart_process();
     let task = runtime.clone().spawn_task(async move {
         let wal = Wal::open(&runtime, WalOptions::default()).await.unwrap();
         for replica_id in wal.list_groups() {
             let encoded = wal.get_group_state(replica_id).unwrap().hard_state.unwrap();
-            let decoded = FORMAT.decode_by_version(&encoded, |version, body| match version {
-                1 => Ok((postcard::from_bytes(body)?, Vec::new())),
-                _ => postcard::from_bytes(body),
-            });
+            let decoded =
+                HARD_STATE_FORMAT.decode_by_version(&encoded, |version, body| match version {
+                    1 => Ok((postcard::from_bytes(body)?, Vec::new())),
+                    _ => postcard::from_bytes(body),
+                });
             let (hard_state, fences): (HardState, Vec<Fence>) = decoded.unwrap();
-            let encoded = FORMAT.encode_value(&(hard_state, fences, Some((1_u64, witness_id))));
+            let encoded =
+                HARD_STATE_FORMAT.encode_value(&(hard_state, fences, Some((1_u64, witness_id))));
             let sequence = wal.set_hard_state(replica_id, encoded);
             wal.wait_until_durable(sequence).await;
         }
     });
     task.try_join().await.unwrap();
     host.machine.kill_process();
+}
+
+/// Salvages the WAL of the stopped `host`, as a start with a corrupt one does.
+async fn salvage_wal(host: &Host) {
+    let runtime = host.machine.restart_process();
+    let task = runtime.clone().spawn_task(async move {
+        Wal::request_salvage(&runtime).await.unwrap();
+        let wal = Wal::open_with(&runtime, WalOptions::default(), remove_fences);
+        wal.await.unwrap();
+    });
+    task.try_join().await.unwrap();
+    host.machine.kill_process();
+}
+
+#[test]
+fn salvage_keeps_the_witness_of_a_stop_without_its_process_id() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        load_collection(&cluster, 3).await;
+        let (host, witness_id) = (cluster.get_host(0), cluster.get_host(1).get_node_id());
+        host.shut_down_node().await.unwrap();
+        write_witnessed_stop(&host, witness_id).await;
+        salvage_wal(&host).await;
+
+        let runtime = host.machine.restart_process();
+        let wal = Wal::open(&runtime, WalOptions::default()).await.unwrap();
+        assert!(!wal.list_groups().is_empty());
+        for replica_id in wal.list_groups() {
+            let encoded = wal.get_group_state(replica_id).unwrap().hard_state.unwrap();
+            let (_, fences, stop): (HardState, Vec<Fence>, Option<(u64, NodeId)>) =
+                HARD_STATE_FORMAT.decode_value(&encoded).unwrap();
+            assert_eq!((fences.len(), stop), (0, Some((0, witness_id))));
+        }
+    });
+}
+
+#[test]
+fn replica_whose_hard_state_is_lost_repeats_no_term_of_its_log() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 1).await;
+        let (workload, host) = (load_collection(&cluster, 1).await, cluster.get_host(0));
+        let replica_id = cluster.get_collection(NAME).shards[0].replicas[0].replica_id;
+        sleep(GUARANTEE_TIMEOUT).await;
+        let mut previous_term = 0;
+        for _ in 0..3 {
+            let runtime = host.machine.restart_process();
+            let wal = Wal::open(&runtime, WalOptions::default()).await.unwrap();
+            let hard_state: HardState = (1, None);
+            let encoded = HARD_STATE_FORMAT.with_version(1).encode_value(&hard_state);
+            wal.wait_until_durable(wal.set_hard_state(replica_id, encoded))
+                .await;
+            drop(wal);
+            host.restart_process();
+            sleep(GUARANTEE_TIMEOUT).await;
+            write_key(&workload, &host).await;
+            let replica = host.find_replica(get_shard_key(&cluster)).unwrap();
+            let term = replica.get_group().get_status().term;
+            assert!(
+                term > previous_term,
+                "term {term} follows term {previous_term}"
+            );
+            previous_term = term;
+        }
+    });
 }
 
 #[test]

@@ -159,6 +159,9 @@ fn salvage_keeps_a_new_term_after_the_summary_only_if_no_later_record_is_missing
             if is_damage_summarized {
                 wal.write_summary().await;
             }
+            // The new process has not raised its cluster version, so no record names a previous term.
+            node.kill_process();
+            let wal = open_wal(&node).await.unwrap();
             commit_other_entry(&wal, 2, 2).await;
             commit_other_entry(&wal, 3, 2).await;
             // Prevents a further summary.
@@ -174,9 +177,7 @@ fn salvage_keeps_a_new_term_after_the_summary_only_if_no_later_record_is_missing
     }
 }
 
-/// A known issue; see `journal/undetected-wal-damage.md`.
 #[test]
-#[should_panic(expected = "an undamaged group has lost an entry")]
 fn salvage_keeps_a_new_term_of_an_undamaged_group_without_a_later_summary() {
     run_scenario(async |node, wal| {
         node.get_runtime().raise_cluster_version(ClusterVersion::V3);
@@ -187,5 +188,44 @@ fn salvage_keeps_a_new_term_of_an_undamaged_group_without_a_later_summary() {
         damage_entry(&node, 1).await;
         let terms = read_other_terms(&node).await;
         assert_eq!(terms, [1, 2], "an undamaged group has lost an entry");
+    });
+}
+
+#[test]
+fn salvage_keeps_the_records_of_other_groups_in_the_damaged_batch() {
+    run_scenario(async |node, wal| {
+        node.get_runtime().raise_cluster_version(ClusterVersion::V3);
+        let other_entries =
+            [(1, 1), (2, 2), (3, 2)].map(|(index, term)| create_entry_in_term(index, term, 50));
+        wal.append_entries(OTHER_GROUP, other_entries[..1].to_vec());
+        wal.append_entries(GROUP, vec![create_entry(1, 200)]);
+        wal.append_entries(GROUP, vec![create_entry(2, 100)]);
+        wal.set_hard_state(OTHER_GROUP, "vote".into());
+        wal.wait_until_durable(wal.append_entries(OTHER_GROUP, other_entries[1..2].to_vec()))
+            .await;
+        commit_other_entry(&wal, 3, 2).await;
+        node.kill_process();
+        damage_entry(&node, 1).await;
+        let wal = open_wal(&node).await.unwrap();
+        let state = wal.get_group_state(OTHER_GROUP).unwrap_or_default();
+        assert_eq!(state.entry_terms, [1, 2, 2]);
+        assert_eq!(state.hard_state.unwrap(), "vote");
+        let entries = wal.read_entries(OTHER_GROUP, 1..4, usize::MAX).await;
+        assert_eq!(entries.unwrap(), other_entries);
+        assert!(wal.get_group_state(GROUP).is_none());
+    });
+}
+
+#[test]
+fn salvage_joins_no_entries_around_a_damaged_replacement_in_their_batch() {
+    run_scenario(async |node, wal| {
+        node.get_runtime().raise_cluster_version(ClusterVersion::V3);
+        wal.append_entries(OTHER_GROUP, vec![create_entry_in_term(1, 1, 50)]);
+        wal.append_entries(OTHER_GROUP, vec![create_entry_in_term(1, 2, 200)]);
+        commit_other_entry(&wal, 2, 2).await;
+        commit_other_entry(&wal, 3, 3).await;
+        node.kill_process();
+        damage_entry(&node, 1).await;
+        assert_eq!(read_other_terms(&node).await, [1]);
     });
 }
