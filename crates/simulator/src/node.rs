@@ -113,6 +113,10 @@ impl SimulatedNode {
         self.machine.get_process().is_running()
     }
 
+    pub fn is_paused(&self) -> bool {
+        self.machine.get_process().is_paused()
+    }
+
     /// Returns the reason if the latest process called [`Runtime::stop_node`].
     pub fn get_stop_reason(&self) -> Option<String> {
         self.machine.stop_reason.lock().clone()

@@ -82,6 +82,10 @@ impl Process {
         tasks.values().for_each(AbortHandle::abort);
     }
 
+    pub fn is_paused(&self) -> bool {
+        self.state.lock().is_paused
+    }
+
     pub fn pause_tasks(&self) {
         self.state.lock().is_paused = true;
     }
