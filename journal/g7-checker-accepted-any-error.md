@@ -9,6 +9,6 @@ write. A 504 or a missing response passed, and the history then allowed that wri
 read of the write fails the run. A node that stops is exempt, and so is one that a pending change makes the majority. A paused one
 is exempt from the time limit only.
 
-**Test.** SWEEP
+**Test.** Seeds 0 to 1,399 pass this check. Seed 851 fails that of G3, [as before](search-saw-part-of-a-write.md).
 
 **Cost.** None.

@@ -2,10 +2,10 @@
 
 **Found by** the fix in `salvage-emptied-undamaged-shard.md`, which listed the first case as a limit. A model's reading found the second.
 
-**How it showed.** After `--salvage-corrupt-wal`, a shard without any damaged byte had lost all its writes from some entry on:
+**How it showed.** In tests of the WAL, a salvaged shard without any damaged byte had lost all its writes from some entry on:
 
 1. Its log had (index 1, term 1), the damaged batch, and (index 2, term 2), and no later `wal-summary` existed.
-2. It had a record in the same batch as the damaged entry. Concurrent writes share batches, so this was not rare.
+2. It had a record in the same batch as the damaged entry.
 
 **Cause.** In the first case, the readable bytes were the same whether or not the damaged batch had replaced index 1. In the second,
 one checksum covered the records of all shards.
@@ -23,9 +23,11 @@ a checksum, and the record's position in the batch.
 all later records. The position in the trailer lets the salvage read those backward.
 
 **Tests.** These fail without the fix: `salvage_keeps_a_new_term_of_an_undamaged_group_without_a_later_summary`,
-`salvage_keeps_the_records_of_other_groups_in_the_damaged_batch`, `salvage_keeps_the_concurrent_writes_of_other_shards` and
+`salvage_keeps_the_records_of_other_groups_in_the_damaged_batch` and
 `replica_whose_hard_state_is_lost_repeats_no_term_of_its_log`. Those in `salvage_scan.rs` flip each bit of a batch, and cover torn ones.
 The test of the rule for summaries now appends its new term without a trailer, and keeps its assertions.
+Three versions of a test with concurrent writes to a whole simulated node passed without the fix, and were dropped. The reason is unknown;
+their writes may not have shared a batch.
 
 **Cost.** 14 bytes or a few more for each such record. The data is not hashed again. Logs without trailers still open, but a build
 without this fix reports a log with them as corrupt. No release runs at cluster version 3 without it.

@@ -37,4 +37,7 @@ alone. These cases have tests that are expected to fail:
   Two histories leave the same readable bytes: the lost entry created point 1, or it created point 2. A later `insert_only` of point 1
   was acknowledged in both, and took effect only in the second.
 - `only_metadata_voter_keeps_its_id_after_a_late_rejection`. That voter may have committed map versions whose numbers the witness
-  knows with another content. Keeping its id needs a proof that it has committed none. This was not attempted.
+  knows with another content. Keeping its id needs a proof that it has committed none.
+  An attempt exempted the metadata group from the check of sole voters in `late_rejection.rs`. That test then passed, but if the voter
+  had created an alias on its old disk, both nodes ended at map version 5 with different aliases. It was dropped, and
+  `late_rejection_of_the_only_metadata_voter_leaves_no_diverged_maps` now excludes it. A comparison of the maps was not built.

@@ -1,8 +1,7 @@
 //! A node keeps its id and its only replicas when the operator accepts the loss of WAL records.
 
-use futures::future::join_all;
 use itertools::Itertools;
-use liveshard_fault_tests::{GUARANTEE_TIMEOUT, MUTABLE_KEYS, RECOVERY_TIMEOUT};
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
 use liveshard_history::Write;
 use liveshard_model::{Alias, AliasOperation, OperatorService, Service};
 use liveshard_runtime::FileFormat;
@@ -453,28 +452,6 @@ fn salvaged_replica_does_not_rely_on_the_fence_of_its_stop() {
     });
 }
 
-#[test]
-fn salvage_keeps_the_concurrent_writes_of_other_shards() {
-    run_seeds(async |simulation| {
-        let (cluster, workload, host) = start_cluster(&simulation, 1).await;
-        let other = Workload::create_collection(&cluster, "other", 4, 1).await;
-        let write_other_keys = || {
-            join_all(MUTABLE_KEYS.take(8).map(async |key| {
-                let write = Write::Upsert(other.allocate_write_id());
-                other.write_keys(&host, &[key], write).await.unwrap();
-            }))
-        };
-        tokio::join!(write_other_keys(), upsert_marked_point(&host));
-        write_other_keys().await;
-        host.machine.kill_process();
-        damage_marked_batch(&host);
-        host.update_options(|options| options.salvages_corrupt_wal = true);
-        host.restart_process();
-        check_acceptance(&cluster, &workload, &host).await;
-        other.finish_and_check().await;
-    });
-}
-
 /// A known issue; see `journal/undetected-wal-damage.md`.
 #[test]
 #[should_panic(expected = "the salvage has lost an intact write")]
@@ -520,5 +497,42 @@ fn only_metadata_voter_keeps_its_id_after_a_late_rejection() {
         );
         accept_truncation(&host).await;
         assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
+    });
+}
+
+#[test]
+fn late_rejection_of_the_only_metadata_voter_leaves_no_diverged_maps() {
+    run_seeds(async |simulation| {
+        let (cluster, _, host) = start_cluster(&simulation, 2).await;
+        let witness = cluster.get_host(1);
+        let create_alias = async |name: &str| {
+            let operations = vec![AliasOperation::Create(Alias {
+                alias_name: name.into(),
+                collection_name: NAME.into(),
+            })];
+            let update =
+                host.run_request(async |node| node.update_aliases(operations, false).await);
+            update.await.unwrap();
+        };
+        let image = host.machine.get_disk().save_image();
+        create_alias("lost").await;
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        witness.machine.kill_process();
+        host.update_options(|options| options.replication.assumes_current_disk = true);
+        joins::reboot_from_image(&host, &image);
+        assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
+        create_alias("new").await;
+        witness.restart_process();
+        sleep(RECOVERY_TIMEOUT).await;
+        // A host that has given up its id has no map.
+        if host.find_node_id().is_some() {
+            accept_truncation(&host).await;
+            sleep(RECOVERY_TIMEOUT).await;
+            let [actual, expected] = [witness, host].map(|host| {
+                let map = host.load_map().unwrap();
+                (map.version, map.aliases.clone())
+            });
+            assert_eq!(actual, expected);
+        }
     });
 }
