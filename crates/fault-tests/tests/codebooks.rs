@@ -104,6 +104,50 @@ fn a_change_of_scale_in_either_direction_causes_one_training() {
     });
 }
 
+/// The new vectors are as near to their centroids as the old ones, but half of them differ from
+/// their center in only two coordinates. The Euclidean order of the codes is wrong for those.
+/// Searches correct for that, so a failpoint supplies the missed neighbors.
+#[test]
+fn a_fall_of_recall_without_drift_is_reported_and_causes_a_training() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_cluster(&simulation, Distance::Manhattan).await;
+        let create_signs = |seed| {
+            let bits = PointId::Integer(seed).compute_hash();
+            (0..DIMENSION).map(move |axis| if bits >> axis & 1 == 1 { 1.0 } else { -1.0 })
+        };
+        let create_vector = |id: u64, deviation: f32| -> Vec<f32> {
+            let signs = create_signs(id / 2 % 15).zip(create_signs(POINT_COUNT + id));
+            signs
+                .map(|(center, noise)| center + deviation * noise)
+                .collect()
+        };
+        let delay = Duration::from_secs(70);
+        let old_hash = replace_vectors(&cluster, delay, |id| create_vector(id, 0.26).into()).await;
+        assert_estimates(&cluster, 0.95..=1.0).await;
+
+        let holds = Vec::from_iter(cluster.list_hosts().iter().map(|host| {
+            ["node.publish_codebook", "node.miss_neighbors"]
+                .map(|name| host.machine.get_failpoints().hold_failpoint(name))
+        }));
+        replace_vectors(&cluster, delay, |id| {
+            let mut vector = create_vector(id, 0.1 * (id % 2) as f32);
+            if id % 2 == 0 {
+                for _ in 0..2 {
+                    vector[simulation.generate_in_range(0..DIMENSION)] *= -1.0;
+                }
+            }
+            vector.into()
+        })
+        .await;
+        assert_estimates(&cluster, 0.0..=0.9).await;
+
+        drop(holds);
+        sleep(delay).await;
+        assert_ne!(get_codebook_hash(&cluster), old_hash);
+        assert_estimates(&cluster, 0.91..=1.0).await;
+    });
+}
+
 /// One of 200 clusters. All vectors with the same `scale` have the same length.
 fn generate_clustered_vector(id: u64, scale: f32) -> Vector {
     let [center, first, second] =
@@ -116,11 +160,11 @@ fn generate_clustered_vector(id: u64, scale: f32) -> Vector {
         .collect()
 }
 
-/// Adds a few long vectors as soon as the codebook of the others is published, and returns its hash.
-async fn add_long_vectors_after_training(
+/// Returns as soon as the codebook of 40,000 vectors of equal length is published.
+async fn start_trained_cluster(
     simulation: &Simulation,
     cluster_version: ClusterVersion,
-) -> (TestCluster, ContentHash) {
+) -> TestCluster {
     let cluster = TestCluster::start_with_options(simulation, 3, |options| {
         options.cluster.max_cluster_version = cluster_version;
         options.storage = StorageOptions::default();
@@ -137,6 +181,15 @@ async fn add_long_vectors_after_training(
         (collection.codebooks.values()).any(|info| info.trained_vector_count > 20_100)
     })
     .await;
+    cluster
+}
+
+/// Adds a few long vectors as soon as the codebook of the others is published, and returns its hash.
+async fn add_long_vectors_after_training(
+    simulation: &Simulation,
+    cluster_version: ClusterVersion,
+) -> (TestCluster, ContentHash) {
+    let cluster = start_trained_cluster(simulation, cluster_version).await;
     let hash = get_codebook_hash(&cluster);
     upsert_vectors(&cluster, 40_000..40_200, |id| {
         generate_clustered_vector(id, 3.5)
@@ -167,28 +220,48 @@ async fn measure_recall(cluster: &TestCluster) -> f32 {
     found_counts.sum::<usize>() as f32 / 500.0
 }
 
+/// Requires a recall below `max_recall` and a matching estimate, and then a training that restores both.
+async fn check_fall_and_training(cluster: &TestCluster, old_hash: ContentHash, max_recall: f32) {
+    let holds = Vec::from_iter(
+        (cluster.list_hosts().iter())
+            .map(|host| (host.machine.get_failpoints()).hold_failpoint("node.publish_codebook")),
+    );
+    let delay = Duration::from_secs(70);
+    sleep(delay).await;
+    let recall = measure_recall(cluster).await;
+    assert!(
+        recall < max_recall,
+        "recall is {recall} under the old codebook"
+    );
+    assert_estimates(cluster, recall - 0.1..=(recall + 0.1).min(0.9)).await;
+
+    drop(holds);
+    sleep(delay).await;
+    assert_ne!(get_codebook_hash(cluster), old_hash);
+    assert_estimates(cluster, 0.91..=1.0).await;
+    let recall = measure_recall(cluster).await;
+    assert!(recall >= 0.95, "recall is {recall} under the new codebook");
+}
+
 /// A codebook of cluster version 2 has no list for vectors that are longer than its sample.
 #[test]
-fn a_fall_of_recall_without_drift_is_reported_and_causes_a_training() {
+fn real_misses_just_after_a_training_are_reported_and_cause_another() {
     run_simulation(1, async |simulation| {
         let (cluster, old_hash) =
             add_long_vectors_after_training(&simulation, ClusterVersion::V2).await;
-        let holds =
-            Vec::from_iter(cluster.list_hosts().iter().map(|host| {
-                (host.machine.get_failpoints()).hold_failpoint("node.publish_codebook")
-            }));
-        let delay = Duration::from_secs(70);
-        sleep(delay).await;
-        let recall = measure_recall(&cluster).await;
-        assert!(recall < 0.9, "recall is {recall} under the old codebook");
-        assert_estimates(&cluster, recall - 0.1..=(recall + 0.1).min(0.9)).await;
+        check_fall_and_training(&cluster, old_hash, 0.9).await;
+    });
+}
 
-        drop(holds);
-        sleep(delay).await;
-        assert_ne!(get_codebook_hash(&cluster), old_hash);
-        assert_estimates(&cluster, 0.91..=1.0).await;
-        let recall = measure_recall(&cluster).await;
-        assert!(recall >= 0.95, "recall is {recall} under the new codebook");
+#[test]
+fn real_misses_after_overwrites_lower_a_high_estimate_and_cause_a_training() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_trained_cluster(&simulation, ClusterVersion::V2).await;
+        sleep(Duration::from_secs(70)).await;
+        assert_estimates(&cluster, 0.95..=1.0).await;
+        let old_hash = get_codebook_hash(&cluster);
+        upsert_vectors(&cluster, 0..80, |id| generate_clustered_vector(id, 5.0)).await;
+        check_fall_and_training(&cluster, old_hash, 0.8).await;
     });
 }
 

@@ -136,13 +136,16 @@ async fn measure_recall(
         -1.0
     };
     let vectors = collect_sample(context, collection, vector_name, QUERY_COUNT).await?;
+    let failpoints = context.runtime.get_failpoints();
+    let injected_miss_count = 20 * LIMIT * usize::from(failpoints.is_held("node.miss_neighbors"));
     let (mut missed_count, mut expected_count) = (0, 0);
     for vector in vectors.chunks(params.dimension).take(QUERY_COUNT) {
-        let search_neighbors = async |effort| -> TargetResult<Vec<ScoredRecord>> {
+        let search_neighbors = async |effort, offset| -> TargetResult<Vec<ScoredRecord>> {
             let query = QueryTarget::Nearest(VectorInput::Vector(vector.to_vec().into()));
             let request = QueryRequest {
                 vector_name: vector_name.clone(),
                 effort,
+                offset,
                 // One hit is normally the stored vector itself.
                 ..QueryRequest::new(query, LIMIT + 1)
             };
@@ -151,8 +154,8 @@ async fn measure_recall(
                 .await?
                 .remove(0))
         };
-        let expected_hits = search_neighbors(reference_effort).await?;
-        let hits = search_neighbors(SearchEffort::Default).await?;
+        let expected_hits = search_neighbors(reference_effort, 0).await?;
+        let hits = search_neighbors(SearchEffort::Default, injected_miss_count).await?;
         if let Some(last_hit) = expected_hits.get(LIMIT) {
             let worse_hits = hits
                 .iter()
