@@ -17,7 +17,7 @@ an index that differs from the manifest, and builds it in the background like an
 | Compare after the install's commit, where backups were validated | A restore can complete without a slow replica, which would keep the forged index. |
 
 A codebook is not derived from the points deterministically, so nothing can be compared with it. A forged one affects only
-approximate searches, until the next training. No attempt was made to train again after every restore.
+approximate searches, until the next training. See [the attempts](forged-codebook.md).
 
 **Tests.** `forged_payload_index_hides_no_point` failed before the fix. `crates/storage/tests/storage/imports.rs` covers
 vector codes, and shows that valid indexes stay.
@@ -25,5 +25,3 @@ vector codes, and shows that valid indexes stay.
 **Cost.** Each replica loads its shard once more, reads the records twice, and encodes each vector, which takes about 28 µs
 at 384 dimensions. Uploads were parsed on one node only. The time of a whole restore was not measured. Snapshots that the
 cluster holds are exempt, and nodes of earlier releases compare nothing.
-
-`forged_codebook_does_not_lower_recall` is expected to fail: a forged search effort gives a recall of 0.785 just after the restore.

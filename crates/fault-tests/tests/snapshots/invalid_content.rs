@@ -9,7 +9,7 @@ use liveshard_index::Codebook;
 use liveshard_model::*;
 use liveshard_runtime::FileFormat;
 use liveshard_shard_map::CodebookInfo;
-use liveshard_simulator::{run_simulation, wait_until};
+use liveshard_simulator::{Simulation, run_simulation, wait_until};
 use liveshard_storage::{
     FileDescriptor, IndexTargets, Manifest, ReplicaStore, ShardWrite, StorageContext,
 };
@@ -381,27 +381,35 @@ async fn measure_target_recall(fixture: &Fixture) -> f32 {
     found_count as f32 / expected_count as f32
 }
 
-/// A restore cannot verify a codebook. See `journal/forged-indexes.md`.
+const INDEXED_POINT_COUNT: u64 = 3000;
+
+/// Restores `TARGET` from an archive whose codebook is the result of `replace_codebook`.
+async fn restore_with_codebook(
+    simulation: &Simulation,
+    replace_codebook: impl AsyncFnOnce(Codebook) -> Codebook,
+) -> Fixture {
+    let fixture = Fixture::start(simulation, 3, INDEXED_POINT_COUNT).await;
+    sleep(Duration::from_secs(30)).await;
+    let host = fixture.cluster.get_host(0);
+    let hash = fixture.cluster.get_collection(SOURCE).codebooks[""].hash;
+    let content = (host.machine.get_disk()).get_file_content(format!("codebooks/{hash}"));
+    let codebook = replace_codebook(Codebook::from_bytes(&content.unwrap()).unwrap()).await;
+    let points = Vec::from_iter((0..INDEXED_POINT_COUNT).map(|key| create_point(key, 0)));
+    let archive =
+        build_indexed_archive(&fixture, points, 1, PayloadSchema::new(), Some(codebook)).await;
+    restore_target(host, create_upload(&archive)).await.unwrap();
+    fixture
+}
+
 #[test]
-#[should_panic(expected = "low recall with is_forged = true")]
 fn forged_codebook_does_not_lower_recall() {
-    const POINT_COUNT: u64 = 3000;
     for is_forged in [false, true] {
         run_simulation(0, async move |simulation| {
-            let fixture = Fixture::start(&simulation, 3, POINT_COUNT).await;
-            sleep(Duration::from_secs(30)).await;
-            let host = fixture.cluster.get_host(0);
-            let hash = fixture.cluster.get_collection(SOURCE).codebooks[""].hash;
-            let content = (host.machine.get_disk()).get_file_content(format!("codebooks/{hash}"));
-            let mut codebook = Codebook::from_bytes(&content.unwrap()).unwrap();
-            if is_forged {
-                codebook = forge_effort(&codebook);
-            }
-            let points = (0..POINT_COUNT).map(|key| create_point(key, 0)).collect();
-            let archive =
-                build_indexed_archive(&fixture, points, 1, PayloadSchema::new(), Some(codebook))
-                    .await;
-            restore_target(host, create_upload(&archive)).await.unwrap();
+            let replace_codebook = async |codebook| match is_forged {
+                true => forge_effort(&codebook),
+                false => codebook,
+            };
+            let fixture = restore_with_codebook(&simulation, replace_codebook).await;
             let recall = measure_target_recall(&fixture).await;
             assert!(
                 recall >= 0.9,
@@ -409,4 +417,35 @@ fn forged_codebook_does_not_lower_recall() {
             );
         });
     }
+}
+
+/// Returns `codebook` with a rotation that does not preserve distances.
+async fn forge_rotation(codebook: Codebook) -> Codebook {
+    let mut json = serde_json::to_value(codebook).unwrap();
+    let signs = json["space"]["signs"].as_array_mut().unwrap();
+    for sign in signs.iter_mut().step_by(2) {
+        *sign = (10.0 * sign.as_f64().unwrap()).into();
+    }
+    serde_json::from_value(json).unwrap()
+}
+
+/// A known issue. See `journal/forged-codebook.md`.
+#[test]
+#[should_panic(expected = "low recall just after the restore")]
+fn forged_rotation_does_not_lower_recall_before_the_first_check() {
+    run_simulation(0, async |simulation| {
+        let fixture = restore_with_codebook(&simulation, forge_rotation).await;
+        let recall = measure_target_recall(&fixture).await;
+        assert!(recall >= 0.9, "low recall just after the restore: {recall}");
+    });
+}
+
+#[test]
+fn training_replaces_a_forged_rotation_without_any_write() {
+    run_simulation(0, async |simulation| {
+        let fixture = restore_with_codebook(&simulation, forge_rotation).await;
+        sleep(Duration::from_secs(10)).await;
+        let recall = measure_target_recall(&fixture).await;
+        assert!(recall >= 0.95, "recall is {recall}");
+    });
 }

@@ -43,6 +43,17 @@ impl Effort {
         }
     }
 
+    /// Raises each parameter to that of `Effort::new`. Only a forged codebook has a lower one, or NaN.
+    pub fn raise_to_minimum(self, params: VectorParams) -> Self {
+        let minimum = Self::new(params);
+        Self {
+            late_fraction: self.late_fraction.min(minimum.late_fraction),
+            confidence: self.confidence.max(minimum.confidence),
+            metric_deviation: self.metric_deviation.max(minimum.metric_deviation),
+            ..self
+        }
+    }
+
     /// Adds the errors that depend on the query, so that they need no calibration on current data.
     /// `query` is the prepared form of `vector`.
     pub fn adapt_to_query(mut self, space: &Space, vector: &[f32], query: &Query) -> Self {

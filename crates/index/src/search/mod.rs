@@ -148,9 +148,10 @@ pub fn try_find_candidates(
     filter: Option<LazyFilter>,
     max_cost_ns: u64,
 ) -> Result<Vec<(Candidate, Option<ScoreEstimate>)>, AbandonReason> {
+    let effort = codebook.effort.raise_to_minimum(codebook.space.params);
     search_postings(
         codebook,
-        (codebook.effort, ClusterVersion::LATEST),
+        (effort, ClusterVersion::LATEST),
         request,
         shards,
         get_point_id,

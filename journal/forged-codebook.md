@@ -1,0 +1,37 @@
+# A forged codebook in a snapshot lowered recall
+
+**Found by** a model's reading of the validation of uploads, with [the forged indexes](forged-indexes.md). **Part of it is open.**
+
+**Symptom.** An archive with a forged search effort gave a recall@10 of 0.785 just after its restore.
+
+**Cause.** A restore adopts the codebook of its snapshot, and cannot derive it from the points.
+
+**Fix.** Calibration only raises the effort, so a search now raises each parameter to at least its initial value. No trained
+codebook is affected.
+
+**Still open.** Other fields can be forged. These are simulated restores of 3,000 vectors. In each array, every second value was multiplied.
+
+| Codebook | Recall@10 after the restore | After 7 s |
+| --- | --- | --- |
+| Trained on other vectors, at four scales and offsets | 1.00 | 1.00 |
+| Norms of the centroids times ±1,000 | 1.00 | 1.00 |
+| Biases of the centroid codes times 10 | 0.97 | 0.97 |
+| Scales of the centroid codes times -1,000 | 0.88 | 1.00 |
+| Signs of the rotation times 10 | 0.59 | 1.00 |
+
+The trainer checks a restored collection without waiting for a write, and replaces the last two.
+
+**Failed attempt.** A build removed all imported postings, and completed each restore without its codebooks, so that the cluster
+trained its own. The forged rotation then gave 1.00. But the restore of an intact archive also returned with status `yellow` and 0 of
+3,000 vectors indexed, although a successful restore must have its indexes. Every search would scan all vectors until the training
+and the indexing end, just when clients return after an outage. That protects little: whoever can forge a codebook can replace the points.
+
+**Rejected without a build.**
+
+- Requiring signs of ±1 only moves the forgery to another field, such as the scales. Those are rounded sums, which can depend on the CPU.
+- Measuring the recall before the restore completes would remove those seconds, but a sample cannot detect a forgery of a few lists.
+
+**Tests.** `forged_codebook_does_not_lower_recall` failed before the fix. `training_replaces_a_forged_rotation_without_any_write`
+covers the repair. `forged_rotation_does_not_lower_recall_before_the_first_check` is an expected failure.
+
+**Cost.** Three comparisons per search.
