@@ -20,15 +20,15 @@ seed 1025 only to 0.93, and would slow ordinary queries.
 
 **Seeds that chose no constant.** Of 68 collections from seed 2000 on, 6 failed before the fixes and 1 after them.
 
-**Still open.** Seed 2050 has 0.89 for distant queries among clusters of almost equal vectors, even in a scan of all codes.
+**Left open.** Seed 2050 had 0.89 for distant queries among clusters of almost equal vectors, even in a scan of all codes.
 Bounds that are 50% wider give 0.995, but every search would rescore about half as many vectors again. A server's check of the
 error bounds is not part of this test, and may repair some of it.
-`recall_holds_for_distant_clusters_of_almost_equal_vectors` is an expected failure.
+[A later fix](recall-of-almost-equal-vectors.md) widens the bounds of scans.
 
 **Tests.** `recall_holds_for_a_topic_that_the_training_has_not_seen` and
 `dot_recall_holds_beside_long_vectors_and_weakly_ordered_lists`. Each of their seeds failed before. The scenario of
 `a_fall_of_recall_without_drift_is_reported_and_causes_a_training` now has a recall of 0.86, so its precondition of 0.8 became 0.9.
-Its estimate must still be at most 0.9.
+Its estimate must still be at most 0.9. [Other tests](weakened-recall-test.md) now restore what that lost.
 
 **Cost.** The searches of those 68 collections took 17% more CPU time. The table has CPU µs per index search among 100,000
 generated vectors of 384 dimensions in 8 shards. It is from three passes per version of a test build on an overloaded machine, not alternating,

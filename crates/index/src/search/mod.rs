@@ -27,6 +27,10 @@ pub use sources::AllowedRows;
 /// search below the default effort accepts their misses.
 const CONFIDENCE_FACTOR: f32 = 1.15;
 
+/// Widens the bounds further in a scan of all codes, which serves distant queries. Almost equal
+/// vectors share their code errors, so one large error can exclude all results of such a query.
+const SCAN_CONFIDENCE_FACTOR: f32 = 1.5;
+
 #[derive(Clone, Copy, Debug)]
 pub enum Postings<'a> {
     Segment(&'a PostingSegment),
@@ -180,7 +184,8 @@ pub fn search_postings(
     query.search_version = search_version;
     let mut effort = default_effort.scale_by_percent(effort_percent);
     effort.confidence *= request.margin_factor;
-    if search_version >= ClusterVersion::V3 && effort_percent >= 100 {
+    let has_wide_bounds = search_version >= ClusterVersion::V3 && effort_percent >= 100;
+    if has_wide_bounds {
         effort.confidence *= CONFIDENCE_FACTOR;
     }
     if search_version >= ClusterVersion::V2 {
@@ -204,7 +209,7 @@ pub fn search_postings(
             (shards.len() as f32 / scope.shard_count as f32).min(1.0),
         )
     });
-    let create_scanner = || {
+    let create_scanner = |effort| {
         let pool = Pool::new(
             &sources,
             &query,
@@ -215,11 +220,14 @@ pub fn search_postings(
         );
         Scanner::new(codebook, &query, &sources, pool, filter)
     };
-    let mut scanner = create_scanner();
+    let mut scanner = create_scanner(effort);
     let prober = Prober::new(&mut scanner, request.probe_plan, max_cost_ns);
     let effort_factor = request.margin_factor * effort_percent as f32 / 100.0;
     if !prober.probe_lists(request.query, effort_factor, row_share)? {
-        scanner = create_scanner();
+        if has_wide_bounds {
+            effort.confidence *= SCAN_CONFIDENCE_FACTOR;
+        }
+        scanner = create_scanner(effort);
         scanner.scan_allowed_rows();
     }
     Ok(scanner.select_candidates())

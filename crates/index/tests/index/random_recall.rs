@@ -192,11 +192,12 @@ fn dot_recall_holds_beside_long_vectors_and_weakly_ordered_lists() {
     assert_recall([286, 299, 484].map(Scenario::from_seed));
 }
 
-/// A known issue. See `journal/recall-of-unseen-topics.md`.
 #[test]
-#[should_panic(expected = "for queries of category 1 among category 0")]
 fn recall_holds_for_distant_clusters_of_almost_equal_vectors() {
-    assert_recall([Scenario::from_seed(2050)]);
+    assert_recall([2050, 3, 6].map(|seed| Scenario {
+        seed,
+        ..Scenario::from_seed(2050)
+    }));
 }
 
 #[test]
