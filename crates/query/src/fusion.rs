@@ -34,11 +34,15 @@ pub fn fuse_rankings(
     })
 }
 
-/// Like [`fuse_rankings`]. The records must be as [`Formula::compute_score`] requires.
+/// Like [`fuse_rankings`]. The records must be as [`Formula::compute_score`] requires. As in
+/// Qdrant, the hits have no `order_value`.
 pub fn rank_by_formula(
-    rankings: Vec<Vec<ScoredRecord>>,
+    mut rankings: Vec<Vec<ScoredRecord>>,
     formula: &Formula,
 ) -> Result<Vec<ScoredRecord>> {
+    for hit in rankings.iter_mut().flatten() {
+        hit.record.order_value = None;
+    }
     rank_union(
         rankings,
         |first, _| first,
@@ -104,7 +108,27 @@ fn rank_union(
 
 #[cfg(test)]
 mod tests {
+    use liveshard_model::{Expression, OrderValue, Payload};
+
     use super::*;
+
+    #[test]
+    fn formula_removes_the_order_value_of_a_prefetch() {
+        let record = Record {
+            id: PointId::Integer(0),
+            version: 0,
+            payload: Some(Payload::default()),
+            vectors: None,
+            order_value: Some(OrderValue::Integer(7)),
+        };
+        let formula = Formula {
+            expression: Expression::Constant(2.0),
+            defaults: Default::default(),
+        };
+        let rankings = vec![vec![ScoredRecord { score: 1.0, record }]];
+        let hits = rank_by_formula(rankings, &formula).unwrap();
+        assert_eq!((hits[0].score, hits[0].record.order_value), (2.0, None));
+    }
 
     #[test]
     fn ranking_that_ends_with_its_best_score_keeps_its_order() {
