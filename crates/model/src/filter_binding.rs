@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, mem};
 
 use crate::{
     ClusterVersion, Condition, ExactNumber, FieldSchema, FieldType, Filter, JsonPath, MatchValue,
-    PathStep, PayloadSchema, Predicate, TextMode, extend_nested_prefix,
+    PathStep, PayloadSchema, Predicate, Range, TextMode, extend_nested_prefix,
 };
 
 impl FieldType {
@@ -16,8 +16,8 @@ impl FieldType {
 }
 
 impl Filter {
-    /// Applies the text and uuid indexes of `schema` to the predicates on their fields, and replaces
-    /// the predicates that a node of `cluster_version` cannot decode.
+    /// Applies the text, uuid and datetime indexes of `schema` to the predicates on their fields,
+    /// and replaces the predicates that a node of `cluster_version` cannot decode.
     pub fn bind_predicates(&mut self, schema: &PayloadSchema, cluster_version: ClusterVersion) {
         self.visit_predicates(&[], &|path, predicate| {
             predicate.bind_to_field(schema.get(path), cluster_version);
@@ -51,6 +51,12 @@ impl Predicate {
         let is_v1 = cluster_version < ClusterVersion::V2;
         let is_uuid =
             schema.is_some_and(|schema| schema.field_type.normalizes_uuids(cluster_version));
+        // In REST, only the bounds distinguish a datetime range from a numeric one.
+        if schema.is_some_and(|schema| schema.field_type == FieldType::Datetime)
+            && *self == Self::Range(Range::default())
+        {
+            *self = Self::DatetimeRange(Range::default());
+        }
         let normalize_operands = |operands: &mut BTreeSet<_>| {
             BTreeSet::from_iter(
                 mem::take(operands)

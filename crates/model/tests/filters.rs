@@ -219,6 +219,39 @@ fn range_compares_large_integers_exactly() {
 }
 
 #[test]
+fn range_without_bounds_matches_datetimes_under_a_datetime_index() {
+    let payloads = [json!({"a": "2024-03-01T12:00:00Z"}), json!({"a": 5})];
+    for (field_type, gt, expected) in [
+        (Some(FieldType::Datetime), None, [true, false]),
+        (Some(FieldType::Datetime), Some(3.0), [false, true]),
+        (Some(FieldType::Integer), None, [false, true]),
+        (None, None, [false, true]),
+    ] {
+        let schema = PayloadSchema::from_iter(field_type.map(|field_type| {
+            let tuning = Payload::default();
+            ("a".parse().unwrap(), FieldSchema { field_type, tuning })
+        }));
+        let range = Range {
+            gt,
+            ..Range::default()
+        };
+        for version in [ClusterVersion::V1, ClusterVersion::V2, ClusterVersion::V3] {
+            let bind_predicate = |predicate| {
+                let mut filter = Filter::from(create_condition("a", predicate));
+                filter.bind_predicates(&schema, version);
+                filter
+            };
+            let filter = bind_predicate(Predicate::Range(range));
+            let actual = payloads.each_ref().map(|value| is_match(&filter, value));
+            assert_eq!(actual, expected, "{filter:?}");
+            // The variant must be one that `version` can decode.
+            let datetime_filter = bind_predicate(Predicate::DatetimeRange(Range::default()));
+            assert_eq!(filter == datetime_filter, expected[0], "{filter:?}");
+        }
+    }
+}
+
+#[test]
 fn cluster_version_1_keeps_the_encodings_and_results_of_release_0_1_0() {
     const UUID: &str = "550E8400-E29B-41D4-A716-446655440000";
     let operands = || [MatchValue::Keyword(UUID.into())].into();
