@@ -9,4 +9,4 @@ are equal. An `mmr` ranking is unsorted, and tends to end with the duplicate of 
 
 **Fix.** The first score, which is always the best, is compared with the first that differs. No attempt failed, and it costs nothing.
 
-**Test.** `ranking_that_ends_with_its_best_score_keeps_its_order`.
+**Test.** `ranking_that_ends_with_its_best_score_keeps_its_order`, which fails without the fix.

@@ -22,7 +22,7 @@ A review found two more products within one step. Both now take nearly linear ti
 
 **Tests.** `large_filter_yields_within_one_payload` in `crates/query/tests/reference/isolation.rs` saw 2 polls before the fix.
 `projection_of_many_paths_and_elements_ends` and `long_phrase_on_repeated_words_ends` in `crates/model/tests` were stopped after 60 s before it.
-`formula_is_cancelled_within_one_condition` is in `crates/model/tests/filters.rs`.
+`formula_is_cancelled_within_one_condition` in `crates/model/tests/filters.rs` gets a score without the check between steps.
 
 **Cost.** One allocation per nested filter and tested element. It was not measured.
 

@@ -22,7 +22,8 @@ timeout, and delayed requests hold their memory and their permits.
 
 **A regression.** An independent, model-run review ran a move beside 480 writers on nodes of 1 GiB. The delayed writes used up the
 coordinator's memory budget, and upserts to another collection got 429. A leader now delays at most 1/128 of its memory, and lets
-further writes pass (`delayed_writes_are_bounded_in_size_and_number`). The bound is per leader, so a coordinator that serves many
+further writes pass (`delayed_writes_are_bounded_in_size_and_number`, which counts 2,000 delayed writes instead of 64 without the bound).
+The bound is per leader, so a coordinator that serves many
 limited shards can still fill its budget.
 
 **Limit.** Writers that exceed this bound can still keep a rebuild from ending. With finite memory and arrivals above the copy's rate,
