@@ -23,6 +23,4 @@ its `offset`. The first test of insertions had no other points.
 **Tests.** The nine of `atomic_searches.rs`. Those of insertions also fail with the first fix.
 
 **Cost.** Such a query takes twice its searches. With a `limit` up to 10, only the at most 0.4% that have a repetition can need that.
-A page verifies its depths after each has verified its own repetition, so a rare search takes eight or more round trips. At `32da209`, seeds 851 and
-3851 of the random simulation therefore fail its G3 check, which compares the slowest reads: 220 and 130 ms against 45. Those searches waited
-for no transfer. The check is unchanged. One peer request that runs both searches on the same views would bound the rounds, and was not built.
+A repetition is now [verified in its own read](joined-search-round-trips.md), because nested verifications took up to eight round trips.

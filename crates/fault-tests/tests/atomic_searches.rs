@@ -19,6 +19,11 @@ async fn start_cluster(
     shard_count: u32,
 ) -> TestCluster {
     let cluster = TestCluster::start(simulation, host_count).await;
+    create_collection(&cluster, shard_count).await;
+    cluster
+}
+
+async fn create_collection(cluster: &TestCluster, shard_count: u32) {
     cluster
         .retry_request(|node| async move {
             let mut request = create_collection_request(shard_count, 1);
@@ -26,7 +31,6 @@ async fn start_cluster(
             node.create_collection(NAME, request).await
         })
         .await;
-    cluster
 }
 
 fn generate_vector(simulation: &Simulation) -> Vector {
@@ -249,4 +253,68 @@ fn coalesced_searches_have_all_or_none_of_an_insertion() {
     check_searches_beside_insertions(9, 30, |vector| {
         QueryRequest::new(QueryTarget::from_vector(vector), 30)
     });
+}
+
+/// Holds each read of the only populated shard after it has loaded its view, and updates all points
+/// meanwhile. Those 30 points exceed the reduced limits of the depths 10 and 30, but not that of 100.
+async fn count_reads_between_updates(
+    simulation: &Simulation,
+    cluster_version: ClusterVersion,
+    limit: usize,
+) -> usize {
+    let cluster = TestCluster::start_with_options(simulation, 3, move |options| {
+        options.cluster.max_cluster_version = cluster_version;
+    });
+    let cluster = cluster.await;
+    create_collection(&cluster, 3).await;
+    let keys = list_first_shard_keys(&cluster, 30);
+    let upsert = create_upsert(&keys, || generate_vector(simulation));
+    write_points(&cluster, upsert).await;
+    // A read starts again while any shard is not ready.
+    cluster
+        .retry_request(|node| async move { node.count_points(NAME, Filter::default()).await })
+        .await;
+    let shard = cluster.get_collection(NAME).shards[0].clone();
+    let mut hosts = cluster.list_hosts().into_iter();
+    let host = hosts
+        .find(|host| shard.find_member(host.get_node_id()).is_some())
+        .unwrap();
+
+    let target = QueryTarget::from_vector(generate_vector(simulation));
+    let requests = vec![QueryRequest::new(target, limit)];
+    let query = host.run_request(|node| async move { node.query_points(NAME, requests).await });
+    let mut read_count = 0;
+    let update_during_reads = async {
+        loop {
+            let failpoint = (host.machine.get_failpoints()).hold_failpoint("node.read_views");
+            failpoint.wait_for_hits(1).await;
+            write_points(&cluster, create_write_request(&keys, Write::Update(1))).await;
+            read_count += failpoint.get_hit_count() as usize;
+        }
+    };
+    let hits = tokio::select! {
+        biased;
+        () = update_during_reads => unreachable!("the loop does not end"),
+        results = query => results.unwrap().remove(0),
+    };
+    assert_eq!(hits.len(), limit.min(keys.len()));
+    assert!(hits.iter().map(|hit| hit.record.id).all_unique());
+    assert!(hits.iter().map(|hit| hit.record.version).all_equal());
+    read_count
+}
+
+#[test]
+fn page_with_a_repetition_takes_at_most_two_reads() {
+    for cluster_version in [ClusterVersion::V3, ClusterVersion::V2] {
+        for limit in [12, 10, 30, 40] {
+            run_simulation(1, async move |simulation| {
+                let read_count =
+                    count_reads_between_updates(&simulation, cluster_version, limit).await;
+                assert!(
+                    (1..=2).contains(&read_count),
+                    "{read_count} reads for limit {limit} at {cluster_version:?}"
+                );
+            });
+        }
+    }
 }

@@ -84,10 +84,12 @@ impl SearchCoalescer {
 }
 
 /// Returns the best `limit` hits of each of one client's `requests`.
+/// See [`search_all_shards`] for `search_counts`.
 pub(super) async fn run_searches(
     context: &Context,
     target: &Target,
     requests: Vec<SearchRequest>,
+    search_counts: &[usize],
 ) -> TargetResult<SearchResults> {
     if is_one_page(&requests)
         && (requests.iter()).all(|request| is_coalescible(context, target, request))
@@ -106,7 +108,10 @@ pub(super) async fn run_searches(
             }
         }
     }
-    search_all_shards(context, target, requests.into(), false).await
+    Ok(SearchResults {
+        rankings: search_all_shards(context, target, requests.into(), search_counts, false).await?,
+        is_one_read: true,
+    })
 }
 
 /// Runs `request` in a batch that this node coordinates. After `Error::OutOfRange`, it must run alone.
@@ -170,9 +175,10 @@ async fn run_in_batch(
         };
         let scope =
             RequestScope::with_admission(&context.runtime, senders.len(), Box::new(refuse_memory));
-        let search = search_all_shards(context, target, requests.into(), true);
+        let search_counts = vec![1; requests.len()];
+        let search = search_all_shards(context, target, requests.into(), &search_counts, true);
         let outcomes: Vec<_> = match scope.run_inline(Box::pin(search)).await {
-            Ok(results) => results.rankings.into_iter().map(Ok).collect(),
+            Ok(rankings) => rankings.into_iter().map(Ok).collect(),
             Err(error) => vec![Err(error); senders.len()],
         };
         for (sender, outcome) in senders.into_iter().zip(outcomes) {

@@ -21,15 +21,15 @@ impl HitVersions {
     }
 }
 
-fn iterate_versions(hits: &[ScoredRecord]) -> impl Iterator<Item = (PointId, u64)> {
+pub(super) fn iterate_versions(hits: &[ScoredRecord]) -> impl Iterator<Item = (PointId, u64)> {
     hits.iter().map(|hit| (hit.record.id, hit.record.version))
 }
 
 pub(super) struct JoinedHits {
-    pub hits: Vec<ScoredRecord>,
+    hits: Vec<ScoredRecord>,
     /// The result of one of the searches alone. Its hits can differ from those of a stable page.
-    pub fallback_hits: Vec<ScoredRecord>,
-    pub versions: HitVersions,
+    fallback_hits: Vec<ScoredRecord>,
+    versions: HitVersions,
 }
 
 impl JoinedHits {

@@ -11,6 +11,7 @@ mod operations;
 mod prefetch;
 mod queries;
 mod remote_part;
+mod repeated_search;
 mod replica_weights;
 mod requests;
 mod router;
@@ -39,6 +40,7 @@ pub(crate) fn register_handlers(context: &Arc<Context>) {
     remote_part::register_update_handler(context);
     context.register_handler(delegation::serve_delegated_search);
     register_operation::<search::Search>(context);
+    register_operation::<repeated_search::RepeatedSearch>(context);
     register_operation::<operations::Retrieve>(context);
     register_operation::<operations::Scroll>(context);
     register_operation::<operations::Count>(context);

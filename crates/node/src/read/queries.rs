@@ -163,7 +163,8 @@ pub(super) async fn execute_queries(
     if searches.is_empty() {
         return Ok(results);
     }
-    let search_results = run_searches(context, target, searches).await?;
+    let search_counts = Vec::from_iter(merges.iter().map(|(_, _, plan, _)| plan.count_searches()));
+    let search_results = run_searches(context, target, searches, &search_counts).await?;
     let mut outputs = search_results.rankings.into_iter();
     let (mut lookups, mut joined_pages) = (Vec::new(), Vec::new());
     for (index, search, plan, reranking) in merges {
@@ -195,7 +196,8 @@ pub(super) async fn execute_queries(
     let mut outputs = match lookups.is_empty() {
         true => Vec::new(),
         false => {
-            Box::pin(run_searches(context, target, lookups))
+            let search_counts = vec![1; lookups.len()];
+            Box::pin(run_searches(context, target, lookups, &search_counts))
                 .await?
                 .rankings
         }
@@ -209,7 +211,7 @@ pub(super) async fn execute_queries(
         let result = JoinedHits::from_page(page, missing_hits, search.distance, versions);
         let repeated_searches = async {
             let searches = create_searches(target, &plan, &search, &Projection::default());
-            let results = run_searches(context, target, searches).await?;
+            let results = run_searches(context, target, searches, &[plan.count_searches()]).await?;
             Ok(HitVersions::from_rankings(&results.rankings))
         };
         results[index] = Box::pin(result.select_consistent_hits(repeated_searches)).await?;

@@ -3,21 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use liveshard_model::{
-    ClusterVersion, Projection, Result, ScoredRecord, SearchEffort, limits::ResultSize,
-};
-use liveshard_query::{
-    GroupedViews, PagePlan, PartialHits, SearchRequest, append_new_hits, merge_partial_hits,
-    search_shard_groups,
-};
+use liveshard_model::{Result, ScoredRecord, SearchEffort, limits::ResultSize};
+use liveshard_query::{GroupedViews, PagePlan, PartialHits, SearchRequest, search_shard_groups};
 use liveshard_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{
-    ReadOperation,
-    joined_hits::{HitVersions, JoinedHits},
-    read_all_shards,
+    ReadOperation, read_all_shards,
+    repeated_search::{complete_rankings, merge_rankings},
 };
 use crate::{
     context::Context,
@@ -31,91 +25,48 @@ const TIME_SLICE: Duration = Duration::from_micros(1500);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Search {
-    requests: Arc<[SearchRequest]>,
+    pub requests: Arc<[SearchRequest]>,
     /// The collection's shard count, if nodes may reduce the limits.
-    shard_count: Option<u32>,
+    pub shard_count: Option<u32>,
     /// Whether the requests are short ones of different clients.
-    is_coalesced: bool,
+    pub is_coalesced: bool,
 }
 
 pub(super) struct SearchResults {
     /// One for each request.
     pub rankings: Vec<Vec<ScoredRecord>>,
-    /// Whether all rankings have read each shard at the same instant.
+    /// Whether the rankings of each page show each shard at the same instant.
     pub is_one_read: bool,
 }
 
 /// Returns the first `limit` hits of each request. Their order does not depend on `limit`, and is
-/// by score except after [`append_new_hits`].
+/// by score except after [`complete_rankings`]. `search_counts` divides `requests` into pages. The
+/// rankings of one page show each shard at the same instant, and take at most two reads.
 pub(super) async fn search_all_shards(
     context: &Context,
     target: &Target,
     requests: Arc<[SearchRequest]>,
+    search_counts: &[usize],
     is_coalesced: bool,
-) -> TargetResult<SearchResults> {
-    let shard_count = Some(target.collection.config.shard_count);
+) -> TargetResult<Vec<Vec<ScoredRecord>>> {
+    debug_assert_eq!(search_counts.iter().sum::<usize>(), requests.len());
     let operation = Search {
         requests: requests.clone(),
-        shard_count,
-        is_coalesced,
-    };
-    let mut outputs = read_all_shards(context, target, operation).await?;
-    let (mut rankings, mut is_one_read) = (Vec::with_capacity(requests.len()), true);
-    for (index, request) in requests.iter().enumerate() {
-        let parts = (outputs.iter_mut()).map(|output| std::mem::take(&mut output[index]));
-        let (mut hits, is_complete) = merge_partial_hits(parts, request);
-        if !is_complete {
-            let full_hits = search_once(context, target, request, None, is_coalesced).await?;
-            // An earlier release does not sort the hits of a search that it has delegated.
-            let needs_order =
-                is_coalesced && context.runtime.get_cluster_version() < ClusterVersion::V3;
-            if needs_order || request.effort == SearchEffort::Exact {
-                hits = full_hits;
-            } else {
-                let versions = HitVersions::from_rankings([&hits, &full_hits]);
-                append_new_hits(&mut hits, full_hits.clone(), request.limit);
-                let result = JoinedHits {
-                    hits,
-                    fallback_hits: full_hits,
-                    versions,
-                };
-                let repeated_searches = async {
-                    let request = &SearchRequest {
-                        projection: Projection::default(),
-                        ..request.clone()
-                    };
-                    Ok(HitVersions::from_rankings(&[
-                        search_once(context, target, request, shard_count, is_coalesced).await?,
-                        search_once(context, target, request, None, is_coalesced).await?,
-                    ]))
-                };
-                hits = Box::pin(result.select_consistent_hits(repeated_searches)).await?;
-            }
-            is_one_read = false;
-        }
-        rankings.push(hits);
-    }
-    Ok(SearchResults {
-        rankings,
-        is_one_read,
-    })
-}
-
-/// With a `shard_count`, the result can be incomplete.
-async fn search_once(
-    context: &Context,
-    target: &Target,
-    request: &SearchRequest,
-    shard_count: Option<u32>,
-    is_coalesced: bool,
-) -> TargetResult<Vec<ScoredRecord>> {
-    let operation = Search {
-        requests: [request.clone()].into(),
-        shard_count,
+        shard_count: Some(target.collection.config.shard_count),
         is_coalesced,
     };
     let outputs = read_all_shards(context, target, operation).await?;
-    Ok(merge_partial_hits(outputs.into_iter().flatten(), request).0)
+    let (mut rankings, mut start_index) = (merge_rankings(outputs, &requests), 0);
+    for search_count in search_counts {
+        let range = start_index..start_index + search_count;
+        start_index = range.end;
+        let (requests, rankings) = (&requests[range.clone()], &mut rankings[range]);
+        if rankings.iter().any(|ranking| !ranking.is_complete) {
+            let repetition = complete_rankings(context, target, requests, rankings, is_coalesced);
+            Box::pin(repetition).await?;
+        }
+    }
+    Ok(rankings.into_iter().map(|ranking| ranking.hits).collect())
 }
 
 /// Whether `requests` are like the searches of one `PagePlan`.
