@@ -42,6 +42,8 @@ pub struct Membership {
     pub(crate) transport: Transport,
     pub(crate) store: Arc<MapStore>,
     pub(crate) conflicts: Arc<Conflicts>,
+    /// The map with which this incarnation joined.
+    pub(crate) join_map: Arc<ShardMap>,
     /// See `Cluster::is_predecessor`.
     pub(crate) predecessor_ids: BTreeSet<NodeId>,
     /// Whether this process has completed a linearizable read of the map.
@@ -112,7 +114,7 @@ pub async fn join_cluster(
         .map(|replica| replica.node_id)
         .filter(|&id| is_removal_committed(&initial_map, id))
         .collect();
-    let store = Arc::new(MapStore::open_store(runtime, initial_map).await);
+    let store = Arc::new(MapStore::open_store(runtime, initial_map.clone()).await);
     let map = store.load_map();
     let check = check_recorded_address(transport, &map, node_id, None);
     check.await.map_err(Error::InvalidInput)?;
@@ -129,6 +131,7 @@ pub async fn join_cluster(
         transport: transport.clone(),
         store,
         conflicts: Arc::default(),
+        join_map: initial_map,
         predecessor_ids,
         has_read_current_map: AtomicBool::new(false),
         knows_all_members: AtomicBool::new(is_new_member),
@@ -190,6 +193,7 @@ impl Membership {
             self.conflicts.clone(),
         ));
         let responder = discovery.clone();
+        let join_map = self.join_map.clone();
         let maintain_map = async move {
             tokio::join!(
                 store.publish_maps(&runtime, |map| {
@@ -199,7 +203,7 @@ impl Membership {
                 store.persist_maps(&runtime),
                 distribution::fetch_missed_versions(&runtime, &transport, &store),
                 discovery.clone().probe_peers(runtime.clone()),
-                outdated_data::reclaim_files(&runtime, &store),
+                outdated_data::reclaim_files(&runtime, &store, join_map),
             )
         };
         self.runtime.spawn_task(maintain_map).detach();

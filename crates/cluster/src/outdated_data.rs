@@ -2,14 +2,14 @@
 //!
 //! They are never served again. They may be the only copy of a shard that cannot be rebuilt, so
 //! they are kept until the predecessor's replicas are rebuilt, or until a rebuild needs their space.
-//! If one of its shards has been recreated instead, they move to `orphaned/`, which only an operator deletes.
+//! If one of its shards may have been recovered instead, they move to `orphaned/`, which only an operator deletes.
 
-use std::{io, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, path::Path, sync::Arc, time::Duration};
 
 use itertools::Itertools;
-use liveshard_model::NodeId;
+use liveshard_model::{NodeId, ReplicaId};
 use liveshard_runtime::{Backoff, Runtime};
-use liveshard_shard_map::{Planner, ShardMap};
+use liveshard_shard_map::{Planner, Replica, Shard, ShardMap};
 use tokio::time::sleep;
 
 use crate::{
@@ -49,7 +49,7 @@ pub(crate) async fn quarantine_files(runtime: &Runtime, predecessor_id: NodeId) 
 
 /// Deletes the quarantined files once no shard has a replica on a removed node, unless they may be
 /// the last copy of a shard.
-pub(crate) async fn reclaim_files(runtime: &Runtime, store: &MapStore) {
+pub(crate) async fn reclaim_files(runtime: &Runtime, store: &MapStore, join_map: Arc<ShardMap>) {
     let directory = Path::new(DIRECTORY);
     // `release_files` retries after a disk error, and ignores a missing path.
     if runtime.get_disk().has_path(directory).await.unwrap_or(true) {
@@ -58,14 +58,14 @@ pub(crate) async fn reclaim_files(runtime: &Runtime, store: &MapStore) {
                 .all(|member| !map.is_node_removed(member.node_id))
         })
         .await;
-        (runtime.spawn_task(release_files(runtime.clone(), store.load_map()))).detach();
+        (runtime.spawn_task(release_files(runtime.clone(), join_map, store.load_map()))).detach();
     }
 }
 
 /// Deletes or preserves the quarantined files, and retries after a disk error.
-async fn release_files(runtime: Runtime, map: Arc<ShardMap>) {
+async fn release_files(runtime: Runtime, join_map: Arc<ShardMap>, map: Arc<ShardMap>) {
     let attempt_release = || async {
-        if may_hold_last_copy(&runtime, &map).await? {
+        if may_hold_last_copy(&runtime, &join_map, &map).await? {
             return preserve_files(&runtime, &map).await;
         }
         runtime.get_reclaimer().enqueue_removal(DIRECTORY.into());
@@ -78,32 +78,85 @@ async fn release_files(runtime: Runtime, map: Arc<ShardMap>) {
     let _ = (Backoff::for_background().retry_operation(attempt_release, log_error)).await;
 }
 
-/// Whether `map` has replaced the group of a shard that a predecessor had a replica of.
-async fn may_hold_last_copy(runtime: &Runtime, map: &ShardMap) -> io::Result<bool> {
+/// Whether a shard of `map` may lack a write that the files of a predecessor hold.
+async fn may_hold_last_copy(
+    runtime: &Runtime,
+    join_map: &ShardMap,
+    map: &ShardMap,
+) -> io::Result<bool> {
     let (disk, directory) = (runtime.get_disk(), Path::new(DIRECTORY));
     if !disk.has_path(directory).await? {
         return Ok(false);
     }
     for entry in disk.list_directory(directory).await? {
-        let old_map = read_cached_map(runtime, &directory.join(&entry.name)).await;
-        let is_replaced = match (entry.name.parse(), old_map) {
-            (Ok(id), Ok(Some(old_map))) => {
-                old_map
-                    .iter_node_members(NodeId(id))
-                    .any(|(_, old_shard, _)| {
-                        (map.get_shard(old_shard.key)).is_some_and(|shard| {
-                            shard.founding_replicas != old_shard.founding_replicas
-                        })
-                    })
-            }
-            // A recreated shard has one founder.
-            _ => (map.iter_shards()).any(|shard| shard.founding_replicas.len() == 1),
+        let predecessor_id = entry.name.parse().ok().map(NodeId);
+        let old_map =
+            read_complete_map(runtime, &directory.join(&entry.name), predecessor_id).await?;
+        let may_lack_writes = |shard: &Arc<Shard>| {
+            let joined_shard = (join_map.get_shard(shard.key))
+                .and_then(|shard| Some((shard, shard.find_replica(predecessor_id?)?)));
+            let earlier_shard = match (predecessor_id, &old_map) {
+                (Some(id), Some(old_map)) => {
+                    let Some((old_shard, member)) = (old_map.get_shard(shard.key))
+                        .and_then(|shard| Some((shard, shard.find_member(id)?)))
+                    else {
+                        return false;
+                    };
+                    // No recovery before the join has excluded a replica that still voted then.
+                    match joined_shard {
+                        Some((joined_shard, voter)) if voter == member => Some(joined_shard),
+                        _ => Some(old_shard),
+                    }
+                }
+                _ => joined_shard.map(|(joined_shard, _)| joined_shard),
+            };
+            !retains_all_majorities(shard, earlier_shard.map(Arc::as_ref))
         };
-        if is_replaced {
+        if map.iter_shards().any(may_lack_writes) {
             return Ok(true);
         }
     }
     Ok(false)
+}
+
+/// Returns the map in `directory` if it is readable and assigns all replicas there to `node_id`. A start
+/// with a corrupt WAL can store a map from before their creation, or from after their exclusion.
+async fn read_complete_map(
+    runtime: &Runtime,
+    directory: &Path,
+    node_id: Option<NodeId>,
+) -> io::Result<Option<Arc<ShardMap>>> {
+    let (disk, replica_directory) = (runtime.get_disk(), directory.join("replicas"));
+    let entries = match disk.has_path(&replica_directory).await? {
+        true => disk.list_directory(&replica_directory).await?,
+        false => Vec::new(),
+    };
+    let mut replica_ids = entries.iter().filter_map(|entry| entry.name.parse().ok());
+    let map = read_cached_map(runtime, directory).await.ok().flatten();
+    Ok(map.filter(|map| {
+        let members = node_id.into_iter().flat_map(|id| map.iter_node_members(id));
+        let member_ids = BTreeSet::from_iter(members.map(|(_, _, member)| member.replica_id));
+        replica_ids.all(|id| member_ids.contains(&ReplicaId(id)))
+    }))
+}
+
+/// Whether `shard` still has a majority of each voter set of `earlier_shard`, or else of its founders.
+/// The map does not record recoveries, but each one keeps at most half of the voters.
+fn retains_all_majorities(shard: &Shard, earlier_shard: Option<&Shard>) -> bool {
+    let retains_majority = |voters: &[Replica]| {
+        let retained_voters = voters.iter().filter(|voter| shard.replicas.contains(voter));
+        2 * retained_voters.count() > voters.len()
+    };
+    match earlier_shard {
+        Some(earlier_shard) => {
+            retains_majority(&earlier_shard.replicas)
+                && (earlier_shard.transfer.iter())
+                    .filter(|transfer| transfer.is_running())
+                    .all(|transfer| retains_majority(&transfer.compute_new_replicas()))
+        }
+        // A recreated shard has one founder.
+        None => shard.founding_replicas.len() > 1 && retains_majority(&shard.founding_replicas),
+    }
 }
 
 /// Moves the quarantined files to `orphaned/outdated-<map version>/`.
@@ -111,7 +164,7 @@ async fn preserve_files(runtime: &Runtime, map: &ShardMap) -> io::Result<()> {
     let (disk, source) = (runtime.get_disk(), Path::new(DIRECTORY));
     let target = Path::new(ORPHAN_DIRECTORY).join(format!("{DIRECTORY}-{}", map.version));
     tracing::warn!(
-        "{DIRECTORY}/ may hold the last copy of a recreated shard; moving it to {}",
+        "{DIRECTORY}/ may hold the last copy of writes, if a shard was recovered or restored; moving it to {}",
         target.display()
     );
     disk.create_directory(Path::new(ORPHAN_DIRECTORY)).await?;
@@ -129,7 +182,8 @@ impl Cluster {
             sleep(SPACE_CHECK_INTERVAL).await;
             let check_rebuilds = move |planner: Planner| is_deletion_required(planner, node_id);
             if self.observe_and_plan(self.load_map(), check_rebuilds).await
-                && let Ok(false) = may_hold_last_copy(runtime, &self.load_map()).await
+                && let Ok(false) =
+                    may_hold_last_copy(runtime, &self.membership.join_map, &self.load_map()).await
             {
                 tracing::warn!("deleting {DIRECTORY}/, because a rebuild does not fit beside it");
                 return runtime.get_reclaimer().enqueue_removal(directory.into());
@@ -184,10 +238,10 @@ mod tests {
                 rack: "rack".into(),
             };
             let map = Arc::new(ShardMap::new(ClusterId(1), JoinToken(1), location));
-            let store = MapStore::open_store(&runtime, map).await;
+            let store = MapStore::open_store(&runtime, map.clone()).await;
 
             disk.set_failure_probability(DiskOperation::Metadata, 1.0);
-            reclaim_files(&runtime, &store).await;
+            reclaim_files(&runtime, &store, map).await;
             disk.set_failure_probability(DiskOperation::Metadata, 0.0);
             wait_until(Duration::from_secs(60), || {
                 disk.list_files(DIRECTORY).is_empty()

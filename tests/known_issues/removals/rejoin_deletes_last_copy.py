@@ -1,23 +1,31 @@
 """A node with a corrupt WAL rejoins after its shard was recreated, and deletes the last copy.
 
+With `REPLICA_COUNT=3`, the shard is recovered from a survivor.
 The control does not start the node again.
 """
 
+import os
 import time
 
 from release_harness import Cluster, require_within, run_scenario
 
+REPLICA_COUNT = int(os.environ.get("REPLICA_COUNT", "2"))
+
 
 def check_last_copy(cluster: Cluster, is_control: bool) -> str | None:
     nodes = cluster.start_nodes(5)
-    body = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 1, "replication_factor": 2}
+    body = {
+        "vectors": {"size": 2, "distance": "Dot"},
+        "shard_number": 1,
+        "replication_factor": REPLICA_COUNT,
+    }
     nodes[0].fetch_result("PUT", "/collections/c", body)
     nodes[0].upsert_points("c", [{"id": id_, "vector": [id_, 1]} for id_ in range(300)])
     time.sleep(10)
     holders = [
         node for node in nodes if node.fetch_result("GET", "/collections/c/cluster")["local_shards"]
     ]
-    for holder in holders:
+    for holder in holders[:2]:
         holder.stop_process()
         for path in holder.data_directory.glob("wal/*"):
             with path.open("r+b") as file:

@@ -1,5 +1,7 @@
 //! A node finds at its start that its WAL is corrupt.
 
+use std::path::PathBuf;
+
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
 use liveshard_model::{Service, ShardId};
 use liveshard_simulator::wait_until;
@@ -150,29 +152,115 @@ fn outdated_files_are_deleted_early_only_if_the_rebuild_needs_their_space() {
     });
 }
 
+#[test]
+fn outdated_files_are_not_deleted_early_without_an_intact_majority() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, hosts) = start_cluster(&simulation, 3, 3).await;
+        workload.load_static_points(4096).await;
+        sleep(4 * GUARANTEE_TIMEOUT).await;
+        let (host, disk) = (&hosts[0], hosts[0].machine.get_disk());
+        corrupt_wal(host);
+        disk.set_capacity(Some(disk.get_used_bytes() * 6 / 5));
+        host.restart_process();
+        wait_until(RECOVERY_TIMEOUT, || !disk.list_files("outdated").is_empty()).await;
+        hosts[1].machine.kill_process();
+        sleep(10 * GUARANTEE_TIMEOUT).await;
+        assert!(!disk.list_files("outdated").is_empty());
+        hosts[1].restart_process();
+        cluster.wait_for_convergence().await;
+        workload.finish_and_check().await;
+        assert!(disk.list_files("outdated").is_empty() && disk.list_files("orphaned").is_empty());
+    });
+}
+
+#[test]
+fn outdated_files_of_a_recovered_shard_are_not_deleted_for_another_rebuild() {
+    run_seeds(async |simulation| {
+        let (cluster, _, hosts) = start_cluster(&simulation, 5, 3).await;
+        let workload = Workload::create_collection(&cluster, "large", 1, 5).await;
+        workload.load_static_points(4096).await;
+        sleep(4 * GUARANTEE_TIMEOUT).await;
+        let disk = hosts[0].machine.get_disk();
+        corrupt_wal(&hosts[0]);
+        let old_paths = disk.list_files("replicas");
+        disk.set_capacity(Some(disk.get_used_bytes() * 6 / 5));
+        let copies =
+            Vec::from_iter(cluster.list_hosts().iter().map(|host| {
+                (host.machine.get_failpoints()).hold_failpoint("transfer.fetch_manifest")
+            }));
+        hosts[0].restart_process();
+        wait_until(RECOVERY_TIMEOUT, || !disk.list_files("outdated").is_empty()).await;
+        hosts[1].machine.kill_process();
+        recover_first_shard(&cluster).await;
+        drop(copies);
+        sleep(10 * GUARANTEE_TIMEOUT).await;
+        assert_files_are_kept(&old_paths, &disk.list_files("outdated"));
+    });
+}
+
+#[test]
+fn old_disk_is_deleted_although_another_replica_was_rebuilt_since() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, hosts) = start_cluster(&simulation, 3, 3).await;
+        let disk = hosts[0].machine.get_disk();
+        let image = disk.save_image();
+        for host in [&hosts[1], &hosts[0]] {
+            let old_id = host.get_node_id();
+            host.machine.kill_process();
+            if host.index == hosts[0].index {
+                disk.restore_image(&image);
+            }
+            corrupt_wal(host);
+            host.restart_process();
+            wait_until(RECOVERY_TIMEOUT, || host.find_node_id() > Some(old_id)).await;
+            cluster.wait_for_convergence().await;
+        }
+        workload.finish_and_check().await;
+        wait_until(RECOVERY_TIMEOUT, || disk.list_files("outdated").is_empty()).await;
+        assert!(disk.list_files("orphaned").is_empty());
+    });
+}
+
+async fn recover_first_shard(cluster: &TestCluster) {
+    sleep(4 * GUARANTEE_TIMEOUT).await;
+    cluster
+        .retry_request(|node| async move { node.recover_shard(NAME, ShardId(0), None, true).await })
+        .await;
+}
+
+fn assert_files_are_kept(old_paths: &[PathBuf], kept_paths: &[PathBuf]) {
+    for old_path in old_paths {
+        assert!(
+            kept_paths.iter().any(|path| path.ends_with(old_path)),
+            "the last copy was deleted: {old_path:?}"
+        );
+    }
+}
+
 /// Corrupts the WALs of `hosts`, recovers their shard without them, and lets the first rejoin.
 async fn assert_files_outlast_recovery(cluster: &TestCluster, hosts: &[Host]) {
     let (host, disk) = (&hosts[0], hosts[0].machine.get_disk());
     let old_id = host.get_node_id();
     hosts.iter().for_each(corrupt_wal);
     let old_paths = [disk.list_files("replicas"), disk.list_files("wal")].concat();
-    sleep(4 * GUARANTEE_TIMEOUT).await;
-    cluster
-        .retry_request(|node| async move { node.recover_shard(NAME, ShardId(0), None, true).await })
-        .await;
+    recover_first_shard(cluster).await;
     host.update_options(|options| options.rejoins_if_wal_is_corrupt = true);
     host.restart_process();
     wait_until(RECOVERY_TIMEOUT, || {
         host.find_node_id() > Some(old_id) && disk.list_files("outdated").is_empty()
     })
     .await;
-    let kept_paths = disk.list_files("orphaned");
-    for old_path in old_paths {
-        assert!(
-            kept_paths.iter().any(|path| path.ends_with(&old_path)),
-            "the last copy was deleted: {old_path:?}"
-        );
-    }
+    assert_files_are_kept(&old_paths, &disk.list_files("orphaned"));
+}
+
+#[test]
+fn outdated_files_without_a_readable_map_are_kept_after_a_recovery_from_a_survivor() {
+    run_seeds(async |simulation| {
+        let (cluster, _, hosts) = start_cluster(&simulation, 5, 3).await;
+        hosts[0].machine.kill_process();
+        hosts[0].machine.get_disk().flip_bit("shard-map", 16);
+        assert_files_outlast_recovery(&cluster, &hosts[..2]).await;
+    });
 }
 
 #[test]
@@ -183,9 +271,7 @@ fn outdated_files_are_kept_after_their_shard_is_recreated_empty() {
     });
 }
 
-/// A known issue; see `journal/outdated-files-deleted-after-recovery.md`.
 #[test]
-#[should_panic(expected = "the last copy was deleted")]
 fn outdated_files_are_kept_after_a_recovery_from_a_lagging_survivor() {
     run_seeds(async |simulation| {
         let (cluster, workload, hosts) = start_cluster(&simulation, 5, 3).await;
