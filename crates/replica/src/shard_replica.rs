@@ -119,6 +119,14 @@ impl ShardReplica {
         Ok(2 * retained_count > members.len())
     }
 
+    /// Whether the checkpoint `manifest` has one member, so that its writes were on only one disk.
+    pub fn is_from_only_replica(manifest: &Manifest) -> Result<bool> {
+        match CheckpointState::from_manifest(manifest)?.replication_state {
+            Some(state) => Ok(list_checkpoint_members(&state)?.len() == 1),
+            None => Ok(false),
+        }
+    }
+
     /// Starts the Raft group of `replica` from the checkpoint of `store`.
     pub async fn start(
         replication: &Replication,

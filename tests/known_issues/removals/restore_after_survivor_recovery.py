@@ -47,6 +47,8 @@ def check_shard_restore(cluster: Cluster, is_control: bool) -> str | None:
     )
     point_count = survivor.count_points("c")
     log_message(f"the restore returned {status} {response}; the shard has {point_count} points")
+    if status == 200 and not is_control and SURVIVOR_POINT_COUNT >= POINT_COUNT:
+        return "a restore returned 200 without the overwrites that the survivor missed"
     if status == 200 and point_count < POINT_COUNT:
         return f"a restore of {backup['points_count']} points returned 200 and left {point_count}"
     return None

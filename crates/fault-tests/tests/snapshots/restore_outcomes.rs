@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use liveshard_fault_tests::{Host, RECOVERY_TIMEOUT, assert_error_contains};
 use liveshard_model::*;
+use liveshard_runtime::BulkClass;
 use liveshard_simulator::{DiskOperation, Simulation, run_simulation, wait_until};
 use tokio::time::{sleep, timeout};
 
@@ -175,12 +176,87 @@ fn shard_that_was_recovered_with_fewer_points_than_its_backup_refuses_the_restor
     });
 }
 
-/// A known issue; see `journal/restore-after-survivor-recovery.md`.
 #[test]
-#[should_panic(expected = "succeeded without the points of the backup")]
 fn shard_that_was_recovered_without_the_overwrites_of_its_backup_refuses_the_restore() {
     run_simulation(3, async |simulation| {
         restore_after_recovery_from_survivor(&simulation, 100, 100).await;
+    });
+}
+
+async fn start_single_node(simulation: &Simulation) -> (Fixture, Host) {
+    let fixture = Fixture::start(simulation, 1, 0).await;
+    let host = fixture.cluster.get_host(0);
+    upsert_points(&host, SOURCE, 0..100).await.unwrap();
+    (fixture, host)
+}
+
+async fn restore_first_shard(host: &Host, backup: &BackupInfo) -> Result<Option<RestoreId>> {
+    let (scope, name) = (create_scope(SOURCE, Some(0)), backup.name.clone());
+    let input = RestoreInput::Backup { name };
+    restore_scope(host, scope, input, RestoreOptions::default()).await
+}
+
+#[test]
+fn only_replica_on_an_old_disk_refuses_only_the_restore_of_a_later_backup() {
+    for later_write_count in [0, 20] {
+        run_simulation(3, async move |simulation| {
+            let (_fixture, host) = start_single_node(&simulation).await;
+            let earlier_backup = create_backup(host.clone()).await.unwrap();
+            let image = host.machine.get_disk().save_image();
+            upsert_points(&host, SOURCE, 0..100).await.unwrap();
+            let later_backup = create_backup(host.clone()).await.unwrap();
+            assert_eq!(restore_first_shard(&host, &later_backup).await, Ok(None));
+
+            host.machine.cut_power();
+            host.machine.get_disk().restore_image(&image);
+            host.restart_process();
+            wait_until(RECOVERY_TIMEOUT, || host.is_ready()).await;
+            assert_eq!(restore_first_shard(&host, &earlier_backup).await, Ok(None));
+            for _ in 0..later_write_count {
+                upsert_points(&host, SOURCE, 100..116).await.unwrap();
+            }
+            let result = restore_first_shard(&host, &later_backup).await;
+            assert_invalid_input(result, "into a new collection");
+        });
+    }
+}
+
+/// A known issue; see `journal/restore-after-survivor-recovery.md`.
+#[test]
+#[should_panic(expected = "got Ok(None)")]
+fn only_replica_that_reuses_the_log_id_of_its_backup_refuses_the_restore() {
+    run_simulation(3, async |simulation| {
+        let (_fixture, host) = start_single_node(&simulation).await;
+        let image = host.machine.get_disk().save_image();
+        let mut backups = Vec::new();
+        for keys in [0..100, 100..200] {
+            host.machine.cut_power();
+            host.machine.get_disk().restore_image(&image);
+            host.restart_process();
+            wait_until(RECOVERY_TIMEOUT, || host.is_ready()).await;
+            upsert_points(&host, SOURCE, keys).await.unwrap();
+            backups.push(create_backup(host.clone()).await.unwrap());
+        }
+        let result = restore_first_shard(&host, &backups[0]).await;
+        assert_invalid_input(result, "into a new collection");
+    });
+}
+
+#[test]
+fn corrupt_only_replica_refuses_the_restore() {
+    run_simulation(3, async |simulation| {
+        let (fixture, host) = start_single_node(&simulation).await;
+        let backup = create_backup(host.clone()).await.unwrap();
+        let key = fixture.cluster.get_collection(SOURCE).shards[0].key;
+        let disk = host.machine.get_disk();
+        for path in disk.list_files("replicas") {
+            disk.flip_bit(path, 16);
+        }
+        for file in host.find_replica(key).unwrap().get_store().list_files() {
+            let _ = file.verify_content(BulkClass::Transfer).await;
+        }
+        let result = restore_first_shard(&host, &backup).await;
+        assert_error_contains(result, "no intact replica");
     });
 }
 

@@ -4,11 +4,15 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use liveshard_backup::{ArchiveReader, SnapshotIndex};
 use liveshard_model::{
-    ClusterVersion, CollectionId, Error, MapVersion, NodeId, PayloadSchema, RestoreId,
-    RestoreInput, RestoreOptions, Result, ShardId, ShardKey, SnapshotScope, validate_name,
+    ClusterVersion, CollectionId, Error, MapVersion, NodeId, PayloadSchema, ReplicaCondition,
+    RestoreId, RestoreInput, RestoreOptions, Result, ShardId, ShardKey, SnapshotScope,
+    validate_name,
 };
 use liveshard_replica::ShardReplica;
-use liveshard_shard_map::{Collection, Command, SnapshotCommand, SnapshotContents, get_metadata};
+use liveshard_shard_map::{
+    Collection, Command, Shard, SnapshotCommand, SnapshotContents, get_metadata,
+};
+use liveshard_storage::Manifest;
 use tokio::time::timeout;
 
 use super::{
@@ -226,9 +230,8 @@ async fn plan_destination(
     ))
 }
 
-/// A snapshot can seed only a replica of its own group. If the shard has been recreated since, no
-/// other replica has its points, so the shard must take the contents. The map does not record a
-/// recovery from a survivor, so a shard that has lost both points and replicas counts as recreated.
+/// A snapshot seeds a replica only if the shard is known to have applied its writes. Any other shard may
+/// have lost them in a recovery, so it must take the contents, or refuse them if it has been written.
 async fn plan_own_shard(
     context: &Context,
     scope: &SnapshotScope,
@@ -242,8 +245,9 @@ async fn plan_own_shard(
         .get(&key.collection_id)
         .cloned();
     let collection = collection.ok_or_else(create_deletion_error)?;
-    let point_count = count_target_points(context, scope, &collection, &[key.shard_id]).await?;
+    count_target_points(context, scope, &collection, &[key.shard_id]).await?;
     let shard = &collection.shards[key.shard_id.0 as usize];
+    check_intact_replica(context, scope, shard).await?;
     // A recovery creates a group with one founder, or keeps at most two replicas.
     if shard.founding_replicas.len() > 2
         && shard.restored_version.is_none()
@@ -262,17 +266,66 @@ async fn plan_own_shard(
                 "Cannot read the snapshot of {scope} within {MANIFEST_TIMEOUT:?}"
             ))
         })??;
-    if !ShardReplica::is_from_replaced_group(&manifest, shard)?
-        && (point_count >= manifest.get_point_count()
-            || ShardReplica::retains_checkpoint_majority(&manifest, shard)?)
-    {
+    if has_snapshot_writes(context, shard, &manifest).await? {
         return Ok(Destination::LiveShard(key));
     }
-    check_emptiness(context, scope, &collection, &[key.shard_id]).await?;
+    (check_emptiness(context, scope, &collection, &[key.shard_id]).await).map_err(|error| match error {
+        Error::InvalidInput(message) => Error::InvalidInput(format!(
+            "{message}. The shard is not known to have the writes of this snapshot; to only add a \
+             replica, use replicate_shard or a new snapshot"
+        )),
+        error => error,
+    })?;
     Ok(Destination::UnwrittenCollection {
         collection,
         required_indexes: PayloadSchema::new(),
     })
+}
+
+/// Whether `shard` is known to have committed all writes of the checkpoint `manifest`.
+async fn has_snapshot_writes(
+    context: &Context,
+    shard: &Shard,
+    manifest: &Manifest,
+) -> Result<bool> {
+    if ShardReplica::is_from_replaced_group(manifest, shard)?
+        || !ShardReplica::retains_checkpoint_majority(manifest, shard)?
+    {
+        return Ok(false);
+    }
+    // An only replica keeps its id after a loss of writes. Earlier releases cannot report their logs.
+    if ShardReplica::is_from_only_replica(manifest)?
+        && context.runtime.get_cluster_version() >= ClusterVersion::V3
+    {
+        let applied_id = ShardReplica::get_applied_id(manifest)?;
+        return context
+            .reconciler
+            .has_committed_entry(shard, applied_id)
+            .await;
+    }
+    Ok(true)
+}
+
+/// Fails if `shard` has a corrupt replica and no intact one, because a seed repairs no existing replica.
+async fn check_intact_replica(
+    context: &Context,
+    scope: &SnapshotScope,
+    shard: &Shard,
+) -> Result<()> {
+    let (cluster, key, node_ids) = (&context.cluster, shard.key, shard.list_node_ids());
+    let is_corrupt = cluster.observe_and_plan(cluster.load_map(), move |planner| {
+        let observations = planner.observations;
+        (node_ids.iter())
+            .any(|&id| observations.find_condition(id, key) == Some(ReplicaCondition::Corrupt))
+            && !(node_ids.iter()).any(|&id| observations.is_reported_intact(id, key))
+    });
+    match is_corrupt.await {
+        true => Err(Error::Unavailable(format!(
+            "Cannot restore into {scope}: it has corrupt files and no intact replica. Retry after \
+             their repair, or restore into a new collection"
+        ))),
+        false => Ok(()),
+    }
 }
 
 /// The seals decide. This check spares a live target, whose writes fail until they have.
