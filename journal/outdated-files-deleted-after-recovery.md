@@ -32,4 +32,5 @@ map with one that lacked the replica. Rejecting only older maps failed too. A ma
 cover unchanged behavior.
 
 **Cost.** An operator must delete the directory, and a rebuild that needs its space waits for that. The files are also kept if a restore,
-moves or rebuilds have replaced half of a shard's voters, which one replacement does for a shard of two. No command reads the kept files.
+moves or rebuilds have replaced half of a shard's voters, which one replacement does for a shard of two. If the quarantined map lacks a
+replica, as after a rebuild that preceded the start, any shard with one founder or without most of its founders keeps them. No command reads the kept files.
