@@ -48,6 +48,23 @@ pub fn assign_cpus(options: &DeploymentOptions) -> Result<(Vec<Vec<usize>>, &'st
     ))
 }
 
+/// Returns each node's anonymous memory in `allocations` plus `cache_bytes`, so later allocations
+/// shrink the page cache. The nodes after the first `loaded_node_count` are spares that hold no
+/// replica yet, and count with the mean allocation of the loaded nodes.
+fn compute_memory_limits(
+    allocations: &[u64],
+    loaded_node_count: usize,
+    cache_bytes: u64,
+) -> Vec<u64> {
+    let mut expected_allocations = allocations[..loaded_node_count].to_vec();
+    let mean_bytes = expected_allocations.iter().sum::<u64>() / loaded_node_count as u64;
+    expected_allocations.resize(allocations.len(), mean_bytes);
+    expected_allocations
+        .iter()
+        .map(|bytes| bytes + cache_bytes)
+        .collect()
+}
+
 pub struct Deployment {
     pub grpc_urls: Vec<String>,
     /// One client per node, by node index.
@@ -162,8 +179,14 @@ impl Deployment {
             disk.set_speed(self.compute_disk_speed(1));
         }
         if let Some(cache_mib) = self.options.page_cache_mib {
-            for cgroup in self.iter_memory_cgroups() {
-                cgroup.limit_page_cache(u64::from(cache_mib.get()) << 20)?;
+            let allocations: Vec<u64> = (self.iter_memory_cgroups())
+                .map(MemoryCgroup::read_anonymous_bytes)
+                .collect::<Result<_>>()?;
+            let cache_bytes = u64::from(cache_mib.get()) << 20;
+            let limits =
+                compute_memory_limits(&allocations, self.options.node_count.get(), cache_bytes);
+            for (cgroup, limit) in self.iter_memory_cgroups().zip(limits) {
+                cgroup.limit_memory(limit)?;
             }
         }
         Ok(())
@@ -254,5 +277,18 @@ impl Drop for Deployment {
         if let Err(error) = self.copy_logs() {
             eprintln!("cannot copy the nodes' logs: {error:#}");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spare_node_gets_the_memory_of_a_loaded_node() {
+        assert_eq!(
+            compute_memory_limits(&[100, 140, 10], 2, 200),
+            [300, 340, 320]
+        );
     }
 }

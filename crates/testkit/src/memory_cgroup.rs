@@ -69,15 +69,12 @@ impl MemoryCgroup {
         Ok(())
     }
 
-    /// Limits the memory to the present anonymous memory plus `cache_bytes`. Later allocations
-    /// therefore shrink the page cache.
-    pub fn limit_page_cache(&self, cache_bytes: u64) -> Result<()> {
+    pub fn read_anonymous_bytes(&self) -> Result<u64> {
         let statistics = fs::read_to_string(self.directory.join("memory.stat"))?;
-        let anonymous_bytes: u64 = (statistics.lines())
+        Ok((statistics.lines())
             .find_map(|line| line.strip_prefix(self.interface.anonymous_statistic))
             .context("memory.stat does not list the anonymous memory")?
-            .parse()?;
-        self.limit_memory(anonymous_bytes + cache_bytes)
+            .parse()?)
     }
 
     pub fn limit_memory(&self, byte_count: u64) -> Result<()> {
