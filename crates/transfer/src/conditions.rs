@@ -36,7 +36,10 @@ pub(crate) fn get_replica_condition(context: &Context, replica: &ShardReplica) -
     let group = replica.get_group();
     let status = group.get_status();
     let space_level = context.storage.get_space_level();
-    if status.is_stopped || group.is_awaiting_voter() || status.required_checkpoint_index.is_some()
+    if status.is_stopped
+        || group.is_awaiting_voter()
+        || group.find_awaited_witness().is_some()
+        || status.required_checkpoint_index.is_some()
     {
         ReplicaCondition::Recovering
     } else if !replica.get_store().list_suspect_files().is_empty() {

@@ -284,6 +284,9 @@ fn stop_of_release_0_2_0_waits_for_its_witness_or_for_its_removal() {
                 sleep(REBUILD_DELAY).await;
                 assert_write_fails(&workload, &returning).await;
                 assert_status_names_wait(&upgraded, &witness).await;
+                let overview = upgraded.run_request(async |node| node.get_overview().await);
+                let health = overview.await.unwrap().shards[0].health;
+                assert_eq!(health, liveshard_model::ShardHealth::Unavailable);
             }
 
             if is_witness_removed {
