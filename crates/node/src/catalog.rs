@@ -103,6 +103,7 @@ pub(crate) async fn delete_collection(context: &Context, name: &str, force: bool
     };
     match rebind_names(context, vec![name.to_owned()], force, create_command).await {
         Ok(()) => Ok(true),
+        Err(error @ Error::UnknownOutcome(_)) => Err(error),
         // A concurrent request deleted it.
         Err(_)
             if !context

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use liveshard_fault_tests::Host;
+use liveshard_fault_tests::{Host, Workload};
 use liveshard_model::*;
 
 use crate::scenario::*;
@@ -76,5 +76,38 @@ fn plan_of_a_drain_includes_the_replicas_that_wait_for_an_unreachable_target() {
             map.iter_node_members(drained_id).count()
         );
         target.restart_process();
+    });
+}
+
+#[test]
+fn deletion_with_a_late_map_does_not_deny_its_effect() {
+    Layout::new(4, 1).run_scenario(async |scenario| {
+        let coordinator = scenario.list_spare_hosts(0).remove(0);
+        let mut maps = coordinator
+            .get_node()
+            .get_cluster()
+            .unwrap()
+            .subscribe_map();
+        let deletion =
+            coordinator.run_request(async |node| node.delete_collection("old", false).await);
+        let delay_map = async {
+            let rebind = maps.wait_for(|map| !map.pending_rebinds.is_empty());
+            rebind.await.unwrap();
+            let _delay = Probe::hold_on_hosts([&coordinator], "cluster.publish_map");
+            // Longer than the 10 s that a command waits for its map.
+            sleep_seconds(12.0).await;
+        };
+        Workload::create_collection(scenario, "old", 1, 3).await;
+        let (result, ()) = futures::join!(deletion, delay_map);
+        assert!(
+            !scenario
+                .load_latest_map()
+                .collection_names
+                .contains_key("old")
+        );
+        assert!(
+            matches!(result, Ok(true) | Err(Error::UnknownOutcome(_))),
+            "{result:?}"
+        );
     });
 }
