@@ -34,3 +34,8 @@ cover unchanged behavior.
 **Cost.** An operator must delete the directory, and a rebuild that needs its space waits for that. The files are also kept if a restore,
 moves or rebuilds have replaced half of a shard's voters, which one replacement does for a shard of two. If the quarantined map lacks a
 replica, as after a rebuild that preceded the start, any shard with one founder or without most of its founders keeps them. No command reads the kept files.
+
+**Open regression.** An independent, model-run check found that the files are kept needlessly if a collection was deleted while the node was
+down, and any shard has one founder. The stored map then lacks a replica, and a replica's id does not name its shard. On a disk that is
+more than half full, the rebuild waits, and the log names the remedy. The fix stays, because the loss was worse. No narrower rule was tried.
+`removals/outdated_files_block_rebuild.py` is an expected failure.

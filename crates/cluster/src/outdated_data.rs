@@ -78,7 +78,7 @@ async fn release_files(runtime: Runtime, join_map: Arc<ShardMap>, map: Arc<Shard
     let _ = (Backoff::for_background().retry_operation(attempt_release, log_error)).await;
 }
 
-/// Whether a shard of `map` may lack a write that the files of a predecessor hold.
+/// Whether `map` may lack a shard, or one of its shards a write, that the files of a predecessor hold.
 async fn may_hold_last_copy(
     runtime: &Runtime,
     join_map: &ShardMap,
@@ -112,7 +112,15 @@ async fn may_hold_last_copy(
             };
             !retains_all_majorities(shard, earlier_shard.map(Arc::as_ref))
         };
-        if map.iter_shards().any(may_lack_writes) {
+        let may_lack_shard = match (predecessor_id, &old_map) {
+            (Some(id), Some(old_map)) => {
+                map.may_be_recovered_from(old_map)
+                    && (old_map.iter_node_members(id))
+                        .any(|(_, shard, _)| map.get_shard(shard.key).is_none())
+            }
+            _ => map.is_recovered(),
+        };
+        if may_lack_shard || map.iter_shards().any(may_lack_writes) {
             return Ok(true);
         }
     }
@@ -181,12 +189,21 @@ impl Cluster {
         while runtime.get_disk().has_path(directory).await.unwrap_or(true) {
             sleep(SPACE_CHECK_INTERVAL).await;
             let check_rebuilds = move |planner: Planner| is_deletion_required(planner, node_id);
-            if self.observe_and_plan(self.load_map(), check_rebuilds).await
-                && let Ok(false) =
-                    may_hold_last_copy(runtime, &self.membership.join_map, &self.load_map()).await
-            {
-                tracing::warn!("deleting {DIRECTORY}/, because a rebuild does not fit beside it");
-                return runtime.get_reclaimer().enqueue_removal(directory.into());
+            if !self.observe_and_plan(self.load_map(), check_rebuilds).await {
+                continue;
+            }
+            match may_hold_last_copy(runtime, &self.membership.join_map, &self.load_map()).await {
+                Ok(false) => {
+                    tracing::warn!(
+                        "deleting {DIRECTORY}/, because a rebuild does not fit beside it"
+                    );
+                    return runtime.get_reclaimer().enqueue_removal(directory.into());
+                }
+                Ok(true) => tracing::warn!(
+                    "a rebuild does not fit beside {DIRECTORY}/, which may hold the last copy of \
+                     writes; check the collections, then move or delete that directory"
+                ),
+                Err(_) => {}
             }
         }
     }

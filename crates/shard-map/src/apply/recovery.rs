@@ -27,6 +27,11 @@ impl ShardMap {
         spans_recovery(version, self.version)
     }
 
+    /// Whether this map descends from a metadata recovery. Those of releases 0.1.0 and 0.2.0 do not count.
+    pub fn is_recovered(&self) -> bool {
+        self.version.0 >= RECOVERY_ID_GAP
+    }
+
     /// False if only a `Command::SkipVersions` can lie between `earlier_map` and this map, because a
     /// recovery replaces all metadata voters.
     pub fn may_be_recovered_from(&self, earlier_map: &ShardMap) -> bool {
