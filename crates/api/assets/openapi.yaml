@@ -395,7 +395,7 @@ components:
             properties:
               peer_id: { type: integer }
               condition:
-                enum: [low_space, catching_up, disk_full, corrupt, unreported, recovering, unreachable]
+                enum: [low_space, catching_up, disk_full, corrupt, unreported, recovering, recovering_corrupt, unreachable]
     PlannedTransfer:
       type: object
       required: [collection_name, shard_id, removed_peer_id, added_peer_id, cause, total_bytes]

@@ -206,7 +206,7 @@ impl Cluster {
         let working_replicas = WorkingReplicas::from_map(map, &replaced_ids, |node_id, shard| {
             let condition = reports.find_condition(node_id, shard.key);
             // Without a metadata quorum, a node may lack the map that starts its replica.
-            condition != Some(ReplicaCondition::Corrupt)
+            !condition.is_some_and(ReplicaCondition::is_corrupt)
                 && (condition.is_some_and(ReplicaCondition::is_operational)
                     || (waits.can_resume(node_id, &shard.replicas)
                         && !(has_quorum && waits.awaited_ids[&node_id].is_disjoint(&replaced_ids))))

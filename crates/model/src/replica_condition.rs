@@ -19,6 +19,8 @@ pub enum ReplicaCondition {
     Unreported,
     /// It cannot be opened, needs a checkpoint, or waits for its peers after a reboot (G8).
     Recovering,
+    /// Both `Recovering` and `Corrupt`.
+    RecoveringCorrupt,
     /// Its node is unreachable or removed, or has a failed disk.
     Unreachable,
 }
@@ -34,6 +36,10 @@ impl ReplicaCondition {
         self <= Self::LowSpace
     }
 
+    pub fn is_corrupt(self) -> bool {
+        matches!(self, Self::Corrupt | Self::RecoveringCorrupt)
+    }
+
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Healthy => "healthy",
@@ -43,6 +49,7 @@ impl ReplicaCondition {
             Self::Corrupt => "corrupt",
             Self::Unreported => "unreported",
             Self::Recovering => "recovering",
+            Self::RecoveringCorrupt => "recovering corrupt",
             Self::Unreachable => "unreachable",
         }
     }

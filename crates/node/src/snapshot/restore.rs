@@ -315,9 +315,9 @@ async fn check_intact_replica(
     let (cluster, key, node_ids) = (&context.cluster, shard.key, shard.list_node_ids());
     let is_corrupt = cluster.observe_and_plan(cluster.load_map(), move |planner| {
         let observations = planner.observations;
-        (node_ids.iter())
-            .any(|&id| observations.find_condition(id, key) == Some(ReplicaCondition::Corrupt))
-            && !(node_ids.iter()).any(|&id| observations.is_reported_intact(id, key))
+        (node_ids.iter()).any(|&id| {
+            (observations.find_condition(id, key)).is_some_and(ReplicaCondition::is_corrupt)
+        }) && !(node_ids.iter()).any(|&id| observations.is_reported_intact(id, key))
     });
     match is_corrupt.await {
         true => Err(Error::Unavailable(format!(

@@ -99,7 +99,10 @@ impl Planner<'_> {
         // the joint configuration only after a majority of the remaining replicas has caught up.
         let accepts_full_disk = matches!(
             get_condition(removed_id),
-            ReplicaCondition::DiskFull | ReplicaCondition::Corrupt | ReplicaCondition::Recovering
+            ReplicaCondition::DiskFull
+                | ReplicaCondition::Corrupt
+                | ReplicaCondition::Recovering
+                | ReplicaCondition::RecoveringCorrupt
         );
         let is_accepted = |condition| {
             is_accepted(condition) || accepts_full_disk && condition == ReplicaCondition::DiskFull
