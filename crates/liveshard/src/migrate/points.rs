@@ -119,7 +119,9 @@ impl Synchronizer {
                 }
                 difference.replaced_digests.insert(point.id, digest);
                 if !self.is_read_only {
-                    (difference.preconditions).insert(point.id, Precondition::from_point(point)?);
+                    let replacement = difference.upserted_points.get(&point.id);
+                    let precondition = Precondition::from_point(point, replacement)?;
+                    difference.preconditions.insert(point.id, precondition);
                 }
             }
             offset = page.next_page_offset.filter(|&id| range.is_before_end(id));

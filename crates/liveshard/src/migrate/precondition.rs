@@ -12,6 +12,8 @@ const MAX_VALUE_COUNT: usize = 30;
 const MAX_STRING_BYTES: usize = 64 << 10;
 const MAX_KEY_BYTES: usize = 64;
 const MAX_DEPTH: usize = 8;
+/// A larger point and its conditions may exceed the size limit of a request.
+const MAX_REPLACEMENT_BYTES: usize = 16 << 20;
 /// A shard tests each point of a request against the preconditions of all.
 const MAX_CHUNK_POINT_COUNT: usize = 100;
 const MAX_CHUNK_PAYLOAD_BYTES: usize = 4 << 20;
@@ -22,10 +24,12 @@ pub struct Precondition {
 }
 
 impl Precondition {
-    /// `point` was read from the target, and matches the result.
-    pub fn from_point(point: &Point) -> Result<Self> {
+    /// `point` was read from the target, and matches the result. `replacement` is `None` for a deletion.
+    pub fn from_point(point: &Point, replacement: Option<&Point>) -> Result<Self> {
         let mut conditions = Vec::new();
-        if let payload @ Value::Object(_) = point.parse_payload()? {
+        if serde_json::to_vec(&replacement)?.len() <= MAX_REPLACEMENT_BYTES
+            && let payload @ Value::Object(_) = point.parse_payload()?
+        {
             add_conditions("", 0, &payload, &mut conditions);
         }
         conditions.insert(0, json!({"has_id": [point.id]}));
