@@ -107,10 +107,15 @@ impl Reconciler {
         shard_recovery::recover_shard(&self.0, shard_key, source_node_id, accepts_data_loss).await
     }
 
-    /// Whether the log of a replica of `shard` shows that it has committed `id`. False once all logs
-    /// have purged the term of `id`.
-    pub async fn has_committed_entry(&self, shard: &Shard, id: LogId) -> Result<bool> {
-        shard_recovery::has_committed_entry(&self.0, shard, id).await
+    /// Whether the log of a replica of `shard` has committed the index of `id`. With `is_term_required`,
+    /// the term must match too, so the result is false once all logs have purged that term.
+    pub async fn has_committed_entry(
+        &self,
+        shard: &Shard,
+        id: LogId,
+        is_term_required: bool,
+    ) -> Result<bool> {
+        shard_recovery::has_committed_entry(&self.0, shard, id, is_term_required).await
     }
 
     /// Returns all running replicas, including learners. Drop the guard before any `.await`.

@@ -121,6 +121,7 @@ pub(crate) async fn has_committed_entry(
     context: &Context,
     shard: &Shard,
     id: LogId,
+    is_term_required: bool,
 ) -> Result<bool> {
     let mut result = Ok(false);
     for replica in &shard.replicas {
@@ -135,7 +136,12 @@ pub(crate) async fn has_committed_entry(
             INSPECTION_TIMEOUT,
         );
         match call.await.flatten() {
-            Ok(log) if id.index <= log.commit_id.index && !log.is_excluded(id) => return Ok(true),
+            Ok(log)
+                if id.index <= log.commit_id.index
+                    && !(is_term_required && log.is_excluded(id)) =>
+            {
+                return Ok(true);
+            }
             Ok(_) => {}
             Err(error) => result = Err(error),
         }

@@ -248,13 +248,6 @@ async fn plan_own_shard(
     count_target_points(context, scope, &collection, &[key.shard_id]).await?;
     let shard = &collection.shards[key.shard_id.0 as usize];
     check_intact_replica(context, scope, shard).await?;
-    // A recovery creates a group with one founder, or keeps at most two replicas.
-    if shard.founding_replicas.len() > 2
-        && shard.restored_version.is_none()
-        && (shard.founding_replicas.iter()).all(|founder| shard.replicas.contains(founder))
-    {
-        return Ok(Destination::LiveShard(key));
-    }
     let read_manifest = async {
         let reader = context.repository.open_contents(contents).await?;
         reader.read_manifest(key.shard_id).await
@@ -288,22 +281,28 @@ async fn has_snapshot_writes(
     shard: &Shard,
     manifest: &Manifest,
 ) -> Result<bool> {
-    if ShardReplica::is_from_replaced_group(manifest, shard)?
-        || !ShardReplica::retains_checkpoint_majority(manifest, shard)?
+    // A recovery creates a group with one founder, or keeps at most two replicas.
+    let is_unrecovered = shard.founding_replicas.len() > 2
+        && shard.restored_version.is_none()
+        && (shard.founding_replicas.iter()).all(|founder| shard.replicas.contains(founder));
+    if !is_unrecovered
+        && (ShardReplica::is_from_replaced_group(manifest, shard)?
+            || !ShardReplica::retains_checkpoint_majority(manifest, shard)?)
     {
         return Ok(false);
     }
-    // An only replica keeps its id after a loss of writes. Earlier releases cannot report their logs.
-    if ShardReplica::is_from_only_replica(manifest)?
-        && context.runtime.get_cluster_version() >= ClusterVersion::V3
-    {
-        let applied_id = ShardReplica::get_applied_id(manifest)?;
-        return context
-            .reconciler
-            .has_committed_entry(shard, applied_id)
-            .await;
+    // Earlier releases cannot report their logs.
+    if context.runtime.get_cluster_version() < ClusterVersion::V3 {
+        return Ok(true);
     }
-    Ok(true)
+    // Replicas keep their ids if all of them lose writes. One old disk suffices for an only replica,
+    // so its log must also show the term.
+    let applied_id = ShardReplica::get_applied_id(manifest)?;
+    let is_term_required = ShardReplica::is_from_only_replica(manifest)?;
+    (context
+        .reconciler
+        .has_committed_entry(shard, applied_id, is_term_required))
+    .await
 }
 
 /// Fails if `shard` has a corrupt replica and no intact one, because a seed repairs no existing replica.
