@@ -229,3 +229,18 @@ fn salvage_joins_no_entries_around_a_damaged_replacement_in_their_batch() {
         assert_eq!(read_other_terms(&node).await, [1]);
     });
 }
+
+#[test]
+fn salvage_joins_no_entry_to_a_predecessor_of_another_term() {
+    run_scenario(async |node, wal| {
+        node.get_runtime().raise_cluster_version(ClusterVersion::V3);
+        commit_other_entry(&wal, 1, 1).await;
+        let replacement = vec![create_entry_in_term(1, 2, 200)];
+        wal.wait_until_durable(wal.append_entries(OTHER_GROUP, replacement))
+            .await;
+        commit_other_entry(&wal, 2, 3).await;
+        node.kill_process();
+        damage_entry(&node, 1).await;
+        assert_eq!(read_other_terms(&node).await, [1]);
+    });
+}
