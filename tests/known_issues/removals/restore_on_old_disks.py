@@ -18,7 +18,7 @@ def check_restore(cluster: Cluster, is_control: bool) -> str | None:
     store.mkdir()
     nodes = cluster.start_nodes(REPLICA_COUNT, f"--backup-store={store}")
 
-    def reboot_nodes(change_disk: Callable[[Path, Path], object]) -> None:
+    def reboot_nodes(change_disk: Callable[[Path, str], object]) -> None:
         for node in nodes:
             node.send_signal(15)
         for node in nodes:
@@ -30,7 +30,7 @@ def check_restore(cluster: Cluster, is_control: bool) -> str | None:
         for node in nodes:
             node.wait_until_ready()
 
-    def restore_image(directory: Path, image: Path) -> None:
+    def restore_image(directory: Path, image: str) -> None:
         if not is_control:
             shutil.rmtree(directory)
             shutil.copytree(image, directory)
