@@ -21,4 +21,4 @@ and `histories/second_recovery_reuses_ids.py`.
 **Remaining.** The ranges still collide if the founders' ids are equal modulo 64, above all if one founder recovers again from an old
 disk. That disk is the same whether or not the first recovery happened. `second_recovery_from_an_old_disk_reuses_no_id` is an expected failure.
 By reading, they can also collide with a recovery from before this fix. And the later recovery can have the lower range, so a node of the
-earlier history that returns at the address of a current member is still believed.
+earlier history that returns at the address of a current member is still believed: `histories/node_of_first_recovery_removes_survivor.py`.
