@@ -9,8 +9,10 @@
 **Fix.** From cluster version 3, some replica must have committed the snapshot's last index. The term is not compared for several
 replicas: logs purge it at their next checkpoint after an election, so most snapshots would be refused.
 
+A first version required the manifest, and failed `stalled_seed_is_abandoned`. If it is unreadable, such a shard still counts as complete.
+
 **Test.** `removals/restore_on_old_disks.py`.
 
-**Cost.** Each such restore first reads the snapshot's manifest and a replica's log summary.
+**Cost.** Each such restore first reads the snapshot's manifest and a replica's log summary. A stalled snapshot delays it by 120 s.
 
-**Remaining.** Old disks that have since accepted as many entries as they lost are not detected.
+**Remaining.** Old disks that have since accepted as many entries as they lost are not detected, nor are old disks beside an unreadable manifest.

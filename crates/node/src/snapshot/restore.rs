@@ -258,7 +258,13 @@ async fn plan_own_shard(
             Error::Unavailable(format!(
                 "Cannot read the snapshot of {scope} within {MANIFEST_TIMEOUT:?}"
             ))
-        })??;
+        })
+        .flatten();
+    let manifest = match manifest {
+        // The transfer abandons an unreadable seed, and copies from the other replicas.
+        Err(_) if is_unrecovered(shard) => return Ok(Destination::LiveShard(key)),
+        result => result?,
+    };
     if has_snapshot_writes(context, shard, &manifest).await? {
         return Ok(Destination::LiveShard(key));
     }
@@ -275,17 +281,20 @@ async fn plan_own_shard(
     })
 }
 
+/// A recovery creates a group with one founder, or keeps at most two replicas.
+fn is_unrecovered(shard: &Shard) -> bool {
+    shard.founding_replicas.len() > 2
+        && shard.restored_version.is_none()
+        && (shard.founding_replicas.iter()).all(|founder| shard.replicas.contains(founder))
+}
+
 /// Whether `shard` is known to have committed all writes of the checkpoint `manifest`.
 async fn has_snapshot_writes(
     context: &Context,
     shard: &Shard,
     manifest: &Manifest,
 ) -> Result<bool> {
-    // A recovery creates a group with one founder, or keeps at most two replicas.
-    let is_unrecovered = shard.founding_replicas.len() > 2
-        && shard.restored_version.is_none()
-        && (shard.founding_replicas.iter()).all(|founder| shard.replicas.contains(founder));
-    if !is_unrecovered
+    if !is_unrecovered(shard)
         && (ShardReplica::is_from_replaced_group(manifest, shard)?
             || !ShardReplica::retains_checkpoint_majority(manifest, shard)?)
     {
