@@ -36,8 +36,9 @@ CONDITIONS = [
     {"key": "uuid", "match": {"value": str(uuid.UUID(int=2))}},
     {"key": "text", "match": {"text": "wool"}},
 ]
-# The boot record is in shared memory.
-VOLATILE_MAGICS = {b"LVSBOOTR"}
+# The boot record is in shared memory. The two empty markers of a truncated WAL exist only until
+# a recovery ends, and no release reads the log that it exports to `orphaned/`.
+VOLATILE_MAGICS = {b"LVSBOOTR", b"LVSREJCT", b"LVSTRUNC", b"LVSLOGEX"}
 MAGIC_PATTERN = re.compile(rb'(?:magic:|MAGIC: [^=]*=) \*b"([^"]+)"')
 
 
@@ -130,6 +131,7 @@ def fill_cluster(fixture: FormatFixture) -> None:
         return info.status == "green" and info.indexed_vectors_count > 0
 
     wait_until(is_indexed)
+    wait_until(lambda: any(fixture.cluster.data_directory.glob("*/replica-scrub")))
     # These force checkpoints, so the writes above are in files and those below are in the WAL.
     fixture.save_collection(http, "products")
     saved_collection = describe_collection(reference, http, "products")
