@@ -11,3 +11,6 @@
 **Test.** `compaction/migration_precondition_exceeds_body_limit.py`.
 
 **Cost.** A concurrent change of such a point can be reverted.
+
+**Remaining.** The request still carries the preconditions of the other points of its chunk: `removals/migration_chunk_exceeds_body_limit.py`.
+Not tried: a chunk of its own for such a point.

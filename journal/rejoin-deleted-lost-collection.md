@@ -13,3 +13,7 @@ of their own, they are kept if the cluster has ever been recovered.
 **Test.** `removals/rejoin_deletes_lost_collection.py`.
 
 **Cost.** After a metadata recovery, an operator must delete the files of a rejoined node more often.
+
+**Remaining.** A recovery by 0.2.0 has the same version gap as the replacement of a metadata voter, so it does not count. If a first start has
+overwritten the node's map, the files are still deleted: `removals/rejoin_after_recovery_by_old_release.py`. Not tried: counting every gap,
+which would keep the files after most rejoins, or storing no map in a start that fails.

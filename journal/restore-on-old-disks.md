@@ -16,3 +16,5 @@ A first version required the manifest, and failed `stalled_seed_is_abandoned`. I
 **Cost.** Each such restore first reads the snapshot's manifest and a replica's log summary. A stalled snapshot delays it by 120 s.
 
 **Remaining.** Old disks that have since accepted as many entries as they lost are not detected, nor are old disks beside an unreadable manifest.
+Each election adds an entry too, so one more restart can suffice: `removals/restore_on_old_disks_after_election.py`.
+Not tried: comparing the term whenever a log still has it.

@@ -48,6 +48,9 @@ def run_rejoin(cluster: Cluster, is_control: bool) -> str | None:
     time.sleep(4)
     if not is_control:
         first.fetch_result("DELETE", "/collections/deleted")
+        # In a race, the start stores this map before it rejoins.
+        time.sleep(3)
+        shutil.copyfile(first.data_directory / "shard-map", directory / "shard-map")
     node.start_process()
     is_rebuilt = wait_until(lambda: node.is_ready() and first.is_cluster_healthy(), 90)
     log_message(f"disk: {size_bytes} bytes; kept: {list(directory.glob('o*/*'))}")
