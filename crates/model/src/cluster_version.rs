@@ -16,8 +16,10 @@ impl ClusterVersion {
     pub const V2: Self = Self(2);
     /// Release 0.3.0.
     pub const V3: Self = Self(3);
+    /// Release 0.4.0.
+    pub const V4: Self = Self(4);
     /// The highest version that this release supports. New clusters start with it.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 }
 
 impl Default for ClusterVersion {

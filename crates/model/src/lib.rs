@@ -34,6 +34,7 @@ mod request;
 mod service;
 mod setting_text;
 mod snapshot;
+mod tagged;
 mod tokenizer;
 mod validation;
 
@@ -61,4 +62,5 @@ pub use request::*;
 pub use service::*;
 pub use setting_text::*;
 pub use snapshot::*;
+pub use tagged::Tagged;
 pub use validation::*;

@@ -5,10 +5,11 @@
 //! | 1 | `cluster_id`, `version`, base fields |
 //! | 2 | `cluster_id`, `VERSION_MARKER`, `cluster_version`, `version`, base fields, `additions` |
 //! | 3 | Those of version 2, `additions_v3` |
+//! | 4 | Those of version 3, `tagged_fields` |
 
 use std::fmt;
 
-use liveshard_model::{ClusterVersion, MapVersion};
+use liveshard_model::{ClusterVersion, MapVersion, Tagged};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, SeqAccess, Visitor},
@@ -18,7 +19,7 @@ use crate::ShardMap;
 
 /// No map has this version, so it distinguishes the later forms from that of cluster version 1.
 const VERSION_MARKER: MapVersion = MapVersion(0);
-const MAX_ELEMENT_COUNT: usize = 7;
+const MAX_ELEMENT_COUNT: usize = 8;
 
 #[derive(Serialize)]
 struct BorrowedBaseFields<'a>(#[serde(with = "ShardMap")] &'a ShardMap);
@@ -43,7 +44,11 @@ impl Serialize for ShardMap {
         if self.cluster_version == ClusterVersion::V2 {
             return version_2_fields.serialize(serializer);
         }
-        (version_2_fields, &self.additions_v3).serialize(serializer)
+        let version_3_fields = (version_2_fields, &self.additions_v3);
+        if self.cluster_version == ClusterVersion::V3 {
+            return version_3_fields.serialize(serializer);
+        }
+        (version_3_fields, Tagged(&self.tagged_fields)).serialize(serializer)
     }
 }
 
@@ -80,6 +85,9 @@ impl<'de> Visitor<'de> for MapVisitor {
         }
         if cluster_version >= ClusterVersion::V3 {
             map.additions_v3 = read_element(&mut elements)?;
+        }
+        if cluster_version >= ClusterVersion::V4 {
+            Tagged(map.tagged_fields) = read_element(&mut elements)?;
         }
         Ok(ShardMap {
             cluster_id,

@@ -57,6 +57,8 @@ pub struct ShardMap {
     pub additions: MapAdditions,
     #[serde(skip)]
     pub additions_v3: MapAdditionsV3,
+    #[serde(skip)]
+    pub tagged_fields: TaggedMapFields,
 }
 
 /// The fields of cluster version 2. They have their default values in a map of version 1.
@@ -80,6 +82,12 @@ pub struct MapAdditionsV3 {
     pub(crate) blocked_transfer_ids: BTreeSet<TransferId>,
     pub(crate) majority_change: Option<MajorityChange>,
 }
+
+/// The fields of cluster version 4 and later, which are encoded by name. They have their default
+/// values in a map of a lower version.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TaggedMapFields {}
 
 /// The highest allocated id of each kind. Ids start at 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -120,6 +128,7 @@ impl ShardMap {
             last_ids: LastIds::default(),
             additions: MapAdditions::default(),
             additions_v3: MapAdditionsV3::default(),
+            tagged_fields: TaggedMapFields::default(),
         };
         let node_id = map.insert_node(join_token, location);
         map.metadata_group.voters = vec![map.allocate_replica(node_id)];
