@@ -24,6 +24,10 @@ define_id!(
     ClusterId(u64)
 );
 define_id!(
+    /// Chosen at random by the node that runs a metadata recovery.
+    RecoveryId(u64)
+);
+define_id!(
     /// One incarnation of a node: an empty data directory gets a new id. Clients see it as the
     /// peer id, so it stays below 2^53.
     NodeId(u64)

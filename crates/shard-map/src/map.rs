@@ -9,7 +9,7 @@ use std::{
 use imbl::{OrdMap, Vector};
 use liveshard_model::{
     Alias, AliasOperation, ClusterId, ClusterVersion, CollectionId, Error, MapVersion, NameBinding,
-    NodeId, ReplicaId, RestoreId, Result, ShardKey, SnapshotId, TransferId,
+    NodeId, RecoveryHistory, ReplicaId, RestoreId, Result, ShardKey, SnapshotId, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -87,7 +87,9 @@ pub struct MapAdditionsV3 {
 /// values in a map of a lower version.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct TaggedMapFields {}
+pub struct TaggedMapFields {
+    pub recovery_history: RecoveryHistory,
+}
 
 /// The highest allocated id of each kind. Ids start at 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
