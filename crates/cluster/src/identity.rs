@@ -127,7 +127,7 @@ impl Identity {
         Ok(())
     }
 
-    async fn read_with_version(runtime: &Runtime) -> io::Result<(ClusterVersion, Self)> {
+    pub async fn read_with_version(runtime: &Runtime) -> io::Result<(ClusterVersion, Self)> {
         let content = runtime.get_disk().read_file(Path::new(PATH)).await?;
         FORMAT.decode_by_version(&content, |version, body| {
             Ok((ClusterVersion(version), postcard::from_bytes::<Self>(body)?))

@@ -41,6 +41,7 @@ mod outdated_data;
 mod rejoin;
 mod removal_markers;
 mod reports;
+mod stopped_upgrade;
 mod upgrade;
 
 pub use cluster::{Cluster, Exit};

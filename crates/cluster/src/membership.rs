@@ -29,6 +29,7 @@ use crate::{
     map_forks,
     map_store::MapStore,
     outdated_data,
+    stopped_upgrade::upgrade_data_directory,
 };
 
 /// How long a heartbeat counts toward `has_node_majority`.
@@ -118,6 +119,7 @@ pub async fn join_cluster(
     let map = store.load_map();
     let check = check_recorded_address(transport, &map, node_id, None);
     check.await.map_err(Error::InvalidInput)?;
+    upgrade_data_directory(transport, &map).await?;
     distribution::register_handlers(transport, &store);
     register_majority_handler(transport, store.clone());
     majority_changes::register_handler(transport, store.clone());

@@ -18,6 +18,7 @@ use crate::{
     identity::Identity,
     map_store::wait_for_map,
     metadata::{Refusal, Voter},
+    stopped_upgrade::commit_minimum_version,
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -60,6 +61,7 @@ impl Voter {
 
 /// Runs on the metadata leader for one term, and never returns.
 pub(crate) async fn drive_upgrade(voter: &Voter) {
+    commit_minimum_version(voter).await;
     let store = &voter.membership.store;
     let mut maps = store.subscribe_received_map();
     loop {
@@ -153,11 +155,8 @@ impl Membership {
     async fn release_binding(&self) -> bool {
         let map = self.store.load_received_map();
         let voter_ids = map.metadata_group.voters.iter().map(|voter| voter.node_id);
-        let calls = voter_ids
-            .filter(|&id| {
-                self.transport.get_peer_status(id).protocol_version >= Some(ClusterVersion::V3)
-            })
-            .map(async |id| self.transport.call(id, &ReadFinalVersion).await.ok()?.ok());
+        let calls =
+            voter_ids.map(async |id| self.transport.call(id, &ReadFinalVersion).await.ok()?.ok());
         let mut versions = FuturesUnordered::from_iter(calls).filter_map(std::future::ready);
         let Ok(Some(version)) = timeout(CHECK_INTERVAL, versions.next()).await else {
             return false;

@@ -257,15 +257,8 @@ fn coalesced_searches_have_all_or_none_of_an_insertion() {
 
 /// Holds each read of the only populated shard after it has loaded its view, and updates all points
 /// meanwhile. Those 30 points exceed the reduced limits of the depths 10 and 30, but not that of 100.
-async fn count_reads_between_updates(
-    simulation: &Simulation,
-    cluster_version: ClusterVersion,
-    limit: usize,
-) -> usize {
-    let cluster = TestCluster::start_with_options(simulation, 3, move |options| {
-        options.cluster.max_cluster_version = cluster_version;
-    });
-    let cluster = cluster.await;
+async fn count_reads_between_updates(simulation: &Simulation, limit: usize) -> usize {
+    let cluster = TestCluster::start(simulation, 3).await;
     create_collection(&cluster, 3).await;
     let keys = list_first_shard_keys(&cluster, 30);
     let upsert = create_upsert(&keys, || generate_vector(simulation));
@@ -305,16 +298,13 @@ async fn count_reads_between_updates(
 
 #[test]
 fn page_with_a_repetition_takes_at_most_two_reads() {
-    for cluster_version in [ClusterVersion::V3, ClusterVersion::V2] {
-        for limit in [12, 10, 30, 40] {
-            run_simulation(1, async move |simulation| {
-                let read_count =
-                    count_reads_between_updates(&simulation, cluster_version, limit).await;
-                assert!(
-                    (1..=2).contains(&read_count),
-                    "{read_count} reads for limit {limit} at {cluster_version:?}"
-                );
-            });
-        }
+    for limit in [12, 10, 30, 40] {
+        run_simulation(1, async move |simulation| {
+            let read_count = count_reads_between_updates(&simulation, limit).await;
+            assert!(
+                (1..=2).contains(&read_count),
+                "{read_count} reads for limit {limit}"
+            );
+        });
     }
 }

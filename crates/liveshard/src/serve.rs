@@ -96,7 +96,8 @@ pub struct ServeOptions {
     assume_current_disk: bool,
     /// Keep the cluster at this version or below, so that nodes can return to an earlier release
     #[arg(long, value_name = "VERSION", default_value_t = ClusterVersion::LATEST.0,
-        value_parser = clap::value_parser!(u32).range(1..=i64::from(ClusterVersion::LATEST.0)))]
+        value_parser = clap::value_parser!(u32)
+            .range(i64::from(ClusterVersion::MINIMUM.0)..=i64::from(ClusterVersion::LATEST.0)))]
     max_cluster_version: u32,
     /// How long the node keeps serving after SIGTERM, while /readyz tells load balancers to stop
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "5s")]

@@ -190,11 +190,11 @@ async fn ineffective_max_cluster_version_is_reported() -> anyhow::Result<()> {
     });
     let mut cluster =
         LocalCluster::start_nodes(launcher, ClusterOptions::new(directory.path(), 1)).await?;
-    fs::write(&config_path, "max_cluster_version = 1")?;
+    fs::write(&config_path, "max_cluster_version = 3")?;
     cluster.add_nodes(1, None).await?;
     let has_warning = |index: usize| -> anyhow::Result<bool> {
         let log = fs::read_to_string(&cluster.get_nodes()[index].get_config().log_path)?;
-        Ok(log.contains("--max-cluster-version 1 cannot lower"))
+        Ok(log.contains("--max-cluster-version 3 cannot lower"))
     };
     wait_until("the warning", TIMEOUT, POLL_INTERVAL, async || {
         has_warning(1)

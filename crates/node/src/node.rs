@@ -155,6 +155,14 @@ impl Node {
 
     /// The request holds the permit until it ends.
     pub(crate) fn admit_request(&self) -> Result<(&Arc<Context>, OwnedSemaphorePermit)> {
+        let (context, permit) = self.admit_operator_request()?;
+        readiness::check_cluster_version(context)
+            .map_err(|reason| Error::Unavailable(format!("The peer is starting: {reason}")))?;
+        Ok((context, permit))
+    }
+
+    /// Like `admit_request`, for the requests that restore the metadata quorum, which an upgrade needs.
+    pub(crate) fn admit_operator_request(&self) -> Result<(&Arc<Context>, OwnedSemaphorePermit)> {
         let context = self
             .context
             .get()

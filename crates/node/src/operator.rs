@@ -14,7 +14,7 @@ impl OperatorService for Node {
     }
 
     async fn get_overview(&self) -> Result<ClusterOverview> {
-        let (context, _permit) = self.admit_request()?;
+        let (context, _permit) = self.admit_operator_request()?;
         let mut overview = context.cluster.get_overview().await;
         let conflicts = context.cluster.list_conflicts().into_iter();
         overview.cluster_conflicts = conflicts.map(|conflict| conflict.message).collect();
@@ -38,7 +38,7 @@ impl OperatorService for Node {
         operation: ClusterOperation,
         is_dry_run: bool,
     ) -> Result<TransferPlan> {
-        let (context, _permit) = self.admit_request()?;
+        let (context, _permit) = self.admit_operator_request()?;
         context.cluster.run_operation(operation, is_dry_run).await
     }
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use liveshard_cluster::ConflictEffect;
-use liveshard_model::{ReplicaId, ShardHealth, ShardKey, SpaceLevel, TransferId};
+use liveshard_model::{ClusterVersion, ReplicaId, ShardHealth, ShardKey, SpaceLevel, TransferId};
 use liveshard_shard_map::{Planner, Replica, Shard};
 use tokio::time::{Instant, sleep};
 
@@ -26,6 +26,14 @@ const WARMUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Why a node is not ready. `/readyz` needs no key, so the text contains no name or address.
 pub(crate) type Reason = &'static str;
 
+/// Below `ClusterVersion::MINIMUM`, the shard map lacks the fields on which the guarantees rely.
+pub(crate) fn check_cluster_version(context: &Context) -> Result<(), Reason> {
+    if context.cluster.load_map().cluster_version < ClusterVersion::MINIMUM {
+        return Err("it waits for a metadata quorum to raise the cluster version");
+    }
+    Ok(())
+}
+
 /// The conditions that apply during the whole life of the process, for load balancers.
 pub(crate) fn check_serving(context: &Context) -> Result<(), Reason> {
     let cluster = &context.cluster;
@@ -35,6 +43,7 @@ pub(crate) fn check_serving(context: &Context) -> Result<(), Reason> {
     if !cluster.has_node_majority() {
         return Err("it cannot reach a majority of the cluster's nodes");
     }
+    check_cluster_version(context)?;
     match cluster.find_conflict(ConflictEffect::NotReady) {
         Some(_) => Err("another cluster lists its address"),
         None => Ok(()),

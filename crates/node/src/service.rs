@@ -167,7 +167,7 @@ impl Service for Node {
     }
 
     async fn get_cluster_info(&self) -> Result<ClusterInfo> {
-        let (context, _permit) = self.admit_request()?;
+        let (context, _permit) = self.admit_operator_request()?;
         Ok(context.cluster.get_cluster_info().await)
     }
 
@@ -229,12 +229,12 @@ impl Service for Node {
     }
 
     async fn recover_metadata(&self, accepts_data_loss: bool) -> Result<RecoveryOutcome> {
-        let (context, _permit) = self.admit_request()?;
+        let (context, _permit) = self.admit_operator_request()?;
         context.cluster.recover_metadata(accepts_data_loss).await
     }
 
     async fn remove_node(&self, node_id: NodeId, force: bool) -> Result<()> {
-        let (context, _permit) = self.admit_request()?;
+        let (context, _permit) = self.admit_operator_request()?;
         // From version 3, the command itself has this condition.
         if !force && context.runtime.get_cluster_version() < ClusterVersion::V3 {
             context

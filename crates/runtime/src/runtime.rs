@@ -100,7 +100,7 @@ impl Runtime {
             bulk_io,
             reclaimer,
             space_budget: Arc::default(),
-            cluster_version: Arc::new(ClusterVersion::V1.0.into()),
+            cluster_version: Arc::new(ClusterVersion::MINIMUM.0.into()),
         }))
     }
 
@@ -231,7 +231,7 @@ impl Runtime {
         self.0.platform.stop_node(&reason.to_string())
     }
 
-    /// Returns the cluster version of the node's newest shard map, or version 1 before it has a map.
+    /// Returns the cluster version of the node's newest shard map, and at least `ClusterVersion::MINIMUM`.
     /// Other nodes can know a higher one, so it decides what to encode, never what to decode.
     pub fn get_cluster_version(&self) -> ClusterVersion {
         ClusterVersion(self.0.cluster_version.load(Ordering::Acquire))

@@ -84,9 +84,13 @@ pub(crate) async fn open_connection(
             }
             _ => write_handshake(shared, &mut connection, &(&hello, token)).await?,
         }
-        let (reply, version, _) =
-            decode_handshake::<HelloReply>(shared, &read_handshake(&mut connection).await?)?;
+        let frame = read_handshake(&mut connection).await?;
+        let (reply, version, _) = decode_handshake::<HelloReply>(shared, &frame)?;
         reply.map_err(|reason| io::Error::new(io::ErrorKind::PermissionDenied, reason))?;
+        // A member probes joining nodes, and those of release 0.3.0 announce version 1.
+        if !matches!(hello, Hello::Join) || shared.identity.get().is_none() {
+            check_minimum_version(*frame.versions.start())?;
+        }
         Ok((connection, version))
     })
     .await?
@@ -179,11 +183,40 @@ pub(crate) async fn read_handshake(
     })
 }
 
-/// A token follows a `Hello`. Releases before 0.3.0 send none, and ignore it.
-pub(crate) fn decode_handshake<T: DeserializeOwned>(
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "a node at cluster version {0} cannot run beside this release, which needs cluster version {minimum}. \
+     Stop all nodes of the cluster, and then start them with this release",
+    minimum = ClusterVersion::MINIMUM
+)]
+pub struct OutdatedPeerError(ClusterVersion);
+
+fn check_minimum_version(peer_version: u32) -> io::Result<()> {
+    if peer_version < ClusterVersion::MINIMUM.0 {
+        let error = OutdatedPeerError(ClusterVersion(peer_version));
+        return Err(io::Error::new(io::ErrorKind::InvalidData, error));
+    }
+    Ok(())
+}
+
+/// The lowest version of a member is that of its shard map. The sender of a `Hello::Join` may have no map.
+pub(crate) fn decode_hello(
+    shared: &Shared,
+    frame: &HandshakeFrame,
+) -> io::Result<(Hello, Option<ProcessToken>)> {
+    let (hello, _, token) = decode_handshake(shared, frame)?;
+    if !matches!(hello, Hello::Join) {
+        check_minimum_version(*frame.versions.start())?;
+    }
+    Ok((hello, token))
+}
+
+/// A token follows a `Hello`, but not every `HelloReply`.
+fn decode_handshake<T: DeserializeOwned>(
     shared: &Shared,
     HandshakeFrame { versions, body }: &HandshakeFrame,
 ) -> io::Result<(T, ClusterVersion, Option<ProcessToken>)> {
+    check_minimum_version(*versions.end())?;
     let own_versions = get_protocol_versions(shared);
     let common_version = *versions.end().min(own_versions.end());
     if common_version < *versions.start().max(own_versions.start()) {

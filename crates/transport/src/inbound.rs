@@ -19,7 +19,7 @@ use crate::{
     frame::{FrameReader, Header, encode_error_response},
     handlers::JoinHandlers,
     handshake::{
-        HANDSHAKE_TIMEOUT, Hello, HelloReply, PROBE_PADDING, decode_handshake, read_handshake,
+        HANDSHAKE_TIMEOUT, Hello, HelloReply, PROBE_PADDING, decode_hello, read_handshake,
         report_mismatch, write_handshake, write_with_versions,
     },
     process_token::{ProcessToken, admit_process},
@@ -112,8 +112,8 @@ async fn admit_connection(
         write_with_versions(&mut connection, version.0..=version.0, &HelloReply::Ok(())).await?;
         return serve_join_call(&shared.handlers.outdated_requests, connection).await;
     }
-    let (hello, token) = match frame.and_then(|frame| decode_handshake(&shared, &frame)) {
-        Ok((hello, _, token)) => (hello, token),
+    let (hello, token) = match frame.and_then(|frame| decode_hello(&shared, &frame)) {
+        Ok(decoded) => decoded,
         Err(error) => {
             // The format of the reply lets the other side name the mismatch too.
             let _ = write_handshake(

@@ -24,7 +24,7 @@ mod send_queue;
 mod streams;
 mod transport;
 
-pub use handshake::parse_traffic_class;
+pub use handshake::{OutdatedPeerError, parse_traffic_class};
 pub use heartbeat::{DiskStall, Gauges, HEARTBEAT_INTERVAL};
 pub use peer::PeerStatus;
 pub use protocol::{MAX_FRAME_BYTES, Message, Rpc, RpcError, TrafficClass};

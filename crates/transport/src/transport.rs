@@ -20,7 +20,7 @@ use crate::{
         split_frame,
     },
     handlers::{Handlers, erase_request_handler},
-    handshake::{Hello, Identity, open_connection},
+    handshake::{Hello, Identity, OutdatedPeerError, open_connection},
     heartbeat::{Heartbeat, HeartbeatV2, monitor_peer, send_heartbeat},
     inbound::Acceptor,
     outbound::OutboundConnection,
@@ -347,6 +347,14 @@ impl Transport {
                 .await
         };
         decode_response(exchange.await.map_err(|_| RpcError::Disconnected)?)
+    }
+
+    /// Fails if a node below `ClusterVersion::MINIMUM` runs at `address`. Call it before `set_identity`.
+    pub async fn check_peer_version(&self, address: &str) -> Result<(), OutdatedPeerError> {
+        match open_connection(&self.0, address, Hello::Join).await {
+            Err(error) => error.downcast().map_or(Ok(()), Err),
+            Ok(_) => Ok(()),
+        }
     }
 
     /// Queues `message` for another node. If it is lost, the peer's `connection_generation`

@@ -46,21 +46,52 @@ fn caller_is_accepted_only_with_a_common_version() {
             let reply = postcard::from_bytes::<Result<(), String>>(&frame[2..]).unwrap();
             ([frame[0], frame[1]], reply)
         };
-        for (min_version, max_version) in [(1, 1), (0, 1), (1, 2), (2, 3), (3, 4)] {
-            assert_eq!(send_hello(min_version, max_version).await, ([1, 3], Ok(())));
+        for (min_version, max_version) in [(1, 3), (3, 3), (3, 4), (4, 5)] {
+            assert_eq!(send_hello(min_version, max_version).await, ([3, 4], Ok(())));
         }
-        callee_runtime.raise_cluster_version(ClusterVersion::V2);
-        assert_eq!(send_hello(1, 2).await, ([2, 3], Ok(())));
-        for (min_version, max_version) in [(0, 0), (1, 1), (4, 5)] {
+        for (min_version, max_version) in [(1, 1), (1, 2), (2, 2)] {
             let reason = send_hello(min_version, max_version).await.1.unwrap_err();
-            let expected_text = format!("2..=3 and the other side {min_version}..={max_version}");
+            let expected_text = format!("a node at cluster version {max_version} cannot run");
+            assert!(reason.contains(&expected_text), "{reason}");
+        }
+        callee_runtime.raise_cluster_version(ClusterVersion::V4);
+        assert_eq!(send_hello(3, 4).await, ([4, 4], Ok(())));
+        for (min_version, max_version) in [(1, 3), (3, 3), (5, 6)] {
+            let reason = send_hello(min_version, max_version).await.1.unwrap_err();
+            let expected_text = format!("4..=4 and the other side {min_version}..={max_version}");
             assert!(reason.contains(&expected_text), "{reason}");
         }
     });
 }
 
 #[test]
-fn caller_names_the_versions_of_a_newer_callee() {
+fn member_below_the_minimum_version_is_refused() {
+    run_simulation(0, async |simulation| {
+        let callee_runtime = simulation.add_node("b").get_runtime();
+        let callee = Transport::start(callee_runtime, "b:1").await.unwrap();
+        callee.set_identity(ClusterId(7), NodeId(1));
+        let runtime = simulation.add_node("a").get_runtime();
+        for (version, is_accepted) in [(1, false), (2, false), (3, true)] {
+            let mut connection = runtime.get_network().connect("b:1").await.unwrap();
+            // `Hello::Member` from node 2 to node 1 of cluster 7.
+            let frame = exchange_frames(&mut connection, [version, 3, 0, 2, 7, 1, 0]).await;
+            assert_eq!(
+                frame[2] == ACCEPTING_REPLY,
+                is_accepted,
+                "version {version}"
+            );
+        }
+    });
+}
+
+#[test]
+fn caller_names_the_versions_of_an_incompatible_callee() {
+    check_refused_callee([5, 6], "3..=4 and the other side 5..=6");
+    check_refused_callee([1, 1], "a node at cluster version 1 cannot run");
+    check_refused_callee([2, 3], "a node at cluster version 2 cannot run");
+}
+
+fn check_refused_callee([min_version, max_version]: [u8; 2], expected_text: &str) {
     run_simulation(0, async |simulation| {
         let caller_runtime = simulation.add_node("a").get_runtime();
         let caller = Transport::start(caller_runtime, "a:1").await.unwrap();
@@ -68,12 +99,12 @@ fn caller_names_the_versions_of_a_newer_callee() {
         let mut listener = runtime.get_network().listen("b:1").await.unwrap();
         let send_reply = async {
             let mut connection = listener.accept().await.unwrap();
-            exchange_frames(&mut connection, [4, 5, ACCEPTING_REPLY]).await;
+            exchange_frames(&mut connection, [min_version, max_version, ACCEPTING_REPLY]).await;
             connection
         };
         let (result, _connection) = tokio::join!(caller.call_address("b:1", &Ping), send_reply);
         assert!(
-            matches!(&result, Err(RpcError::Protocol(reason)) if reason.contains("1..=3 and the other side 4..=5")),
+            matches!(&result, Err(RpcError::Protocol(reason)) if reason.contains(expected_text)),
             "{result:?}"
         );
     });
@@ -83,7 +114,6 @@ fn caller_names_the_versions_of_a_newer_callee() {
 fn outdated_caller_is_accepted_only_while_a_removed_node_connects() {
     run_simulation(0, async |simulation| {
         let callee_runtime = simulation.add_node("b").get_runtime();
-        callee_runtime.raise_cluster_version(ClusterVersion::V3);
         let callee = Transport::start(callee_runtime, "b:1").await.unwrap();
         callee.set_identity(ClusterId(7), NodeId(1));
         callee.set_last_node_id(NodeId(2));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use liveshard_model::{ClusterId, ClusterVersion, NodeId};
+use liveshard_model::{ClusterId, NodeId};
 use liveshard_simulator::{SimulatedNode, Simulation, run_simulation, wait_until};
 use liveshard_transport::{PeerStatus, Rpc, RpcError, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,6 @@ const NODE_COUNT: u64 = 4;
 const ONE_SECOND: Duration = Duration::from_secs(1);
 
 async fn start_transport(node: &SimulatedNode, node_id: u64) -> Transport {
-    node.get_runtime().raise_cluster_version(ClusterVersion::V2);
     let address = format!("{}:1", node.get_name());
     let transport = Transport::start(node.get_runtime(), &address)
         .await

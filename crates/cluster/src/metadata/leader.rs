@@ -165,9 +165,7 @@ impl Voter {
         request_id: Option<RequestId>,
         command: &Command,
     ) -> Result<CommandOutcome, ProposeError> {
-        if self.membership.runtime.get_cluster_version() >= ClusterVersion::V3
-            && !self.collect_ignored_peers().await
-        {
+        if !self.collect_ignored_peers().await {
             return Err(ProposeError::NotLeader { leader: None });
         }
         // A command would reuse a version that the log has lost.
@@ -190,10 +188,16 @@ impl Voter {
                 tracing::warn!(%version, "skipped the map versions that the metadata group may have lost");
             }
         }
+        // A map below this version lacks fields that other commands set. Their submitters retry.
+        if self.membership.store.load_received_map().cluster_version < ClusterVersion::MINIMUM
+            && !matches!(command, Command::RaiseClusterVersion { .. })
+        {
+            return Err(ProposeError::NotLeader { leader: None });
+        }
         let outcome = self.commit_entry(request_id, command).await?;
         // A recovery replays a deletion, and so the later commands, only with this record.
         let version = MapVersion(self.unrecorded_deletion_version.load(Ordering::SeqCst));
-        if version.0 > 0 && self.membership.runtime.get_cluster_version() >= ClusterVersion::V3 {
+        if version.0 > 0 {
             let record = Command::RecordCommittedVersion(version);
             (self.commit_entry(None, &record).await).map_err(|_| ProposeError::UnknownOutcome)?;
         }

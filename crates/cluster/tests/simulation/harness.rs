@@ -214,9 +214,8 @@ impl Harness {
                                 || map
                                     .iter_shards()
                                     .any(|shard| shard.find_replica(node.id).is_some());
-                            let is_counted = is_holder || map.cluster_version < ClusterVersion::V3;
                             node.location == host.options.location
-                                && node.is_counted_in_majority == is_counted
+                                && node.is_counted_in_majority == is_holder
                         })
                 })
         })

@@ -54,12 +54,7 @@ impl Run {
     /// Each round has its own field and points, which no delayed request of another one affects.
     async fn check_index_lifetime(&self, round: u64) -> Result<()> {
         self.create_missing_collection(NAME.into()).await?;
-        let mut cases = list_index_cases().to_vec();
-        let cluster_version = self.scenario.initial_cluster_version;
-        cases.retain(|&(field_type, ..)| {
-            field_type != FieldType::Uuid || field_type.normalizes_uuids(cluster_version)
-        });
-        let (field_type, value, predicate) = self.choose_element(&cases);
+        let (field_type, value, predicate) = self.choose_element(&list_index_cases());
         let field = format!("field{round}");
         let keys: Vec<Key> = (round * POINT_COUNT..(round + 1) * POINT_COUNT).collect();
         let points = keys.iter().map(|&key| Point {

@@ -1,7 +1,6 @@
 //! Single faults that follow the overlapping ones. Service must return while they last.
 
 use itertools::Itertools;
-use liveshard_model::ClusterVersion;
 use liveshard_shard_map::NodeState;
 use liveshard_simulator::wait_until;
 use strum::VariantArray;
@@ -12,10 +11,6 @@ use crate::{GUARANTEE_TIMEOUT, Host, LinkFailure, RECOVERY_TIMEOUT, checkers::ch
 
 impl Run {
     pub(super) async fn check_lasting_fault(&self) {
-        // Relays and reports of hung disks require version 2.
-        if self.cluster.load_latest_map().cluster_version < ClusterVersion::V2 {
-            return;
-        }
         let mut hosts = self.cluster.list_hosts();
         let host = hosts.swap_remove(self.simulation.generate_in_range(0..hosts.len()));
         match self.simulation.generate_in_range(0..4) {

@@ -74,7 +74,7 @@ struct Scenario {
     concurrent_fault_count: usize,
     faults: Vec<Fault>,
     operations: Vec<Operation>,
-    /// Without relays, as in cluster version 1, connectivity need not be transitive.
+    /// Without relays, connectivity need not be transitive.
     disables_relays: bool,
     checks_isolation: bool,
     swaps_aliases: bool,
@@ -91,8 +91,7 @@ impl Scenario {
         Self {
             host_count,
             initial_cluster_version: match seed % 8 {
-                3 => ClusterVersion::V2,
-                7 => ClusterVersion::V1,
+                3 | 7 => ClusterVersion::MINIMUM,
                 _ => ClusterVersion::LATEST,
             },
             shard_count: simulation.generate_in_range(1..=3),

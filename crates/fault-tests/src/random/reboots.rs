@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use liveshard_model::ClusterVersion;
 use tokio::time::sleep;
 
 use super::{COLLECTION_NAME, Run};
@@ -47,10 +46,7 @@ impl Run {
     /// Runs after all other faults, on whatever fences and voters they have left.
     pub(super) async fn check_final_reboot(&self) {
         let shards = &self.cluster.get_collection(COLLECTION_NAME).shards;
-        if self.scenario.host_count < 5
-            || self.cluster.load_latest_map().cluster_version < ClusterVersion::V2
-            || shards.iter().any(|shard| shard.replicas.len() < 3)
-        {
+        if self.scenario.host_count < 5 || shards.iter().any(|shard| shard.replicas.len() < 3) {
             return;
         }
         let (hosts, is_orderly) = (

@@ -3,7 +3,7 @@
 
 use futures::future::join_all;
 use itertools::Itertools;
-use liveshard_model::{ClusterVersion, Service};
+use liveshard_model::Service;
 use liveshard_simulator::wait_until;
 
 use super::{Run, operator::Operation};
@@ -16,10 +16,6 @@ const MAX_REQUEST_DELAY_MS: u64 = 200;
 impl Run {
     pub(super) async fn check_concurrent_removals(&self) {
         let map = self.cluster.load_latest_map();
-        // Earlier versions check a removal only before they propose it.
-        if map.cluster_version < ClusterVersion::V3 {
-            return;
-        }
         self.workload.start_clients(1);
         let wait = || self.cluster.sleep_random_duration(MAX_REQUEST_DELAY_MS);
         let node_ids = (map.nodes.keys().copied())

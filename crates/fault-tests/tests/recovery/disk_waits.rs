@@ -200,16 +200,11 @@ fn removal_of_a_needed_peer_is_proposed_if_half_of_the_peers_are_lost() {
 }
 
 #[test]
-fn removal_in_a_stamp_verdict_ends_the_wait_in_cluster_version_1() {
+fn removal_through_a_node_with_a_current_disk_ends_the_wait() {
     run_seeds(async |simulation| {
-        let cluster = TestCluster::start_with_options(&simulation, 3, |options| {
-            options.cluster.max_cluster_version = ClusterVersion::V1;
-        })
-        .await;
+        let cluster = TestCluster::start(&simulation, 3).await;
         let (workload, hosts) = (load_collection(&cluster, 3).await, cluster.list_hosts());
         reboot_cluster(&cluster, &hosts[..2]).await;
-        let _legacy_mode =
-            (hosts[0].machine.get_failpoints()).hold_failpoint("cluster.announce_removal");
         restart_with_current_disk(&hosts[0]);
         sleep(GUARANTEE_TIMEOUT).await;
         run_proposed_removals(&hosts[0], 1).await;
@@ -222,7 +217,7 @@ fn removal_in_a_stamp_verdict_ends_the_wait_in_cluster_version_1() {
 async fn replace_disk_after_uncached_upgrade(simulation: &Simulation) -> (TestCluster, Workload) {
     let cluster = TestCluster::start_with_options(simulation, 3, |options| {
         if options.cluster.bootstrap {
-            options.cluster.max_cluster_version = ClusterVersion::V2;
+            options.cluster.max_cluster_version = ClusterVersion::V3;
         }
     })
     .await;
@@ -231,10 +226,10 @@ async fn replace_disk_after_uncached_upgrade(simulation: &Simulation) -> (TestCl
     let hold_cache =
         |host: &Host| (host.machine.get_failpoints()).hold_failpoint("cluster.cache_map");
     let _cache_writes = Vec::from_iter(hosts.iter().map(hold_cache));
-    hosts[0].update_options(|options| options.cluster.max_cluster_version = ClusterVersion::V3);
+    hosts[0].update_options(|options| options.cluster.max_cluster_version = ClusterVersion::V4);
     hosts[0].restart_process();
     wait_until(RECOVERY_TIMEOUT, || {
-        cluster.load_latest_map().cluster_version == ClusterVersion::V3
+        cluster.load_latest_map().cluster_version == ClusterVersion::V4
     })
     .await;
     hosts.iter().for_each(|host| host.machine.cut_power());

@@ -401,7 +401,7 @@ fn node_learns_of_a_metadata_recovery_from_an_ignored_peer() {
 
 #[test]
 fn ignored_peer_with_an_intact_map_keeps_its_id() {
-    for version in [ClusterVersion::V1, ClusterVersion::V2, ClusterVersion::V3] {
+    for version in [ClusterVersion::MINIMUM, ClusterVersion::LATEST] {
         run_seeds(async |simulation| {
             let cluster = TestCluster::start_with_options(&simulation, 5, |options| {
                 options.cluster.max_cluster_version = version;

@@ -24,7 +24,7 @@ async fn assert_wal_stays_bounded(workload: &Workload, host: &Host) {
 
 #[test]
 fn uncommitted_entry_does_not_pin_the_wal() {
-    for version in [ClusterVersion::V2, ClusterVersion::LATEST] {
+    for version in [ClusterVersion::MINIMUM, ClusterVersion::LATEST] {
         run_seeds(async |simulation| {
             let cluster = TestCluster::start_with_options(&simulation, 3, |options| {
                 options.cluster.max_cluster_version = version

@@ -55,7 +55,7 @@ async fn check_join_after_uncached_joins(
 
 #[test]
 fn empty_node_replaces_predecessors_whose_joins_are_not_cached() {
-    for version in [ClusterVersion::V2, ClusterVersion::V3] {
+    for version in [ClusterVersion::MINIMUM, ClusterVersion::LATEST] {
         for (join_count, delay_ms) in [(1, 0), (1, 100), (1, 500), (2, 0), (2, 100)] {
             println!("{version:?}, join_count {join_count}, delay_ms {delay_ms}");
             let delay = Duration::from_millis(delay_ms);

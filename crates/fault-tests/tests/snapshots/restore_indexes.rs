@@ -257,39 +257,6 @@ fn write_to_another_shard_does_not_abort_an_accepted_restore() {
     });
 }
 
-/// A driver of an earlier release adds neither the indexes of a shard restore nor metadata.
-#[test]
-fn restore_below_version_3_does_not_depend_on_its_driver_for_indexes() {
-    run_simulation(11, async |simulation| {
-        let fixture = Fixture::start_with_version(&simulation, 3, 20, ClusterVersion::V2).await;
-        let host = fixture.cluster.get_host(1);
-        set_source_metadata(&host).await;
-        for (field_type, shard_id) in [
-            (FieldType::Uuid, Some(0)),
-            (FieldType::Keyword, Some(0)),
-            (FieldType::Uuid, None),
-        ] {
-            let is_refused = field_type == FieldType::Uuid && shard_id.is_some();
-            set_index(&host, SOURCE, field_type).await;
-            Workload::create_collection(&fixture.cluster, TARGET, SHARD_COUNT, 3).await;
-            let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
-            let result = restore_shards(&host, &snapshot, shard_id).await;
-            let [source, target] =
-                [SOURCE, TARGET].map(|name| fixture.cluster.get_collection(name).config.clone());
-            if is_refused {
-                assert_invalid_input(result, "Create that index first");
-            } else {
-                result.unwrap();
-                assert_eq!(target.payload_schema, source.payload_schema);
-                assert_eq!(target.tuning == source.tuning, shard_id.is_none());
-            }
-            let deletion =
-                host.run_request(async |node| node.delete_collection(TARGET, false).await);
-            deletion.await.unwrap();
-        }
-    });
-}
-
 #[test]
 fn own_backup_conflicts_with_a_later_index_unless_one_shard_is_restored() {
     run_simulation(12, async |simulation| {

@@ -386,11 +386,10 @@ fn replaced_group_with_a_stale_map_serves_no_read() {
 }
 
 #[test]
-fn deletion_by_filter_keeps_a_point_that_changes_to_its_restored_version() {
+fn deletion_by_filter_keeps_a_point_that_changes_after_its_restore() {
     const KEY: u64 = 1;
     run_simulation(1, async |simulation| {
-        // In later cluster versions, a point cannot get its restored version again.
-        let fixture = Fixture::start_with_version(&simulation, 3, 0, ClusterVersion::V2).await;
+        let fixture = Fixture::start(&simulation, 3, 0).await;
         let (host, mut restored_version) = (fixture.cluster.get_host(0), 0);
         while restored_version < 10 {
             restored_version = upsert_points(&host, SOURCE, [KEY]).await.unwrap();
@@ -414,41 +413,13 @@ fn deletion_by_filter_keeps_a_point_that_changes_to_its_restored_version() {
         let reads = fixture.hold_failpoints("node.read_views");
         let change_point = async move {
             wait_for_hit(&reads).await;
-            let mut version = 0;
-            while version < restored_version {
-                version = write_points(WriteRequest::Upsert(vec![create_point(KEY, 1)])).await;
+            // The deletion would remove a point that got its restored version again.
+            for _ in 0..restored_version {
+                let version = write_points(WriteRequest::Upsert(vec![create_point(KEY, 1)])).await;
+                assert!(version > restored_version);
             }
-            assert_eq!(version, restored_version);
         };
         tokio::join!(deletion, change_point);
         assert_eq!(fixture.read_points(TARGET).await.len(), 1);
-    });
-}
-
-/// Nodes of 0.1.0 need a higher effort than a later cluster version calibrates.
-#[test]
-fn cluster_version_1_restores_only_its_own_codebooks() {
-    let create_archive = async |fixture: &Fixture| {
-        let (cluster, host) = (&fixture.cluster, fixture.cluster.get_host(0));
-        let is_green = async || {
-            let info = host.run_request(async |node| node.get_collection_info(SOURCE).await);
-            info.await.unwrap().status == CollectionStatus::Green
-        };
-        while cluster.get_collection(SOURCE).codebooks.is_empty() || !is_green().await {
-            sleep(Duration::from_secs(1)).await;
-        }
-        let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
-        snapshot.download_archive(host).await
-    };
-    let foreign_archive = run_simulation(1, async |simulation| {
-        create_archive(&Fixture::start(&simulation, 3, 2100).await).await
-    });
-    run_simulation(2, async |simulation| {
-        let fixture = Fixture::start_with_version(&simulation, 3, 2100, ClusterVersion::V1).await;
-        let host = fixture.cluster.get_host(1);
-        let result = restore_target(host.clone(), create_upload(&foreign_archive)).await;
-        assert_invalid_input(result, "Finish the upgrade");
-        let own_archive = create_archive(&fixture).await;
-        (restore_target(host, create_upload(&own_archive)).await).unwrap();
     });
 }

@@ -30,9 +30,10 @@ fn concurrent_updates_do_not_exceed_the_metadata_limit() {
 }
 
 #[test]
-fn metadata_limit_applies_before_cluster_version_3() {
+fn metadata_limit_counts_a_replaced_key_once() {
     run_simulation(1, async |simulation| {
-        let fixture = Fixture::start_with_version(&simulation, 3, 10, ClusterVersion::V2).await;
+        let fixture =
+            Fixture::start_with_version(&simulation, 3, 10, ClusterVersion::MINIMUM).await;
         let host = fixture.cluster.get_host(0);
         for key in ["a", "b", "b"] {
             add_metadata(host.clone(), key.into()).await.unwrap();

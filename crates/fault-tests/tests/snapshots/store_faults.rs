@@ -224,7 +224,7 @@ fn backup_shares_no_object_that_a_failed_verification_has_skipped() {
 
 #[test]
 fn backup_repairs_shared_objects_whose_damage_is_unrecorded() {
-    for version in [ClusterVersion::V2, ClusterVersion::LATEST] {
+    for version in [ClusterVersion::MINIMUM, ClusterVersion::LATEST] {
         run_simulation(7, async |simulation| {
             let fixture = Fixture::start_with_version(&simulation, 3, 300, version).await;
             let host = fixture.cluster.get_host(0);

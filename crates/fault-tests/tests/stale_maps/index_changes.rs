@@ -145,7 +145,7 @@ fn refused_write_is_not_repeated_with_the_dropped_tokenizer() {
 fn change_of_a_uuid_index_is_fenced() {
     run_simulation(2, async |simulation| {
         let (host, stale_host) =
-            start_hosts(&simulation, ClusterVersion::V2, FieldType::Uuid).await;
+            start_hosts(&simulation, ClusterVersion::MINIMUM, FieldType::Uuid).await;
         upsert_points(&host, 0..10, UUID).await;
         upsert_points(&host, 10..20, &UUID.to_uppercase()).await;
         let failpoint = hold_map(&stale_host);
@@ -166,7 +166,7 @@ fn change_of_a_uuid_index_is_fenced() {
 fn change_of_an_index_type_is_fenced() {
     run_simulation(3, async |simulation| {
         let (host, stale_host) =
-            start_hosts(&simulation, ClusterVersion::V1, FieldType::Integer).await;
+            start_hosts(&simulation, ClusterVersion::MINIMUM, FieldType::Integer).await;
         upsert_points(&host, 0..10, "XL").await;
         let failpoint = hold_map(&stale_host);
         set_index(&host, Some(FieldType::Keyword)).await;
@@ -205,7 +205,9 @@ fn check_interrupted_change(
 
 #[test]
 fn retry_completes_the_fence_of_an_interrupted_change() {
-    check_interrupted_change(ClusterVersion::V2, async |host| set_index(host, None).await);
+    check_interrupted_change(ClusterVersion::MINIMUM, async |host| {
+        set_index(host, None).await
+    });
 }
 
 #[test]

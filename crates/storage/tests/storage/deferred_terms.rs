@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use liveshard_model::{ClusterVersion, FieldType, PayloadUpdate, PointChange};
+use liveshard_model::{FieldType, PayloadUpdate, PointChange};
 use liveshard_payload_index::FieldIndex;
 use liveshard_simulator::{SimulatedNode, run_simulation};
 use liveshard_storage::{ReplicaStore, ShardWrite, StorageContext, StorageOptions};
@@ -25,7 +25,6 @@ fn create_update(first_price: u64, term_count: u64) -> ShardWrite {
 
 async fn create_replica(node: SimulatedNode) -> TestReplica {
     node.set_available_memory_bytes(MEMORY_BYTES);
-    node.get_runtime().raise_cluster_version(ClusterVersion::V2);
     let mut replica = TestReplica::create(node).await;
     (replica.apply_write(Workload::new(1).generate_upsert(0..POINT_COUNT, None))).await;
     replica
@@ -88,7 +87,6 @@ fn rows_with_few_terms_are_indexed_without_memory() {
 async fn reopen_store(replica: &mut TestReplica, available_bytes: u64) {
     replica.node.set_available_memory_bytes(MEMORY_BYTES);
     let runtime = replica.node.restart_process();
-    runtime.raise_cluster_version(ClusterVersion::V2);
     let options = StorageOptions::with_tiny_thresholds();
     replica.context = StorageContext::open(runtime, options).await.unwrap();
     replica.node.set_available_memory_bytes(available_bytes);
