@@ -1,6 +1,5 @@
 """Datetime forms, large integers and UUID spellings, in new data and in that of release 0.1.0."""
 
-import contextlib
 import json
 import tarfile
 import uuid
@@ -87,30 +86,14 @@ def test_delete_removes_exactly_the_matches(
     assert sorted(deleted_ids) == list_ids(condition["key"], value_indexes)
 
 
-@contextlib.contextmanager
-def run_fixture(directory: Path, cluster_version: int) -> Iterator[FormatFixture]:
-    fixture = FormatFixture(directory)
-    with tarfile.open(FIXTURE_PATH) as archive:
-        archive.extractall(directory)
-    fixture.cluster.serve_arguments += (f"--max-cluster-version={cluster_version}",)
-    fixture.cluster.start_nodes()
-    try:
-        clients = [fixture.cluster.connect_http(index) for index in range(NODE_COUNT)]
-        wait_until(
-            lambda: all(
-                fetch_result(http, "/cluster/overview")["cluster_version"] == cluster_version
-                for http in clients
-            )
-        )
-        yield fixture
-    finally:
-        fixture.cluster.stop_nodes()
-
-
 @pytest.fixture(name="fixture", scope="module")
 def upgrade_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[FormatFixture]:
-    with run_fixture(tmp_path_factory.mktemp("values"), cluster_version=2) as fixture:
-        yield fixture
+    fixture = FormatFixture(tmp_path_factory.mktemp("values"))
+    with tarfile.open(FIXTURE_PATH) as archive:
+        archive.extractall(fixture.directory)
+    fixture.cluster.start_nodes()
+    yield fixture
+    fixture.cluster.stop_nodes()
 
 
 def test_stored_indexes_follow_the_current_rules(fixture: FormatFixture) -> None:
@@ -134,13 +117,3 @@ def test_replayed_filters_keep_their_effect(fixture: FormatFixture) -> None:
     for node_index in range(NODE_COUNT):
         http = fixture.cluster.connect_http(node_index)
         assert post_request(http, "logged", "points/scroll", limit=100)["points"] == expected
-
-
-def test_cluster_version_1_selects_the_same_points_as_release_0_1_0(tmp_path: Path) -> None:
-    with run_fixture(tmp_path, cluster_version=1) as fixture:
-        http = fixture.cluster.connect_http(0)
-        wait_until(lambda: fetch_result(http, "/collections/indexed")["status"] == "green")
-        points = json.loads(fixture.expectations_path.read_text())
-        for index, (condition, _) in enumerate(CONDITIONS):
-            expected = [point["id"] for point in points if f"must-{index}" in point["payload"]]
-            assert query_ids(http, "indexed", filter={"must": condition}) == expected, condition

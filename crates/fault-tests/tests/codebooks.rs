@@ -6,11 +6,12 @@ use std::{
 };
 
 use liveshard_fault_tests::{TestCluster, create_collection_request};
+use liveshard_index::Codebook;
 use liveshard_model::{
-    ClusterVersion, ContentHash, CreateCollection, Distance, Payload, Point, PointId, QueryRequest,
-    QueryTarget, SearchEffort, Service, Vector, VectorInput, VectorName, VectorParams,
-    WriteRequest,
+    ContentHash, CreateCollection, Distance, Payload, Point, PointId, QueryRequest, QueryTarget,
+    SearchEffort, Service, Vector, VectorInput, VectorName, VectorParams, WriteRequest,
 };
+use liveshard_shard_map::{CodebookInfo, Command};
 use liveshard_simulator::{Simulation, run_simulation, wait_until};
 use liveshard_storage::StorageOptions;
 use tokio::time::sleep;
@@ -161,12 +162,8 @@ fn generate_clustered_vector(id: u64, scale: f32) -> Vector {
 }
 
 /// Returns as soon as the codebook of 40,000 vectors of equal length is published.
-async fn start_trained_cluster(
-    simulation: &Simulation,
-    cluster_version: ClusterVersion,
-) -> TestCluster {
+async fn start_trained_cluster(simulation: &Simulation) -> TestCluster {
     let cluster = TestCluster::start_with_options(simulation, 3, |options| {
-        options.cluster.max_cluster_version = cluster_version;
         options.storage = StorageOptions::default();
     });
     let cluster = create_collection(cluster.await, Distance::Dot).await;
@@ -184,18 +181,47 @@ async fn start_trained_cluster(
     cluster
 }
 
-/// Adds a few long vectors as soon as the codebook of the others is published, and returns its hash.
-async fn add_long_vectors_after_training(
-    simulation: &Simulation,
-    cluster_version: ClusterVersion,
-) -> (TestCluster, ContentHash) {
-    let cluster = start_trained_cluster(simulation, cluster_version).await;
-    let hash = get_codebook_hash(&cluster);
-    upsert_vectors(&cluster, 40_000..40_200, |id| {
+/// Replaces the collection's codebook by the result of `convert_codebook`, and returns its hash.
+async fn publish_codebook(
+    cluster: &TestCluster,
+    convert_codebook: impl FnOnce(&Codebook) -> Codebook + Send + 'static,
+) -> ContentHash {
+    let collection = cluster.get_collection(COLLECTION);
+    let info = collection.codebooks[""];
+    let host = cluster.find_host(info.source_node_id).unwrap();
+    let request = host.run_request(async move |node| {
+        let store = node.get_storage().unwrap().get_codebook_store();
+        let codebook = convert_codebook(store.get_codebook(info.hash).unwrap().get_codebook());
+        let stored_codebook = store.save_codebook(codebook.to_bytes()).await?;
+        let hash = stored_codebook.get_hash();
+        let command = Command::SetCodebook {
+            collection_id: collection.id,
+            vector_name: VectorName::new(),
+            expected_hash: Some(info.hash),
+            codebook: CodebookInfo {
+                hash,
+                byte_count: codebook.to_bytes().len() as u64,
+                ..info
+            },
+        };
+        node.get_cluster().unwrap().submit_command(command).await?;
+        Ok(hash)
+    });
+    request.await.unwrap()
+}
+
+/// Makes searches miss the vectors that are longer than the sample, as under a codebook of release 0.2.0.
+fn disable_length_list(codebook: &Codebook) -> Codebook {
+    let mut fields = serde_json::to_value(codebook).unwrap();
+    fields["length_thresholds"][0] = f32::MAX.into();
+    serde_json::from_value(fields).unwrap()
+}
+
+async fn add_long_vectors(cluster: &TestCluster) {
+    upsert_vectors(cluster, 40_000..40_200, |id| {
         generate_clustered_vector(id, 3.5)
     })
     .await;
-    (cluster, hash)
 }
 
 /// Compares a client's searches with exact ones.
@@ -243,12 +269,12 @@ async fn check_fall_and_training(cluster: &TestCluster, old_hash: ContentHash, m
     assert!(recall >= 0.95, "recall is {recall} under the new codebook");
 }
 
-/// A codebook of cluster version 2 has no list for vectors that are longer than its sample.
 #[test]
 fn real_misses_just_after_a_training_are_reported_and_cause_another() {
     run_simulation(1, async |simulation| {
-        let (cluster, old_hash) =
-            add_long_vectors_after_training(&simulation, ClusterVersion::V2).await;
+        let cluster = start_trained_cluster(&simulation).await;
+        let old_hash = publish_codebook(&cluster, disable_length_list).await;
+        add_long_vectors(&cluster).await;
         check_fall_and_training(&cluster, old_hash, 0.9).await;
     });
 }
@@ -256,11 +282,12 @@ fn real_misses_just_after_a_training_are_reported_and_cause_another() {
 #[test]
 fn real_misses_after_overwrites_lower_a_high_estimate_and_cause_a_training() {
     run_simulation(1, async |simulation| {
-        let cluster = start_trained_cluster(&simulation, ClusterVersion::V2).await;
+        let cluster = start_trained_cluster(&simulation).await;
+        publish_codebook(&cluster, disable_length_list).await;
         sleep(Duration::from_secs(70)).await;
         assert_estimates(&cluster, 0.95..=1.0).await;
         let old_hash = get_codebook_hash(&cluster);
-        upsert_vectors(&cluster, 0..80, |id| generate_clustered_vector(id, 5.0)).await;
+        upsert_vectors(&cluster, 0..120, |id| generate_clustered_vector(id, 5.0)).await;
         check_fall_and_training(&cluster, old_hash, 0.8).await;
     });
 }
@@ -304,8 +331,9 @@ fn training_with_little_memory_uses_a_smaller_sample_and_keeps_the_recall() {
 #[test]
 fn long_vectors_are_found_without_a_training() {
     run_simulation(1, async |simulation| {
-        let (cluster, hash) =
-            add_long_vectors_after_training(&simulation, ClusterVersion::V3).await;
+        let cluster = start_trained_cluster(&simulation).await;
+        let hash = get_codebook_hash(&cluster);
+        add_long_vectors(&cluster).await;
         sleep(Duration::from_secs(70)).await;
         let recall = measure_recall(&cluster).await;
         assert!(recall >= 0.95, "recall is {recall}");
@@ -314,21 +342,24 @@ fn long_vectors_are_found_without_a_training() {
     });
 }
 
+/// Release 0.2.0 trained the stored codebook on the vectors of this test.
 #[test]
-fn cluster_version_3_replaces_a_dot_codebook_without_a_length_list_once() {
+fn dot_codebook_without_a_length_list_is_replaced_once() {
     run_simulation(1, async |simulation| {
-        let cluster = TestCluster::start_with_options(&simulation, 3, |options| {
-            if options.cluster.bootstrap {
-                options.cluster.max_cluster_version = ClusterVersion::V2;
-            }
-        });
-        let cluster = create_collection(cluster.await, Distance::Dot).await;
+        let cluster = start_cluster(&simulation, Distance::Dot).await;
         let delay = Duration::from_secs(70);
-        let create_vector = |id| generate_clustered_vector(id, 1.0);
-        let old_hash = replace_vectors(&cluster, delay, create_vector).await;
-        let host = cluster.get_host(0);
-        host.update_options(|options| options.cluster.max_cluster_version = ClusterVersion::V3);
-        host.restart_process();
+        let create_vector = |id: u64| {
+            let bits = (id + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+            (0..DIMENSION)
+                .map(|axis| if bits >> axis & 1 == 1 { 1.0 } else { -1.0 })
+                .collect()
+        };
+        replace_vectors(&cluster, delay, create_vector).await;
+        let content = include_bytes!("../../../tests/codebooks/dot-0.2.0");
+        let codebook = Codebook::from_bytes(content).unwrap();
+        let values = (0..POINT_COUNT).flat_map(|id| create_vector(id).to_vec());
+        assert!(!codebook.has_drifted(&Vec::from_iter(values)));
+        let old_hash = publish_codebook(&cluster, |_| codebook).await;
         sleep(delay).await;
         let new_hash = get_codebook_hash(&cluster);
         assert_ne!(new_hash, old_hash);

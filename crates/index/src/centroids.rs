@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use liveshard_model::ClusterVersion;
 use liveshard_rows::{prefetch_slice, run_vectorized};
 use serde::{Deserialize, Serialize};
 
@@ -58,7 +57,7 @@ impl Centroids {
     /// has unit length whatever the scale of the data, so its anchor is the nearest multiple.
     #[inline(always)]
     fn compute_anchor_factor(&self, query: &Query, group: ScoredList) -> f32 {
-        if !query.is_dot || query.search_version < ClusterVersion::V2 {
+        if !query.is_dot {
             return 1.0;
         }
         group.score / self.squared_norms[usize::from(group.list)].max(f32::MIN_POSITIVE)

@@ -4,7 +4,7 @@
 //! centroid, so centroid scores do not find them. Their secondary list is therefore chosen by
 //! length, and every search probes these lists in proportion to the others.
 
-use liveshard_model::{ClusterVersion, Distance};
+use liveshard_model::Distance;
 
 use crate::Codebook;
 use crate::centroids::{ListId, ScoredList};
@@ -17,9 +17,6 @@ const CUMULATIVE_FRACTIONS: [f32; 6] = [0.0005, 0.0015, 0.004, 0.01, 0.025, 0.06
 /// fraction of lists that it probes. See `journal/vector-rare-topics.md`.
 const PROBED_FRACTION_FACTOR: f32 = 16.0;
 
-/// The squared length of an outlier, relative to the median.
-const MIN_OUTLIER_RATIO: f32 = 1.2;
-
 /// The relative difference up to which lengths count as alike. The 8-bit sample alone causes more
 /// than half of it.
 pub fn compute_length_tolerance(dimension: usize) -> f32 {
@@ -28,35 +25,22 @@ pub fn compute_length_tolerance(dimension: usize) -> f32 {
 
 /// The squared length above which a vector belongs to each length list, in descending order.
 /// If the lengths are all alike, one list holds the few longer vectors and those written later.
-pub fn compute_length_thresholds(
-    mut squared_lengths: Vec<f32>,
-    dimension: usize,
-    cluster_version: ClusterVersion,
-) -> Vec<f32> {
+pub fn compute_length_thresholds(mut squared_lengths: Vec<f32>, dimension: usize) -> Vec<f32> {
     squared_lengths.sort_unstable_by(|left, right| right.total_cmp(left));
     let get_quantile =
         |fraction: f32| squared_lengths[(fraction * squared_lengths.len() as f32) as usize];
     let max_ratio = 1.0 + 2.0 * compute_length_tolerance(dimension);
-    // An earlier release concludes from any length list that the lengths differ.
-    let supports_single_list = cluster_version >= ClusterVersion::V3;
-    let has_outliers =
-        get_quantile(CUMULATIVE_FRACTIONS[0]) > MIN_OUTLIER_RATIO * get_quantile(0.5);
-    if get_quantile(0.01) > max_ratio * get_quantile(0.5) || (has_outliers && !supports_single_list)
-    {
+    if get_quantile(0.01) > max_ratio * get_quantile(0.5) {
         CUMULATIVE_FRACTIONS.map(get_quantile).to_vec()
-    } else if supports_single_list {
-        vec![max_ratio * get_quantile(0.5)]
     } else {
-        Vec::new()
+        vec![max_ratio * get_quantile(0.5)]
     }
 }
 
 impl Codebook {
-    /// Whether a training in `cluster_version` would add a list for vectors longer than the sample.
-    pub fn lacks_length_list(&self, cluster_version: ClusterVersion) -> bool {
-        self.space.params.distance == Distance::Dot
-            && self.length_thresholds.is_empty()
-            && cluster_version >= ClusterVersion::V3
+    /// Whether the codebook predates cluster version 3, and has no list for vectors longer than its sample.
+    pub fn lacks_length_list(&self) -> bool {
+        self.space.params.distance == Distance::Dot && self.length_thresholds.is_empty()
     }
 
     /// Every longer vector is in a length list.

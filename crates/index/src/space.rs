@@ -4,7 +4,7 @@
 //! the normalized query, minus a constant. For the other distances it is minus half the squared
 //! Euclidean distance, which orders normalized vectors like the cosine and approximates Manhattan.
 
-use liveshard_model::{ClusterVersion, Distance, VectorParams};
+use liveshard_model::{Distance, VectorParams};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -146,9 +146,6 @@ pub struct Query {
     is_angular: bool,
     /// Whether scores are dot products with vectors of similar lengths.
     pub has_similar_lengths: bool,
-    /// The search omits the corrections of later versions. Nodes of an earlier release use the
-    /// calibrated effort too, so calibration must not rely on those.
-    pub search_version: ClusterVersion,
     /// The score of a vector for which `compute_score` is zero.
     pub zero_score: f32,
     /// A squared distance that is negligible beside the length of the query. Zero for dot products.
@@ -173,7 +170,6 @@ impl Query {
             is_dot: false,
             is_angular: false,
             has_similar_lengths: false,
-            search_version: ClusterVersion::LATEST,
             zero_score: 0.0,
             negligible_score: 0.0,
             tail_length: 0.0,

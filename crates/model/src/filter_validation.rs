@@ -1,54 +1,18 @@
 //! Validation of filters.
 
 use crate::{
-    ClusterVersion, CollectionConfig, Condition, Error, ExactNumber, Filter, JsonPath, MinShould,
-    Predicate, Range, Result, Slice, TextMode, limits,
+    CollectionConfig, Condition, Error, ExactNumber, Filter, JsonPath, MinShould, Predicate, Range,
+    Result, Slice, limits,
 };
 
 impl CollectionConfig {
     /// Validates `filter` and binds its predicates.
-    pub fn prepare_filter(
-        &self,
-        filter: &mut Filter,
-        cluster_version: ClusterVersion,
-    ) -> Result<()> {
+    pub fn prepare_filter(&self, filter: &mut Filter) -> Result<()> {
         validate_filter(filter, 1, &mut 0)?;
         limits::FILTER_TERM_COUNT.check_value(filter.count_terms())?;
-        filter.bind_predicates(&self.payload_schema, cluster_version);
+        filter.bind_predicates(&self.payload_schema);
         Ok(())
     }
-
-    /// Like `prepare_filter`, for a filter that selects the points of a write.
-    pub(crate) fn prepare_write_filter(
-        &self,
-        filter: &mut Filter,
-        cluster_version: ClusterVersion,
-    ) -> Result<()> {
-        self.prepare_filter(filter, cluster_version)?;
-        reject_ambiguous_phrases(filter)
-    }
-}
-
-/// Fails if the bound `filter` would select other points than in cluster version 3.
-fn reject_ambiguous_phrases(filter: &Filter) -> Result<()> {
-    (filter.iterate_conditions()).try_for_each(|condition| match condition {
-        Condition::Field {
-            key,
-            predicate:
-                Predicate::MatchText {
-                    text,
-                    params: Some(params),
-                    mode: TextMode::PhraseV1,
-                },
-        } if params.is_phrase_ambiguous(text) => Err(Error::Unsupported(format!(
-            "a write with a `match.phrase` of several words under the prefix tokenizer of `{key}` \
-             needs cluster version 3. Finish the upgrade, or select the points by id"
-        ))),
-        Condition::Nested { filter, .. } | Condition::Filter(filter) => {
-            reject_ambiguous_phrases(filter)
-        }
-        _ => Ok(()),
-    })
 }
 
 fn validate_filter(filter: &Filter, depth: usize, condition_count: &mut usize) -> Result<()> {

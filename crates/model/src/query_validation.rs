@@ -2,33 +2,25 @@
 //! filters of its request.
 
 use crate::{
-    ClusterVersion, CollectionConfig, Conversion, Error, ExampleScoring, Expression, Fusion,
-    FusionMethod, GroupRequest, OrderValue, QueryRequest, QueryTarget, Result, VectorInput, limits,
+    CollectionConfig, Conversion, Error, ExampleScoring, Expression, Fusion, FusionMethod,
+    GroupRequest, OrderValue, QueryRequest, QueryTarget, Result, VectorInput, limits,
 };
 
 impl CollectionConfig {
-    pub fn prepare_queries(
-        &self,
-        requests: &mut [QueryRequest],
-        cluster_version: ClusterVersion,
-    ) -> Result<()> {
+    pub fn prepare_queries(&self, requests: &mut [QueryRequest]) -> Result<()> {
         limits::BATCH_QUERY_COUNT.check_value(requests.len())?;
         let prefetch_counts = requests.iter().map(QueryRequest::count_prefetches);
         limits::BATCH_PREFETCH_COUNT.check_value(prefetch_counts.sum())?;
         requests
             .iter_mut()
-            .try_for_each(|request| self.prepare_query(request, cluster_version))?;
+            .try_for_each(|request| self.prepare_query(request))?;
         let result_counts = requests
             .iter()
             .map(|request| request.sum_stages(|stage| stage.limit + stage.offset));
         limits::BATCH_RESULT_COUNT.check_value(result_counts.sum())
     }
 
-    pub fn prepare_groups(
-        &self,
-        request: &mut GroupRequest,
-        cluster_version: ClusterVersion,
-    ) -> Result<()> {
+    pub fn prepare_groups(&self, request: &mut GroupRequest) -> Result<()> {
         assert_eq!(request.query.offset, 0, "a grouped query has no offset");
         if matches!(request.query.target, QueryTarget::Mmr { .. }) {
             return Err(Error::Unsupported(
@@ -41,14 +33,10 @@ impl CollectionConfig {
         limits::GROUP_SIZE.check_value(request.group_size)?;
         limits::GROUP_HIT_COUNT.check_value(group_count * request.group_size)?;
         scale_prefetch_limits(&mut request.query, request.group_size);
-        self.prepare_queries(std::slice::from_mut(&mut request.query), cluster_version)
+        self.prepare_queries(std::slice::from_mut(&mut request.query))
     }
 
-    fn prepare_query(
-        &self,
-        request: &mut QueryRequest,
-        cluster_version: ClusterVersion,
-    ) -> Result<()> {
+    fn prepare_query(&self, request: &mut QueryRequest) -> Result<()> {
         limits::RESULT_COUNT.check_value(request.limit)?;
         limits::RESULT_OFFSET.check_value(request.offset)?;
         if request.score_threshold.is_some_and(f32::is_nan) {
@@ -58,29 +46,21 @@ impl CollectionConfig {
         }
         validate_parameter_combination(request)?;
         if !request.prefetches.is_empty() {
-            self.prepare_prefetches(request, cluster_version)?;
+            self.prepare_prefetches(request)?;
         }
-        self.prepare_target(request, cluster_version)?;
+        self.prepare_target(request)?;
         self.validate_projection(&request.projection)?;
-        self.prepare_filter(&mut request.filter, cluster_version)
+        self.prepare_filter(&mut request.filter)
     }
 
-    fn prepare_prefetches(
-        &self,
-        request: &mut QueryRequest,
-        cluster_version: ClusterVersion,
-    ) -> Result<()> {
+    fn prepare_prefetches(&self, request: &mut QueryRequest) -> Result<()> {
         let prefetch_count = request.count_prefetches();
         limits::PREFETCH_COUNT.check_value(prefetch_count)?;
         limits::INHERITED_TERM_COUNT.check_value(prefetch_count * request.filter.count_terms())?;
-        self.prepare_queries(&mut request.prefetches, cluster_version)
+        self.prepare_queries(&mut request.prefetches)
     }
 
-    fn prepare_target(
-        &self,
-        request: &mut QueryRequest,
-        cluster_version: ClusterVersion,
-    ) -> Result<()> {
+    fn prepare_target(&self, request: &mut QueryRequest) -> Result<()> {
         match &mut request.target {
             // Every request has its own order, so an offset could only shorten the sample.
             QueryTarget::RandomOrder if request.prefetches.is_empty() => request.offset = 0,
@@ -94,7 +74,7 @@ impl CollectionConfig {
                     .sum();
                 limits::FORMULA_EVALUATION_COUNT
                     .check_value(formula.expression.count_terms() * hit_count)?;
-                self.prepare_expression(&mut formula.expression, cluster_version)?;
+                self.prepare_expression(&mut formula.expression)?;
             }
             QueryTarget::Recommend { positive, negative } => {
                 if positive.is_empty() {
@@ -155,23 +135,19 @@ impl CollectionConfig {
         Ok(())
     }
 
-    fn prepare_expression(
-        &self,
-        expression: &mut Expression,
-        cluster_version: ClusterVersion,
-    ) -> Result<()> {
+    fn prepare_expression(&self, expression: &mut Expression) -> Result<()> {
         match expression {
             Expression::Constant(value) if !value.is_finite() => Err(Error::InvalidInput(format!(
                 "a constant in a formula must be finite, got {value}"
             ))),
             Expression::Variable(_, Conversion::GeoDistance(origin)) => origin.validate(),
             Expression::Constant(_) | Expression::Variable(..) => Ok(()),
-            Expression::Condition(filter) => self.prepare_filter(filter, cluster_version),
+            Expression::Condition(filter) => self.prepare_filter(filter),
             Expression::Operation(operator, operands) => {
                 operator.validate(operands.len())?;
                 operands
                     .iter_mut()
-                    .try_for_each(|operand| self.prepare_expression(operand, cluster_version))
+                    .try_for_each(|operand| self.prepare_expression(operand))
             }
         }
     }

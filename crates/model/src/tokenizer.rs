@@ -58,11 +58,6 @@ impl TextParams {
         }
     }
 
-    /// Whether `TextMode::PhraseV1` matches more strings for `phrase` than `TextMode::Phrase`.
-    pub(crate) fn is_phrase_ambiguous(&self, phrase: &str) -> bool {
-        self.tokenizer == Tokenizer::Prefix && self.iterate_longest_tokens(phrase).count() > 1
-    }
-
     fn iterate_longest_tokens(self, text: &str) -> impl Iterator<Item = Cow<'_, str>> {
         self.split_words(text)
             .filter_map(move |word| match self.tokenizer {

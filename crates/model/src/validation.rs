@@ -108,15 +108,11 @@ impl CollectionConfig {
         Ok(())
     }
 
-    pub fn prepare_write(
-        &self,
-        request: &mut WriteRequest,
-        cluster_version: ClusterVersion,
-    ) -> Result<()> {
+    pub fn prepare_write(&self, request: &mut WriteRequest) -> Result<()> {
         match request {
-            WriteRequest::Upsert(points) => self.prepare_points(points, None, cluster_version),
+            WriteRequest::Upsert(points) => self.prepare_points(points, None),
             WriteRequest::ConditionalUpsert { points, condition } => {
-                self.prepare_points(points, condition.update_filter.as_mut(), cluster_version)
+                self.prepare_points(points, condition.update_filter.as_mut())
             }
             WriteRequest::UpdateVectors { points, filter } => {
                 if let Some(point) = points.iter().find(|point| point.vectors.is_empty()) {
@@ -125,7 +121,7 @@ impl CollectionConfig {
                         point.id
                     )));
                 }
-                self.prepare_points(points, filter.as_mut(), cluster_version)
+                self.prepare_points(points, filter.as_mut())
             }
             WriteRequest::Batch(operations) => {
                 limits::BATCH_OPERATION_COUNT.check_value(operations.len())?;
@@ -142,14 +138,12 @@ impl CollectionConfig {
                     .check_value(filtered_operations.count() * self.shard_count as usize)?;
                 operations
                     .iter_mut()
-                    .try_for_each(|operation| self.prepare_write(operation, cluster_version))
+                    .try_for_each(|operation| self.prepare_write(operation))
             }
             WriteRequest::Change { selector, change } => {
                 match selector {
                     PointSelector::Ids(ids) => validate_write_size(ids.len())?,
-                    PointSelector::Filter(filter) => {
-                        self.prepare_write_filter(filter, cluster_version)?
-                    }
+                    PointSelector::Filter(filter) => self.prepare_filter(filter)?,
                 }
                 match change {
                     PointChange::Delete => Ok(()),
@@ -173,25 +167,17 @@ impl CollectionConfig {
         self.validate_projection(projection)
     }
 
-    pub fn prepare_scroll(
-        &self,
-        request: &mut ScrollRequest,
-        cluster_version: ClusterVersion,
-    ) -> Result<()> {
+    pub fn prepare_scroll(&self, request: &mut ScrollRequest) -> Result<()> {
         limits::RESULT_COUNT.check_value(request.limit)?;
         self.validate_projection(&request.projection)?;
-        self.prepare_filter(&mut request.filter, cluster_version)
+        self.prepare_filter(&mut request.filter)
     }
 
     /// Returns the type of the index of `request.key`.
-    pub fn prepare_facets(
-        &self,
-        request: &mut FacetRequest,
-        cluster_version: ClusterVersion,
-    ) -> Result<FieldType> {
+    pub fn prepare_facets(&self, request: &mut FacetRequest) -> Result<FieldType> {
         use FieldType::{Bool, Integer, Keyword, Uuid};
         limits::RESULT_COUNT.check_value(request.limit)?;
-        self.prepare_filter(&mut request.filter, cluster_version)?;
+        self.prepare_filter(&mut request.filter)?;
         self.require_index("a facet", &request.key, &[Keyword, Integer, Bool, Uuid])
     }
 
@@ -218,12 +204,7 @@ impl CollectionConfig {
             })
     }
 
-    fn prepare_points(
-        &self,
-        points: &mut [Point],
-        filter: Option<&mut Filter>,
-        cluster_version: ClusterVersion,
-    ) -> Result<()> {
+    fn prepare_points(&self, points: &mut [Point], filter: Option<&mut Filter>) -> Result<()> {
         validate_write_size(points.len())?;
         for point in points {
             for (name, vector) in &mut point.vectors {
@@ -231,9 +212,7 @@ impl CollectionConfig {
             }
             validate_payload(&point.payload, limits::PAYLOAD_BYTE_COUNT)?;
         }
-        filter.map_or(Ok(()), |filter| {
-            self.prepare_write_filter(filter, cluster_version)
-        })
+        filter.map_or(Ok(()), |filter| self.prepare_filter(filter))
     }
 
     /// `owner` names the point or the query in error messages.

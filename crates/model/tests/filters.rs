@@ -235,31 +235,29 @@ fn range_without_bounds_matches_datetimes_under_a_datetime_index() {
             gt,
             ..Range::default()
         };
-        for version in [ClusterVersion::V1, ClusterVersion::V2, ClusterVersion::V3] {
-            let bind_predicate = |predicate| {
-                let mut filter = Filter::from(create_condition("a", predicate));
-                filter.bind_predicates(&schema, version);
-                filter
-            };
-            let filter = bind_predicate(Predicate::Range(range));
-            let actual = payloads.each_ref().map(|value| is_match(&filter, value));
-            assert_eq!(actual, expected, "{filter:?}");
-            // The variant must be one that `version` can decode.
-            let datetime_filter = bind_predicate(Predicate::DatetimeRange(Range::default()));
-            assert_eq!(filter == datetime_filter, expected[0], "{filter:?}");
-        }
+        let bind_predicate = |predicate| {
+            let mut filter = Filter::from(create_condition("a", predicate));
+            filter.bind_predicates(&schema);
+            filter
+        };
+        let filter = bind_predicate(Predicate::Range(range));
+        let actual = payloads.each_ref().map(|value| is_match(&filter, value));
+        assert_eq!(actual, expected, "{filter:?}");
+        let datetime_filter = bind_predicate(Predicate::DatetimeRange(Range::default()));
+        assert_eq!(filter == datetime_filter, expected[0], "{filter:?}");
     }
 }
 
 #[test]
-fn cluster_version_1_keeps_the_encodings_and_results_of_release_0_1_0() {
+fn logged_predicates_keep_the_encodings_and_results_of_release_0_1_0() {
     const UUID: &str = "550E8400-E29B-41D4-A716-446655440000";
     let operands = || [MatchValue::Keyword(UUID.into())].into();
     let datetime_range = Predicate::DatetimeRange(Range::default());
-    let integer_range = Predicate::from_range(Range {
+    let bounds = Range {
         gt: Some(ExactNumber::Integer(1 << 53)),
         ..Range::default()
-    });
+    };
+    let integer_range = Predicate::from_range(bounds);
     let field = FieldSchema {
         field_type: FieldType::Uuid,
         tuning: Payload::default(),
@@ -281,15 +279,20 @@ fn cluster_version_1_keeps_the_encodings_and_results_of_release_0_1_0() {
         (integer_range, 3, json!((1u64 << 53) + 1), false),
         (datetime_range, 4, json!("2024-03-01 12:00:00 UTC"), false),
     ] {
-        let [v1_filter, v2_filter] = [ClusterVersion::V1, ClusterVersion::V2].map(|version| {
-            let mut filter = Filter::from(create_condition("a", predicate.clone()));
-            filter.bind_predicates(&schema, version);
-            filter
-        });
-        let Condition::Field { predicate, .. } = &v1_filter.must[0] else {
-            panic!("expected a field condition, got {v1_filter:?}");
+        let v1_predicate = match predicate.clone() {
+            Predicate::DatetimeRange(range) => Predicate::DatetimeRangeV1(range),
+            Predicate::ExactRange(_) => {
+                Predicate::Range(bounds.map_bounds(ExactNumber::round_to_float))
+            }
+            predicate => predicate,
         };
-        assert_eq!(postcard::to_stdvec(predicate).unwrap()[0], v1_variant_index);
+        assert_eq!(
+            postcard::to_stdvec(&v1_predicate).unwrap()[0],
+            v1_variant_index
+        );
+        let v1_filter = Filter::from(create_condition("a", v1_predicate));
+        let mut v2_filter = Filter::from(create_condition("a", predicate));
+        v2_filter.bind_predicates(&schema);
         assert_eq!(is_match(&v1_filter, &json!({"a": value})), is_v1_match);
         assert_eq!(is_match(&v2_filter, &json!({"a": value})), !is_v1_match);
     }
@@ -468,12 +471,9 @@ fn text_params_are_bound_inside_nested_conditions() {
         }),
         tuning: Payload::default(),
     };
-    filter.bind_predicates(
-        &[("a[].title".parse().unwrap(), field)].into(),
-        ClusterVersion::LATEST,
-    );
+    filter.bind_predicates(&[("a[].title".parse().unwrap(), field)].into());
     assert!(is_match(&filter, &payload));
-    filter.bind_predicates(&PayloadSchema::new(), ClusterVersion::LATEST);
+    filter.bind_predicates(&PayloadSchema::new());
     assert!(!is_match(&filter, &payload));
 }
 

@@ -1,4 +1,4 @@
-//! Phrases under a prefix tokenizer, in each cluster version.
+//! Phrases under a prefix tokenizer, in the current mode and in that of old log entries.
 
 use liveshard_model::*;
 use proptest::prelude::*;
@@ -30,18 +30,16 @@ fn create_config() -> CollectionConfig {
     }
 }
 
-fn create_filter(phrase: &str) -> Filter {
+fn create_filter(phrase: &str, mode: TextMode) -> Filter {
     Filter::from(Condition::Field {
         key: "title".parse().unwrap(),
-        predicate: Predicate::from_text(phrase.into(), TextMode::Phrase),
+        predicate: Predicate::from_text(phrase.into(), mode),
     })
 }
 
-fn list_matches(phrase: &str, cluster_version: ClusterVersion) -> Vec<&'static str> {
-    let mut filter = create_filter(phrase);
-    create_config()
-        .prepare_filter(&mut filter, cluster_version)
-        .unwrap();
+fn list_matches(phrase: &str, mode: TextMode) -> Vec<&'static str> {
+    let mut filter = create_filter(phrase, mode);
+    create_config().prepare_filter(&mut filter).unwrap();
     let is_match = |title: &&str| {
         let payload = json!({"title": title});
         filter.matches_point(PointId::Integer(1), payload.as_object().unwrap(), &|_| true)
@@ -51,35 +49,21 @@ fn list_matches(phrase: &str, cluster_version: ClusterVersion) -> Vec<&'static s
 
 #[test]
 fn only_the_last_word_of_a_phrase_may_be_a_prefix() {
-    assert_eq!(list_matches("car seat", ClusterVersion::V3), TITLES[..2]);
-    assert_eq!(list_matches("car a se", ClusterVersion::V3), TITLES[..2]);
-    assert_eq!(list_matches("cards se", ClusterVersion::V3), TITLES[2..4]);
-    assert_eq!(list_matches("ca", ClusterVersion::V3), TITLES);
+    assert_eq!(list_matches("car seat", TextMode::Phrase), TITLES[..2]);
+    assert_eq!(list_matches("car a se", TextMode::Phrase), TITLES[..2]);
+    assert_eq!(list_matches("cards se", TextMode::Phrase), TITLES[2..4]);
+    assert_eq!(list_matches("ca", TextMode::Phrase), TITLES);
 }
 
 #[test]
 fn logged_phrase_of_an_earlier_release_keeps_its_matches() {
-    assert_eq!(list_matches("car seat", ClusterVersion::V2), TITLES[..4]);
-}
-
-#[test]
-fn write_by_an_ambiguous_phrase_needs_cluster_version_3() {
-    let prepare_deletion = |phrase, cluster_version| {
-        let mut request = WriteRequest::Change {
-            selector: PointSelector::Filter(Condition::Filter(create_filter(phrase)).into()),
-            change: PointChange::Delete,
-        };
-        create_config().prepare_write(&mut request, cluster_version)
-    };
-    assert!(prepare_deletion("car seat", ClusterVersion::V2).is_err());
-    assert_eq!(prepare_deletion("car", ClusterVersion::V2), Ok(()));
-    assert_eq!(prepare_deletion("car seat", ClusterVersion::V3), Ok(()));
+    assert_eq!(list_matches("car seat", TextMode::PhraseV1), TITLES[..4]);
 }
 
 /// Comparing the phrase at each position, or tokenizing it for each string, would take minutes.
 #[test]
 fn long_phrase_on_repeated_words_ends() {
-    let filter = create_filter(&("a ".repeat(30_000) + "b"));
+    let filter = create_filter(&("a ".repeat(30_000) + "b"), TextMode::Phrase);
     let text = "a ".repeat(2_000_000);
     for (title, expected) in [
         (json!(format!("b {text}")), false),
@@ -96,31 +80,31 @@ fn long_phrase_on_repeated_words_ends() {
     }
 }
 
-fn create_indexed_filter(phrase: &str, tokenizer: Tokenizer, version: ClusterVersion) -> Filter {
+fn create_indexed_filter(phrase: &str, tokenizer: Tokenizer, mode: TextMode) -> Filter {
     let mut config = create_config();
     for schema in config.payload_schema.values_mut() {
         if let FieldType::Text(params) = &mut schema.field_type {
             params.tokenizer = tokenizer;
         }
     }
-    let mut filter = create_filter(phrase);
-    config.prepare_filter(&mut filter, version).unwrap();
+    let mut filter = create_filter(phrase, mode);
+    config.prepare_filter(&mut filter).unwrap();
     filter
 }
 
-const VARIANTS: [(Tokenizer, ClusterVersion); 4] = [
-    (Tokenizer::Word, ClusterVersion::V2),
-    (Tokenizer::Whitespace, ClusterVersion::V3),
-    (Tokenizer::Prefix, ClusterVersion::V2),
-    (Tokenizer::Prefix, ClusterVersion::V3),
+const VARIANTS: [(Tokenizer, TextMode); 4] = [
+    (Tokenizer::Word, TextMode::PhraseV1),
+    (Tokenizer::Whitespace, TextMode::Phrase),
+    (Tokenizer::Prefix, TextMode::PhraseV1),
+    (Tokenizer::Prefix, TextMode::Phrase),
 ];
 
 #[test]
 fn phrase_memory_does_not_grow_with_the_text() {
     let payload = json!({"title": "aa ".repeat(200_000) + "bb"});
     let payload = payload.as_object().unwrap();
-    for (tokenizer, version) in VARIANTS {
-        let filter = create_indexed_filter("aa bb", tokenizer, version);
+    for (tokenizer, mode) in VARIANTS {
+        let filter = create_indexed_filter("aa bb", tokenizer, mode);
         let allocations = allocation_counter::measure(|| {
             assert!(filter.matches_point(PointId::Integer(1), payload, &|_| true));
         });
@@ -131,7 +115,7 @@ fn phrase_memory_does_not_grow_with_the_text() {
 /// The phrase crosses the end of a search window at each of its bytes.
 #[test]
 fn phrase_matches_at_every_offset() {
-    let filter = create_indexed_filter("éa 語語 bb", Tokenizer::Word, ClusterVersion::V3);
+    let filter = create_indexed_filter("éa 語語 bb", Tokenizer::Word, TextMode::Phrase);
     for word_count in 0..600 {
         for first_word in ["xx", "xxx", "xxxx", "éxxx", "ééxx"] {
             let title = format!("{first_word} {}éa 語語 bb xx", "éé ".repeat(word_count));
@@ -152,7 +136,7 @@ proptest! {
         phrase_words in prop::collection::vec("[aé]{1,3}b?", 0..4),
     ) {
         let payload = json!({"title": words.join(" ")});
-        for (tokenizer, version) in VARIANTS {
+        for (tokenizer, mode) in VARIANTS {
             let is_prefix = tokenizer == Tokenizer::Prefix;
             let list_tokens = |words: &[String]| -> Vec<String> {
                 (words.iter())
@@ -163,7 +147,7 @@ proptest! {
             };
             let phrase = list_tokens(&phrase_words);
             let matches_token = |(index, token): (usize, &String)| {
-                if is_prefix && (version == ClusterVersion::V2 || index + 1 == phrase.len()) {
+                if is_prefix && (mode == TextMode::PhraseV1 || index + 1 == phrase.len()) {
                     token.starts_with(&phrase[index])
                 } else {
                     *token == phrase[index]
@@ -172,7 +156,7 @@ proptest! {
             let expected = !phrase.is_empty()
                 && (list_tokens(&words).windows(phrase.len()))
                     .any(|tokens| tokens.iter().enumerate().all(matches_token));
-            let filter = create_indexed_filter(&phrase_words.join(" "), tokenizer, version);
+            let filter = create_indexed_filter(&phrase_words.join(" "), tokenizer, mode);
             prop_assert_eq!(
                 filter.matches_point(PointId::Integer(1), payload.as_object().unwrap(), &|_| true),
                 expected

@@ -26,7 +26,7 @@ fn prepare_vector(distance: Distance, name: &str, components: &[f32]) -> Result<
         vectors: [(name.to_owned(), components.into())].into(),
         payload: Payload::default(),
     }]);
-    create_config(distance).prepare_write(&mut request, ClusterVersion::LATEST)?;
+    create_config(distance).prepare_write(&mut request)?;
     let WriteRequest::Upsert(points) = request else {
         unreachable!()
     };
@@ -76,7 +76,7 @@ fn invalid_writes_name_the_cause() {
     }
     let mut request = WriteRequest::Upsert(Vec::new());
     assert_error(
-        create_config(Distance::Dot).prepare_write(&mut request, ClusterVersion::LATEST),
+        create_config(Distance::Dot).prepare_write(&mut request),
         "empty",
     );
 }
@@ -96,13 +96,10 @@ fn deepest_accepted_update_leaves_a_parseable_payload() {
         }
     };
     let validate_update = |update| {
-        create_config(Distance::Dot).prepare_write(
-            &mut WriteRequest::Change {
-                selector: PointSelector::Filter(Filter::default()),
-                change: PointChange::UpdatePayload(update),
-            },
-            ClusterVersion::LATEST,
-        )
+        create_config(Distance::Dot).prepare_write(&mut WriteRequest::Change {
+            selector: PointSelector::Filter(Filter::default()),
+            change: PointChange::UpdatePayload(update),
+        })
     };
     let max_depth = limits::PAYLOAD_DEPTH.max;
     assert_error(
@@ -122,7 +119,7 @@ fn invalid_queries_name_the_limit() {
             10,
         );
         edit_request(&mut request);
-        create_config(Distance::Dot).prepare_queries(&mut [request], ClusterVersion::LATEST)
+        create_config(Distance::Dot).prepare_queries(&mut [request])
     };
     let nest_filters = |depth| {
         (1..depth).fold(Filter::default(), |filter, _| Filter {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use liveshard_cluster::{Cluster, ConflictEffect, Exit, InitSender, create_init_channel};
 use liveshard_model::{Error, Result};
 use liveshard_runtime::{Runtime, request_scope::is_request_expensive};
+use liveshard_storage::StorageContext;
 use liveshard_transfer::Reconciler;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, oneshot};
@@ -133,6 +134,11 @@ impl Node {
     /// `None` until the node has joined its cluster and recovered its WAL.
     pub fn get_reconciler(&self) -> Option<&Reconciler> {
         Some(&self.context.get()?.reconciler)
+    }
+
+    /// `None` until the node has joined its cluster and recovered its WAL.
+    pub fn get_storage(&self) -> Option<&StorageContext> {
+        Some(&self.context.get()?.storage)
     }
 
     /// Whether a transfer delays the writes of the collection `name`.

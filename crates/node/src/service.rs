@@ -235,13 +235,6 @@ impl Service for Node {
 
     async fn remove_node(&self, node_id: NodeId, force: bool) -> Result<()> {
         let (context, _permit) = self.admit_operator_request()?;
-        // From version 3, the command itself has this condition.
-        if !force && context.runtime.get_cluster_version() < ClusterVersion::V3 {
-            context
-                .read_current_map()
-                .await?
-                .check_founder_removal(node_id)?;
-        }
         context.cluster.remove_node(node_id, force).await
     }
 }

@@ -9,7 +9,6 @@ use crate::{
     ValueRules,
     field_values::{FieldValues, Key, MIN_KEY, RowFlags, Term},
     pair_tree::PairTree,
-    value_rules::may_be_outdated,
 };
 
 /// Markers in `FieldIndex::column`.
@@ -35,8 +34,6 @@ pub struct FieldIndex {
     pub(crate) partial_rows: RowSet,
     v1_rows: RowSet,
     v2_rows: RowSet,
-    /// The `FieldValues::v1_keys` that are not empty.
-    v1_key_lists: SharedArray<Option<Arc<[Key]>>, 64>,
     /// The rows that have postings of former keys, and those keys, sorted.
     pub(crate) stale_rows: RowSet,
     stale_key_lists: SharedArray<Option<Arc<[Key]>>, 64>,
@@ -55,7 +52,6 @@ impl FieldIndex {
             partial_rows: RowSet::default(),
             v1_rows: RowSet::default(),
             v2_rows: RowSet::default(),
-            v1_key_lists: SharedArray::default(),
             stale_rows: RowSet::default(),
             stale_key_lists: SharedArray::default(),
         }
@@ -88,19 +84,12 @@ impl FieldIndex {
         &self.v1_rows
     }
 
-    /// Whether a row may become outdated if it is stored as `FieldValuesV1` and loaded again.
-    pub fn depends_on_rules(&self) -> bool {
-        let is_partial = !self.partial_rows.is_empty() || !self.v2_rows.is_empty();
-        may_be_outdated(self.field_type, is_partial)
-    }
-
     /// Returns values that reproduce the row through `set_row_values`.
     pub fn get_row_values(&self, row: Row) -> FieldValues {
         let terms = self.get_keys(row).iter().map(|&key| self.get_term(key));
         FieldValues {
             terms: terms.collect(),
             flags: self.get_flags(row),
-            v1_keys: self.get_v1_keys(row).into(),
         }
     }
 
@@ -256,10 +245,6 @@ impl FieldIndex {
         registered.is_none_or(|fingerprint| fingerprint == term.fingerprint)
     }
 
-    fn get_v1_keys(&self, row: Row) -> &[Key] {
-        (self.v1_key_lists.get(row).and_then(Option::as_deref)).unwrap_or_default()
-    }
-
     fn get_flags(&self, row: Row) -> RowFlags {
         RowFlags {
             is_populated: self.populated_rows.contains(row),
@@ -280,10 +265,6 @@ impl FieldIndex {
         let mut flags = values.flags;
         flags.is_partial |= keys.len() < values.terms.len();
         self.set_columns(row, &keys, flags);
-        let v1_keys = &values.v1_keys[..];
-        if self.get_v1_keys(row) != v1_keys {
-            *self.v1_key_lists.get_mut(row) = (!v1_keys.is_empty()).then(|| v1_keys.into());
-        }
         keys
     }
 
@@ -330,7 +311,6 @@ mod tests {
                 is_populated: true,
                 ..RowFlags::default()
             },
-            v1_keys: Vec::new(),
         });
         let mut index = FieldIndex::new(FieldType::Keyword);
         index.set_row_values(0, &first);

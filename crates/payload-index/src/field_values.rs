@@ -75,10 +75,6 @@ pub struct FieldValues {
     /// Sorted and distinct.
     pub(crate) terms: Vec<Term>,
     pub(crate) flags: RowFlags,
-    /// Of a row with `ValueRules::V2`, the sorted keys of the numbers and datetimes that release
-    /// 0.1.0 reads too. Only cluster version 1 needs them, so files of version 2 omit them.
-    #[serde(skip)]
-    pub(crate) v1_keys: Vec<Key>,
 }
 
 impl FieldValues {
@@ -88,18 +84,13 @@ impl FieldValues {
 
     /// Drops the terms and marks the row as outdated, so that readers use its payload instead.
     pub fn defer_terms(&mut self) {
-        (self.terms, self.v1_keys) = (Vec::new(), Vec::new());
+        self.terms = Vec::new();
         (self.flags.is_partial, self.flags.rules) = (true, Some(ValueRules::V1));
     }
 
     /// Whether the terms must be extracted from the payload again.
     pub fn is_outdated(&self) -> bool {
         self.flags.rules == Some(ValueRules::V1)
-    }
-
-    /// Ignores `v1_keys`, which a loaded row lacks.
-    pub fn has_same_stored_form(&self, other: &Self) -> bool {
-        (&self.terms, self.flags) == (&other.terms, other.flags)
     }
 
     /// Whether deserialized values have the properties that an index relies on.
@@ -185,11 +176,6 @@ impl<F: FnMut(usize) -> bool> ValueEncoder<F> {
         } else if let Some(term) = encode_value(field_type, element) {
             if !has_same_v1_term(field_type, element, term) {
                 self.values.flags.rules = Some(ValueRules::V2);
-            } else if matches!(
-                field_type,
-                FieldType::Integer | FieldType::Float | FieldType::Datetime
-            ) {
-                self.values.v1_keys.push(term.key);
             }
             self.add_term(term);
         } else {
@@ -216,10 +202,6 @@ impl<F: FnMut(usize) -> bool> ValueEncoder<F> {
 
     fn into_values(mut self) -> FieldValues {
         self.deduplicate_terms();
-        if self.values.flags.rules.is_none() {
-            self.values.v1_keys = Vec::new();
-        }
-        self.values.v1_keys.sort_unstable();
         self.values
     }
 }

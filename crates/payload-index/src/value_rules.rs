@@ -31,7 +31,7 @@ pub(crate) fn has_same_v1_term(field_type: FieldType, value: &Value, term: Term)
 }
 
 /// Whether a populated row that was encoded under `ValueRules::V1` may now have other terms.
-pub(crate) fn may_be_outdated(field_type: FieldType, is_partial: bool) -> bool {
+fn may_be_outdated(field_type: FieldType, is_partial: bool) -> bool {
     match field_type {
         FieldType::Uuid => true,
         FieldType::Integer | FieldType::Float | FieldType::Datetime => is_partial,
@@ -40,7 +40,7 @@ pub(crate) fn may_be_outdated(field_type: FieldType, is_partial: bool) -> bool {
 }
 
 /// `FieldValues` as release 0.1.0 stores it.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Deserialize)]
 pub struct FieldValuesV1 {
     terms: Vec<Term>,
     is_populated: bool,
@@ -61,58 +61,6 @@ impl FieldValues {
         Self {
             terms: values.terms,
             flags,
-            v1_keys: Vec::new(),
-        }
-    }
-
-    /// Removes the terms that release 0.1.0 lacks.
-    pub fn remove_v2_terms(&mut self) {
-        if self.flags.rules == Some(ValueRules::V2) {
-            self.terms
-                .retain(|term| self.v1_keys.binary_search(&term.key).is_ok());
-        }
-    }
-
-    /// A row with terms that release 0.1.0 lacks becomes partial, so that its payload is tested.
-    pub fn into_v1(mut self) -> FieldValuesV1 {
-        self.remove_v2_terms();
-        let Self { terms, flags, .. } = self;
-        FieldValuesV1 {
-            terms,
-            is_populated: flags.is_populated,
-            is_null: flags.is_null,
-            is_partial: flags.is_partial || flags.rules == Some(ValueRules::V2),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::json;
-
-    use super::*;
-    use crate::{FieldIndex, encode_values};
-
-    #[test]
-    fn a_row_of_version_1_has_exactly_the_timestamps_that_release_0_1_0_reads() {
-        let (old_form, new_form) = ("2020-01-01", "2024-03-01 12:00:00 UTC");
-        let mut index = FieldIndex::new(FieldType::Datetime);
-        for (value, expected_value, is_partial) in [
-            (json!([new_form, old_form]), json!(old_form), true),
-            (
-                json!([new_form, "2020-01-01 00:00:00 UTC"]),
-                json!([]),
-                true,
-            ),
-            (json!(old_form), json!(old_form), false),
-        ] {
-            index.set_row_values(0, &encode_values(FieldType::Datetime, &[&value]));
-            let stored = index.get_row_values(0).into_v1();
-            let expected = encode_values(FieldType::Datetime, &[&expected_value]);
-            assert_eq!(
-                (stored.terms, stored.is_partial),
-                (expected.terms, is_partial)
-            );
         }
     }
 }

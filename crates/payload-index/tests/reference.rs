@@ -447,11 +447,13 @@ proptest! {
             shard.set_payload(row / 2, payload);
         }
         // Loads the indexes again, as a restart does. Some rows have the format of release 0.1.0, or no terms.
-        for index in shard.indexes.values_mut() {
+        for (path, index) in &mut shard.indexes {
             let field_type = index.get_field_type();
             let mut rows = Vec::from_iter((0..80).map(|row| (row, index.get_row_values(row))));
-            for (_, values) in rows.iter_mut().step_by(3) {
-                *values = FieldValues::from_v1(values.clone().into_v1(), field_type);
+            for (row, values) in rows.iter_mut().step_by(3) {
+                if let Some(payload) = shard.payloads.get(row) {
+                    *values = FieldValues::from_v1(extract_v1_values(path, field_type, payload), field_type);
+                }
             }
             for (_, values) in rows.iter_mut().step_by(5).filter(|(_, values)| values.get_term_count() > 0) {
                 values.defer_terms();
@@ -466,6 +468,29 @@ proptest! {
             shard.check_filter(filter, &compiled);
         }
     }
+}
+
+/// Returns the row that release 0.1.0 stores. It is partial if that release lacks one of its terms.
+fn extract_v1_values(
+    path: &JsonPath,
+    field_type: FieldType,
+    payload: &JsonObject,
+) -> FieldValuesV1 {
+    let decode_fields = |values: FieldValues| -> (Vec<Term>, [bool; 3], Option<ValueRules>) {
+        postcard::from_bytes(&postcard::to_stdvec(&values).unwrap()).unwrap()
+    };
+    let (mut terms, [is_populated, is_null, is_partial], rules) =
+        decode_fields(extract_values(path, field_type, payload));
+    if rules.is_some() {
+        let v1_terms: BTreeSet<Term> = (path.iterate_elements(&Payload::from_object(payload)))
+            .map(|element| decode_fields(encode_values(field_type, &[&element])))
+            .filter(|(.., rules)| rules.is_none())
+            .flat_map(|(terms, ..)| terms)
+            .collect();
+        terms.retain(|term| v1_terms.contains(term));
+    }
+    let fields = (terms, is_populated, is_null, is_partial || rules.is_some());
+    postcard::from_bytes(&postcard::to_stdvec(&fields).unwrap()).unwrap()
 }
 
 fn create_condition(key: &str, predicate: Predicate) -> Condition {

@@ -2,14 +2,10 @@
 
 use std::{cmp::Ordering, collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
-use itertools::{Either, Itertools};
+use itertools::Itertools;
 use liveshard_index::Candidate;
-use liveshard_model::{
-    ClusterVersion, FieldType, Filter, JsonPath, OrderBy, PointId, Projection, Record, Result,
-};
-use liveshard_payload_index::{
-    FieldIndex, FieldOrder, FieldValues, ROW_TEST_COST_NS, Rank, encode_values,
-};
+use liveshard_model::{FieldType, Filter, JsonPath, OrderBy, PointId, Projection, Record, Result};
+use liveshard_payload_index::{FieldIndex, FieldOrder, ROW_TEST_COST_NS, Rank, encode_values};
 use liveshard_rows::{Row, RowSet};
 use liveshard_runtime::{
     Runtime,
@@ -238,7 +234,8 @@ impl Traversal {
         };
         let find_entries = |candidate: Candidate| {
             let id = selection.views[candidate.shard_index].get_id(candidate.row);
-            self.iterate_row_ranks(selection, candidate)
+            self.order
+                .iterate_row_ranks(&self.indexes[candidate.shard_index], candidate.row)
                 .filter(|rank| round.ranks.contains(rank))
                 .map(move |rank| (rank, id, candidate))
         };
@@ -248,22 +245,6 @@ impl Traversal {
             .filter(|&entry| Some(entry) > self.last_entry)
             .k_smallest_relaxed(round.max_entry_count)
             .collect()
-    }
-
-    fn iterate_row_ranks(
-        &self,
-        selection: &Selection,
-        Candidate { shard_index, row }: Candidate,
-    ) -> impl Iterator<Item = Rank> {
-        let index = &self.indexes[shard_index];
-        if selection.cluster_version >= ClusterVersion::V2 {
-            return Either::Left(self.order.iterate_row_ranks(index, row));
-        }
-        let values = match index.get_outdated_rows().contains(row) {
-            true => FieldValues::default(),
-            false => index.get_row_values(row),
-        };
-        Either::Right(iterate_ranks(selection, self.order, values))
     }
 
     /// `matches` must be all matches of `entries`, in the same order.
@@ -276,18 +257,6 @@ impl Traversal {
             self.last_entry = Some(*entry);
         }
     }
-}
-
-/// In cluster version 1, omits the values that nodes of release 0.1.0 omit from their shards.
-fn iterate_ranks(
-    selection: &Selection,
-    order: FieldOrder,
-    mut values: FieldValues,
-) -> impl Iterator<Item = Rank> {
-    if selection.cluster_version < ClusterVersion::V2 {
-        values.remove_v2_terms();
-    }
-    order.iterate_value_ranks(values)
 }
 
 /// Returns the first entries of the rows whose values `indexes` may lack: the outdated rows, or
@@ -322,7 +291,7 @@ async fn scan_payloads(
             let id = selection.views[candidate.shard_index].get_id(candidate.row);
             for element in key.iterate_elements(&payload) {
                 let values = encode_values(order.field_type, &[&element]);
-                let ranks = iterate_ranks(selection, order, values);
+                let ranks = order.iterate_value_ranks(values);
                 entries.extend(
                     (ranks.filter(|&rank| rank >= start_rank)).map(|rank| (rank, id, candidate)),
                 );

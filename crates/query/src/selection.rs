@@ -10,7 +10,7 @@ use std::{
 };
 
 use liveshard_index::Candidate;
-use liveshard_model::{ClusterVersion, Error, Filter, FilterInput, FilterPayload, Pacer, Result};
+use liveshard_model::{Error, Filter, FilterInput, FilterPayload, Pacer, Result};
 use liveshard_payload_index::{
     BoundFilter, CompiledFilter, Estimate, FieldIndex, FilterSize, Matches, RowSource,
 };
@@ -58,8 +58,6 @@ pub(crate) struct Selection {
     pub binding_cost_ns: f64,
     pub row_count: usize,
     pub filter: Filter,
-    /// That of the node at the start of the request.
-    pub cluster_version: ClusterVersion,
     compiled_filter: CompiledFilter,
     runtime: Runtime,
     verified_row_count: AtomicUsize,
@@ -106,7 +104,6 @@ impl Selection {
             binding_cost_ns,
             row_count,
             filter,
-            cluster_version: runtime.get_cluster_version(),
             compiled_filter,
             runtime,
             verified_row_count: AtomicUsize::new(0),

@@ -36,6 +36,19 @@ async fn copy_replica_files(runtime: &Runtime) {
     }
 }
 
+async fn open_store(runtime: &Runtime) -> ReplicaStore {
+    let options = StorageOptions {
+        batch_rows: 16,
+        ..StorageOptions::default()
+    };
+    let context = StorageContext::open(runtime.clone(), options)
+        .await
+        .unwrap();
+    ReplicaStore::open(&context, DIRECTORY.as_ref())
+        .await
+        .unwrap()
+}
+
 async fn check_filters(runtime: &Runtime, views: &Views) {
     let owner = || [MatchValue::Keyword(OWNER.into())].into();
     let datetimes = Range {
@@ -81,13 +94,11 @@ async fn check_facets(runtime: &Runtime, views: &Views) {
 }
 
 async fn check_field_order(runtime: &Runtime, views: &Views) {
-    // The counts of cluster version 1 are those of release 0.1.0.
-    for (key, field_type, value_counts) in [
-        ("datetime", FieldType::Datetime, [45, 75]),
-        ("integer", FieldType::Integer, [40, 60]),
-        ("float", FieldType::Float, [45, 60]),
+    for (key, field_type, value_count) in [
+        ("datetime", FieldType::Datetime, 75),
+        ("integer", FieldType::Integer, 60),
+        ("float", FieldType::Float, 60),
     ] {
-        let value_count = value_counts[runtime.get_cluster_version().0 as usize - 1];
         let request = OrderRequest {
             order_by: OrderBy {
                 key: key.parse().unwrap(),
@@ -111,16 +122,7 @@ fn reads_do_not_depend_on_the_progress_of_the_conversion() {
         let node = simulation.add_node("node");
         let runtime = node.get_runtime();
         copy_replica_files(&runtime).await;
-        let options = StorageOptions {
-            batch_rows: 16,
-            ..StorageOptions::default()
-        };
-        let context = StorageContext::open(runtime.clone(), options)
-            .await
-            .unwrap();
-        let store = ReplicaStore::open(&context, DIRECTORY.as_ref())
-            .await
-            .unwrap();
+        let store = open_store(&runtime).await;
         let count_outdated_rows = |view: &View| {
             let index = view.get_field_index(&"uuid".parse().unwrap()).unwrap();
             index.get_outdated_rows().len()
@@ -133,14 +135,43 @@ fn reads_do_not_depend_on_the_progress_of_the_conversion() {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         assert_eq!(Vec::from_iter(views.keys().copied()), [0, 12, 28, 44, 60]);
-        for version in [ClusterVersion::V1, ClusterVersion::V2] {
-            runtime.raise_cluster_version(version);
-            for view in views.values() {
-                let views = Views::from([view.clone()]);
-                check_filters(&runtime, &views).await;
-                check_facets(&runtime, &views).await;
-                check_field_order(&runtime, &views).await;
-            }
+        for view in views.values() {
+            let views = Views::from([view.clone()]);
+            check_filters(&runtime, &views).await;
+            check_facets(&runtime, &views).await;
+            check_field_order(&runtime, &views).await;
         }
+    });
+}
+
+#[test]
+fn idle_replica_rewrites_its_converted_files_once() {
+    run_simulation(2, async |simulation| {
+        let node = simulation.add_node("node");
+        let has_v1_file = || {
+            let disk = node.get_disk();
+            (disk.list_files(DIRECTORY).iter()).any(|path| {
+                disk.get_file_content(path)
+                    .unwrap()
+                    .starts_with(b"LSFIELDS\x01")
+            })
+        };
+        copy_replica_files(&node.get_runtime()).await;
+        let store = open_store(&node.get_runtime()).await;
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        assert!(has_v1_file() && store.is_checkpoint_due());
+        let manifest = store.get_checkpoint().get_manifest().clone();
+        let state = manifest.get_replication_state().clone();
+        store
+            .start_checkpoint(manifest.get_log_index(), state)
+            .await
+            .unwrap();
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        assert!(!store.is_checkpoint_due());
+
+        let view = open_store(&node.restart_process()).await.load_view();
+        assert!(!has_v1_file());
+        let index = view.get_field_index(&"uuid".parse().unwrap()).unwrap();
+        assert!(index.get_outdated_rows().is_empty());
     });
 }

@@ -3,7 +3,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use liveshard_model::ClusterVersion;
 use liveshard_runtime::Runtime;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -73,11 +72,7 @@ impl TermReservation {
     pub fn try_cover_terms(&mut self, term_count: usize) -> bool {
         let runtime = &self.budget.runtime;
         let added_bytes = (term_count as u64 * TERM_BYTES).saturating_sub(self.byte_count);
-        // The files of cluster version 1 cannot mark every row as outdated.
-        if term_count <= MAX_UNRESERVED_TERM_COUNT
-            || added_bytes == 0
-            || runtime.get_cluster_version() < ClusterVersion::V2
-        {
+        if term_count <= MAX_UNRESERVED_TERM_COUNT || added_bytes == 0 {
             return true;
         }
         let mut usage = self.budget.usage.lock();

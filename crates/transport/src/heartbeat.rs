@@ -2,7 +2,7 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use liveshard_model::{ClusterVersion, MapVersion};
+use liveshard_model::MapVersion;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -34,8 +34,6 @@ pub struct Gauges {
     pub map_version: MapVersion,
     /// The recent CPU utilization of the node's process.
     pub cpu_permille: u16,
-    /// Not part of the encoding of cluster version 1. `HeartbeatV2` appends it.
-    #[serde(skip)]
     pub disk_stall: DiskStall,
 }
 
@@ -67,32 +65,10 @@ impl DiskStall {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct HeartbeatV2(Gauges, DiskStall);
-
-impl HeartbeatV2 {
-    pub(crate) fn from_gauges(gauges: Gauges) -> Self {
-        Self(gauges, gauges.disk_stall)
-    }
-
-    pub(crate) fn into_gauges(self) -> Gauges {
-        Gauges {
-            disk_stall: self.1,
-            ..self.0
-        }
-    }
-}
-
-impl Rpc for HeartbeatV2 {
-    const NAME: &'static str = "transport.heartbeat_v2";
-    const CLASS: TrafficClass = TrafficClass::Control;
-    type Response = Self;
-}
-
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Heartbeat(pub Gauges);
 
 impl Rpc for Heartbeat {
-    const NAME: &'static str = "transport.heartbeat";
+    const NAME: &'static str = "transport.heartbeat_v2";
     const CLASS: TrafficClass = TrafficClass::Control;
     type Response = Gauges;
 }
@@ -164,11 +140,5 @@ pub(crate) async fn send_heartbeat(
     connection: &OutboundConnection,
 ) -> Result<Gauges, RpcError> {
     let gauges = *shared.gauges.lock();
-    if shared.runtime.get_cluster_version() < ClusterVersion::V2 {
-        return connection.call(&Heartbeat(gauges), false).await;
-    }
-    let response = connection
-        .call(&HeartbeatV2::from_gauges(gauges), false)
-        .await;
-    response.map(HeartbeatV2::into_gauges)
+    connection.call(&Heartbeat(gauges), false).await
 }

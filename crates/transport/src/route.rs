@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use liveshard_model::{ClusterVersion, NodeId};
+use liveshard_model::NodeId;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
@@ -59,21 +59,19 @@ async fn repair_route(transport: &Transport, peer: &Peer) {
     let mut backoff = RECONNECTION_BACKOFF;
     loop {
         let start_time = Instant::now();
-        if shared.runtime.get_cluster_version() >= ClusterVersion::V2 {
-            // A busy executor can also make a connection attempt time out.
-            if !peer.get_status().is_down && probe_direct_link(shared, peer).await {
-                return match peer.get_status().relay_id {
-                    // The probe has verified the direct link, not the route through the relay.
-                    Some(_) => peer.set_relay(None),
-                    None => peer.clear_route_suspicion(),
-                };
-            }
-            if let Some(relay_id) = find_relay(transport, peer.node_id).await {
-                peer.reconnect_requested.notify_one();
-                sleep(DIRECT_ATTEMPT_TIMEOUT).await;
-                if peer.is_route_suspect() {
-                    return peer.set_relay(Some(relay_id));
-                }
+        // A busy executor can also make a connection attempt time out.
+        if !peer.get_status().is_down && probe_direct_link(shared, peer).await {
+            return match peer.get_status().relay_id {
+                // The probe has verified the direct link, not the route through the relay.
+                Some(_) => peer.set_relay(None),
+                None => peer.clear_route_suspicion(),
+            };
+        }
+        if let Some(relay_id) = find_relay(transport, peer.node_id).await {
+            peer.reconnect_requested.notify_one();
+            sleep(DIRECT_ATTEMPT_TIMEOUT).await;
+            if peer.is_route_suspect() {
+                return peer.set_relay(Some(relay_id));
             }
         }
         // A failure that follows a recovery must not wait for this interval.

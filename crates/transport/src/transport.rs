@@ -21,7 +21,7 @@ use crate::{
     },
     handlers::{Handlers, erase_request_handler},
     handshake::{Hello, Identity, OutdatedPeerError, open_connection},
-    heartbeat::{Heartbeat, HeartbeatV2, monitor_peer, send_heartbeat},
+    heartbeat::{Heartbeat, monitor_peer, send_heartbeat},
     inbound::Acceptor,
     outbound::OutboundConnection,
     peer::Peer,
@@ -161,11 +161,6 @@ impl Transport {
             std::future::ready(shared.exchange_gauges(from, gauges))
         });
         let shared = self.0.clone();
-        self.register_handler(move |from, heartbeat: HeartbeatV2| {
-            let gauges = shared.exchange_gauges(from, heartbeat.into_gauges());
-            std::future::ready(HeartbeatV2::from_gauges(gauges))
-        });
-        let shared = self.0.clone();
         self.register_handler(move |_, CheckLink(node_id)| check_link(shared.clone(), node_id));
         let token = self.0.process_token;
         self.register_handler(move |_, FetchProcessToken| std::future::ready(token));
@@ -299,7 +294,7 @@ impl Transport {
         if node_id != self.get_node_id() {
             return self
                 .get_connection(node_id, R::CLASS)?
-                .call(request, self.uses_streams(R::CLASS))
+                .call(request, R::CLASS == TrafficClass::Replication)
                 .await;
         }
         let handler = self
@@ -368,16 +363,11 @@ impl Transport {
         let peer = self
             .0
             .get_peer(node_id)
-            .filter(|_| self.uses_streams(class))?;
+            .filter(|_| class == TrafficClass::Replication)?;
         Some(
             peer.find_connection(class)
                 .map_or_else(Backlog::default, |connection| connection.get_backlog()),
         )
-    }
-
-    fn uses_streams(&self, class: TrafficClass) -> bool {
-        class == TrafficClass::Replication
-            && self.0.runtime.get_cluster_version() >= ClusterVersion::V3
     }
 
     /// Like `send_message`. `Backlog::add_message` decides whether there is a `stream_id`.

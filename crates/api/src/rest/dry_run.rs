@@ -1,6 +1,6 @@
 //! Runs the conversion and the validation of REST requests without a server.
 
-use liveshard_model::{ClusterVersion, CollectionConfig, Result, VectorSchema, limits::Limit};
+use liveshard_model::{CollectionConfig, Result, VectorSchema, limits::Limit};
 use serde_json::Value;
 
 use super::{
@@ -32,7 +32,7 @@ pub fn check_index_creation(field_name: &str, field_schema: &Value) -> Result<()
 pub fn check_upsert(vectors: &VectorSchema, body: &[u8]) -> Result<()> {
     BODY_BYTE_COUNT.check_value(body.len())?;
     let mut request = parse_json::<UpsertBody>(body)?.into_request()?;
-    build_config(vectors.clone()).prepare_write(&mut request, ClusterVersion::LATEST)
+    build_config(vectors.clone()).prepare_write(&mut request)
 }
 
 fn build_config(vectors: VectorSchema) -> CollectionConfig {

@@ -1,7 +1,5 @@
 //! How much worse the last probed centroids are than the first.
 
-use liveshard_model::ClusterVersion;
-
 use crate::Codebook;
 use crate::centroids::ScoredList;
 use crate::length_lists::compute_length_tolerance;
@@ -73,8 +71,7 @@ impl<'a> CentroidRange<'a> {
     /// False while the order of the lists is arbitrary, as under a codebook of other data. Lists
     /// without good rows then say nothing about later ones.
     pub fn is_order_significant(&self, row_deviation: f32) -> bool {
-        self.query.search_version < ClusterVersion::V2
-            || (self.get_score_gap() >= MIN_SIGNIFICANT_GAP * row_deviation
-                && (!self.query.has_similar_lengths || self.cosines.max > self.cosines.min))
+        self.get_score_gap() >= MIN_SIGNIFICANT_GAP * row_deviation
+            && (!self.query.has_similar_lengths || self.cosines.max > self.cosines.min)
     }
 }

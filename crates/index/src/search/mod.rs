@@ -11,7 +11,7 @@ mod runs;
 mod scanner;
 mod sources;
 
-use liveshard_model::{ClusterVersion, Distance, PointId, SearchEffort};
+use liveshard_model::{Distance, PointId, SearchEffort};
 use liveshard_rows::Row;
 use serde::{Deserialize, Serialize};
 
@@ -155,7 +155,7 @@ pub fn try_find_candidates(
     let effort = codebook.effort.raise_to_minimum(codebook.space.params);
     search_postings(
         codebook,
-        (effort, ClusterVersion::LATEST),
+        effort,
         request,
         shards,
         get_point_id,
@@ -166,7 +166,7 @@ pub fn try_find_candidates(
 
 pub fn search_postings(
     codebook: &Codebook,
-    (default_effort, search_version): (Effort, ClusterVersion),
+    default_effort: Effort,
     request: &CandidateRequest,
     shards: &[ShardPostings],
     get_point_id: PointIdLookup,
@@ -180,17 +180,14 @@ pub fn search_postings(
         SearchEffort::Scaled(percent) => percent,
         SearchEffort::Default | SearchEffort::Exact => 100,
     };
-    let mut query = codebook.prepare_query(request.query);
-    query.search_version = search_version;
+    let query = codebook.prepare_query(request.query);
     let mut effort = default_effort.scale_by_percent(effort_percent);
     effort.confidence *= request.margin_factor;
-    let has_wide_bounds = search_version >= ClusterVersion::V3 && effort_percent >= 100;
+    let has_wide_bounds = effort_percent >= 100;
     if has_wide_bounds {
         effort.confidence *= CONFIDENCE_FACTOR;
     }
-    if search_version >= ClusterVersion::V2 {
-        effort = effort.adapt_to_query(&codebook.space, request.query, &query);
-    }
+    effort = effort.adapt_to_query(&codebook.space, request.query, &query);
     let sources = sources::Sources::new(shards, get_point_id);
     if request.effort == SearchEffort::Exact || sources.match_count <= request.limit {
         return match filter {

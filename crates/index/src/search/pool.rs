@@ -4,7 +4,6 @@ mod copies;
 
 use std::collections::hash_map::Entry;
 
-use liveshard_model::ClusterVersion;
 use liveshard_rows::{Row, retain_branchless};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -266,9 +265,7 @@ impl<'a> Pool<'a> {
         // Tweedie's formula: where the density of estimates falls by a factor of e per `sample_lead`,
         // they exceed their scores by `1 / sample_lead`. `max` ignores the NaN of exact estimates.
         let bias = SELECTION_BIAS_FACTOR * (self.sample_lead.recip() - COVERED_SELECTION_BIAS);
-        let max_bias = if self.query.search_version < ClusterVersion::V2 {
-            0.0
-        } else if self.query.tail_weights.has_long_tail() {
+        let max_bias = if self.query.tail_weights.has_long_tail() {
             MAX_LONG_TAIL_SELECTION_BIAS
         } else {
             MAX_SELECTION_BIAS

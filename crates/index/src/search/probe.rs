@@ -1,6 +1,6 @@
 //! Probes lists in growing rounds, until further lists stop contributing good rows.
 
-use liveshard_model::{ClusterVersion, SearchEffort};
+use liveshard_model::SearchEffort;
 
 use super::AbandonReason;
 use super::centroid_range::CentroidRange;
@@ -106,15 +106,8 @@ impl<'a, 'b> Prober<'a, 'b> {
             if !self.probe_until_converged()? {
                 return Ok(false);
             }
-            let version = self.scanner.query.search_version;
             let unfiltered_factor = scan_factor / self.scanner.sources.get_selectivity();
-            if unfiltered_factor > effort_factor
-                || version < ClusterVersion::V2
-                || !self.may_miss_isolated_match()
-            {
-                if version < ClusterVersion::V3 {
-                    return Ok(true);
-                }
+            if unfiltered_factor > effort_factor || !self.may_miss_isolated_match() {
                 self.scan_own_list(vector);
                 self.scan_length_lists();
                 if let Some(factor) = self.choose_probe_factor(effort_factor) {

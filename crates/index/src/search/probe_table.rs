@@ -1,6 +1,5 @@
 //! The centroid scores of the lists whose entries a search scans.
 
-use liveshard_model::ClusterVersion;
 use liveshard_rows::run_vectorized;
 
 use crate::Codebook;
@@ -101,12 +100,8 @@ impl<'a> ProbeTable<'a> {
             let squared_ratio =
                 (1.0 - SIGN_CODE_VARIANCE) * self.query.values.len() as f32 * ratio * ratio;
             // The anchor of a very long vector is the origin, at distance 1 from every query.
-            let max_distance = match self.query.search_version >= ClusterVersion::V3 {
-                true => 1.0,
-                false => 0.25,
-            };
             probe.anchor_squared_distance =
-                (probe.anchor_squared_distance).max((0.25 * squared_ratio).min(max_distance));
+                (probe.anchor_squared_distance).max((0.25 * squared_ratio).min(1.0));
             probe.unit_deviation = self.compute_unit_deviation(probe.anchor_squared_distance);
         }
         probe

@@ -197,7 +197,7 @@ impl Benchmark {
         };
         search_postings(
             &self.codebook,
-            (effort, self.set.sample.cluster_version),
+            effort,
             &request,
             &[shard],
             &get_row_as_id,
@@ -253,15 +253,15 @@ fn insert_similarity(best: &mut [f32; LIMIT], similarity: f32) {
 
 #[cfg(test)]
 mod tests {
-    use liveshard_model::{ClusterVersion, VectorParams};
+    use liveshard_model::VectorParams;
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
     use crate::{InlineRunner, TrainingSample, train_codebook};
 
-    /// Clusters of long vectors, whose lists release 0.1.0 ranks badly.
-    fn create_sample(cluster_version: ClusterVersion) -> TrainingSample {
+    /// Clusters of long vectors.
+    fn create_sample() -> TrainingSample {
         let params = VectorParams {
             dimension: 64,
             distance: Distance::Dot,
@@ -271,26 +271,19 @@ mod tests {
         let values = centers.iter().cycle().take(20_000 * 64);
         let vectors =
             Vec::from_iter(values.map(|value| value + random.random_range(-100.0..100.0)));
-        let mut sample =
-            TrainingSample::new(params, 20_000, 1).with_cluster_version(cluster_version);
+        let mut sample = TrainingSample::new(params, 20_000, 1);
         sample.push_vectors(&vectors);
         sample
     }
 
     #[tokio::test]
-    async fn only_a_codebook_of_cluster_version_1_suits_the_search_of_that_version() {
-        for version in [ClusterVersion::V1, ClusterVersion::V2] {
-            let codebook = Arc::new(train_codebook(create_sample(version), &InlineRunner).await);
-            let set = Arc::new(TrainingSet::new(create_sample(ClusterVersion::V1)));
-            let benchmark = Arc::new(Benchmark::new(codebook.clone(), set, &InlineRunner).await);
-            let recall = benchmark
-                .measure_recall(codebook.effort, &InlineRunner)
-                .await;
-            assert_eq!(
-                recall >= 0.95,
-                version == ClusterVersion::V1,
-                "recall is {recall} under a codebook of version {version}"
-            );
-        }
+    async fn calibrated_effort_reaches_the_recall_on_long_vectors() {
+        let codebook = Arc::new(train_codebook(create_sample(), &InlineRunner).await);
+        let set = Arc::new(TrainingSet::new(create_sample()));
+        let benchmark = Arc::new(Benchmark::new(codebook.clone(), set, &InlineRunner).await);
+        let recall = benchmark
+            .measure_recall(codebook.effort, &InlineRunner)
+            .await;
+        assert!(recall >= 0.95, "recall is {recall}");
     }
 }

@@ -89,7 +89,6 @@ impl TrainingSet {
                 .map(|vector| compute_dot(&vector, &vector))
                 .collect(),
             self.space.params.dimension,
-            self.sample.cluster_version,
         )
     }
 

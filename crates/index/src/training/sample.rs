@@ -1,6 +1,6 @@
 //! The input of training.
 
-use liveshard_model::{ClusterVersion, Distance, VectorParams};
+use liveshard_model::{Distance, VectorParams};
 
 use super::policy::choose_sample_size;
 use crate::normalize_vector;
@@ -14,7 +14,6 @@ pub struct TrainingSample {
     pub(super) params: VectorParams,
     pub(super) collection_vector_count: u64,
     pub(super) seed: u64,
-    pub(super) cluster_version: ClusterVersion,
     /// Empty until the first vector is pushed.
     pub(super) center: Vec<f32>,
     /// Relative to `center`.
@@ -28,17 +27,8 @@ impl TrainingSample {
             params,
             collection_vector_count: vector_count,
             seed,
-            cluster_version: ClusterVersion::LATEST,
             center: Vec::new(),
             vectors: QuantizedVectors::from_vectors(&[], params.dimension),
-        }
-    }
-
-    /// The codebook will keep its recall on nodes of any release that supports `cluster_version`.
-    pub fn with_cluster_version(self, cluster_version: ClusterVersion) -> Self {
-        Self {
-            cluster_version,
-            ..self
         }
     }
 

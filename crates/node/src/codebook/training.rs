@@ -189,10 +189,8 @@ impl Trainer<'_> {
         }
         let schedules = self.schedules.entry(vector_name.clone()).or_default();
         let start_time = Instant::now();
-        let cluster_version = context.runtime.get_cluster_version();
         let mut is_due = is_codebook_outgrown(collection, vector_name, vector_count)
-            || (codebook.iter())
-                .any(|stored| stored.get_codebook().lacks_length_list(cluster_version));
+            || (codebook.iter()).any(|stored| stored.get_codebook().lacks_length_list());
         let mut next_baseline = RecallBaseline::default();
         if !is_due && let Some(codebook) = codebook {
             // Fewer vectors than a first codebook requires are cheap to scan under any codebook.
@@ -262,8 +260,7 @@ async fn replace_codebook(
         collection.config.vectors[vector_name],
         vector_count,
         context.runtime.generate_random_u64(),
-    )
-    .with_cluster_version(context.runtime.get_cluster_version());
+    );
     let target_count = sample.get_target_count();
     let sample_count = target_count.min(compute_max_sample_count(
         context.runtime.get_available_memory_bytes(),

@@ -7,8 +7,9 @@ use std::{
 };
 
 use liveshard_model::{
-    Condition, Distance, GroupRequest, JsonPath, MatchValue, PayloadSelector, PointGroup, PointId,
-    Predicate, QueryRequest, QueryTarget, Result, ScoredRecord, flatten_values,
+    Condition, Distance, FieldType, GroupRequest, JsonPath, MatchValue, PayloadSelector,
+    PointGroup, PointId, Predicate, QueryRequest, QueryTarget, Result, ScoredRecord,
+    flatten_values,
     limits::{self, ResultSize},
 };
 use liveshard_query::{compare_ordered_records, compare_scored_records, reserve_parsing_memory};
@@ -31,11 +32,8 @@ pub(crate) async fn query_groups(
     target: Target,
     mut request: GroupRequest,
 ) -> TargetResult<Vec<PointGroup>> {
-    let (config, cluster_version) = (
-        &target.collection.config,
-        context.runtime.get_cluster_version(),
-    );
-    config.prepare_groups(&mut request, cluster_version)?;
+    let config = &target.collection.config;
+    config.prepare_groups(&mut request)?;
     resolve_inputs(context, &target, &mut request.query, &ResultSize::default()).await?;
     let mut ranking = None;
     if !request.query.prefetches.is_empty() {
@@ -51,7 +49,7 @@ pub(crate) async fn query_groups(
     }
     let mut grouping = Grouping {
         normalizes_uuids: (config.payload_schema.get(&request.key))
-            .is_some_and(|schema| schema.field_type.normalizes_uuids(cluster_version)),
+            .is_some_and(|schema| schema.field_type == FieldType::Uuid),
         ..Grouping::default()
     };
     match ranking {

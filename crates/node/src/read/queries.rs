@@ -41,10 +41,7 @@ pub(crate) async fn query_points(
     target: Target,
     mut requests: Vec<QueryRequest>,
 ) -> TargetResult<Vec<Vec<ScoredRecord>>> {
-    target
-        .collection
-        .config
-        .prepare_queries(&mut requests, context.runtime.get_cluster_version())?;
+    target.collection.config.prepare_queries(&mut requests)?;
     let input_size = ResultSize::default();
     for request in &mut requests {
         resolve_inputs(context, &target, request, &input_size).await?;

@@ -17,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::FutureExt;
-use liveshard_model::{ClusterVersion, Error, NodeId, Result, limits::ResultSize};
+use liveshard_model::{Error, NodeId, Result, limits::ResultSize};
 use liveshard_runtime::{
     RequestScope, Runtime,
     request_scope::{charge_memory, release_memory, reserve_memory, reserve_temporary_memory},
@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ReadOperation,
-    serving::{ReadRefusal, ReadShards, read_local_shards, serve_read},
+    serving::{ReadRefusal, ReadShards, read_local_shards},
 };
 use crate::context::Context;
 
@@ -64,7 +64,7 @@ impl<O, const IS_BULK: bool> ReadPart<O, IS_BULK> {
 }
 
 impl<O: ReadOperation, const IS_BULK: bool> Rpc for ReadPart<O, IS_BULK> {
-    /// The name with the prefix is that of a bare `ReadShards`, which cluster version 1 sends.
+    /// Release 0.3.0 expects the name without its prefix.
     const NAME: &'static str = O::NAME.split_at("node.".len()).1;
     const CLASS: TrafficClass = if IS_BULK {
         TrafficClass::Bulk
@@ -144,10 +144,7 @@ impl RemotePart {
     ) -> Result<O::Output, ReadRefusal> {
         // A hedge, or the failure of another part, cancels this call.
         scopeguard::defer! { self.release_reservation(); }
-        let result = match context.runtime.get_cluster_version() >= ClusterVersion::V2 {
-            true => self.call_node(context, node_id, request).await,
-            false => context.transport.call(node_id, &request).await?,
-        };
+        let result = self.call_node(context, node_id, request).await;
         let size = ResultSize::default();
         if let Ok(output) = &result {
             O::measure_output(output, &size)?;
@@ -261,9 +258,7 @@ pub(super) fn register_update_handler(context: &Arc<Context>) {
     });
 }
 
-/// Serves `O` to coordinators of any cluster version.
 pub(crate) fn register_operation<O: ReadOperation>(context: &Arc<Context>) {
-    context.register_handler(serve_read::<O>);
     let (transport, context) = (&context.transport, context.clone());
     transport.register_handler(move |node_id, part: ReadPart<O, false>| {
         let coordinator = Coordinator {
@@ -357,9 +352,7 @@ impl Coordinator {
                 .is_multiple_of(end - interval_count)
         {
             tokio::time::sleep(PROGRESS_INTERVAL).await;
-            let is_blocked = scope.is_waiting_for_memory()
-                && runtime.has_memory_waiters()
-                && runtime.get_cluster_version() >= ClusterVersion::V3;
+            let is_blocked = scope.is_waiting_for_memory() && runtime.has_memory_waiters();
             // Before its first admission, a part only waits in its coordinator's queue.
             let is_admitted = self.reserved_bytes.load(Relaxed) > 0;
             interval_count = if is_blocked && is_admitted {

@@ -1,9 +1,7 @@
 //! Completes the rankings that reduced limits have truncated, with one more read for each page.
 //! See `journal/joined-search-round-trips.md`.
 
-use liveshard_model::{
-    ClusterVersion, Projection, Result, ScoredRecord, SearchEffort, limits::ResultSize,
-};
+use liveshard_model::{Projection, Result, ScoredRecord, SearchEffort, limits::ResultSize};
 use liveshard_query::{
     GroupedViews, PartialHits, SearchRequest, append_new_hits, merge_partial_hits,
 };
@@ -60,8 +58,7 @@ pub(super) async fn complete_rankings(
     };
     let full_requests = full_search.requests.clone();
     // The positions of an exact search do not depend on its limit.
-    let keeps_positions = requests[0].effort != SearchEffort::Exact
-        && context.runtime.get_cluster_version() >= ClusterVersion::V3;
+    let keeps_positions = requests[0].effort != SearchEffort::Exact;
     let (full_outputs, can_join) = if keeps_positions {
         let id_requests = requests.iter().map(|request| SearchRequest {
             projection: Projection::default(),
@@ -102,7 +99,7 @@ pub(super) async fn complete_rankings(
     Ok(())
 }
 
-/// Runs both searches on the same views. Since cluster version 3.
+/// Runs both searches on the same views.
 #[derive(Serialize, Deserialize)]
 pub(super) struct RepeatedSearch {
     reduced_search: Search,

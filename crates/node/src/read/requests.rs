@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use liveshard_model::{
-    FacetHit, FacetRequest, Filter, PointId, Projection, Record, ScrollPage, ScrollRequest, ShardId,
+    FacetHit, FacetRequest, FieldType, Filter, PointId, Projection, Record, ScrollPage,
+    ScrollRequest, ShardId,
 };
 use liveshard_query::{merge_facet_counts, merge_retrieved_records, merge_scroll_pages};
 use liveshard_runtime::Pool;
@@ -59,10 +60,7 @@ pub(crate) async fn scroll_points(
     target: Target,
     mut request: ScrollRequest,
 ) -> TargetResult<ScrollPage> {
-    target
-        .collection
-        .config
-        .prepare_scroll(&mut request, context.runtime.get_cluster_version())?;
+    target.collection.config.prepare_scroll(&mut request)?;
     read_page(context, &target, request).await
 }
 
@@ -83,10 +81,7 @@ pub(crate) async fn count_points(
     target: Target,
     mut filter: Filter,
 ) -> TargetResult<u64> {
-    target
-        .collection
-        .config
-        .prepare_filter(&mut filter, context.runtime.get_cluster_version())?;
+    target.collection.config.prepare_filter(&mut filter)?;
     Ok(read_all_shards(context, &target, Count(filter))
         .await?
         .into_iter()
@@ -98,16 +93,12 @@ pub(crate) async fn count_facets(
     target: Target,
     mut request: FacetRequest,
 ) -> TargetResult<Vec<FacetHit>> {
-    let cluster_version = context.runtime.get_cluster_version();
     let operation = CountFacets {
-        field_type: target
-            .collection
-            .config
-            .prepare_facets(&mut request, cluster_version)?,
+        field_type: target.collection.config.prepare_facets(&mut request)?,
         filter: request.filter,
         key: request.key,
     };
-    let outputs = match operation.field_type.normalizes_uuids(cluster_version) {
+    let outputs = match operation.field_type == FieldType::Uuid {
         true => read_all_shards(context, &target, CountUuidFacets(operation)).await?,
         false => read_all_shards(context, &target, operation).await?,
     };

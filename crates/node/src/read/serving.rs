@@ -12,10 +12,10 @@ use liveshard_model::{CollectionId, Error, MapVersion, ShardId, ShardKey};
 use liveshard_replica::ShardReplica;
 use liveshard_replication::BarrierError;
 use liveshard_runtime::{
-    Pool, RequestScope, Runtime,
+    Pool, Runtime,
     request_scope::{announce_cost, is_request_expensive},
 };
-use liveshard_transport::{Rpc, RpcError, TrafficClass};
+use liveshard_transport::RpcError;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
@@ -40,12 +40,6 @@ pub(crate) struct ReadShards<O> {
     pub map_version: MapVersion,
     pub shard_ids: Vec<ShardId>,
     pub operation: Arc<O>,
-}
-
-impl<O: ReadOperation> Rpc for ReadShards<O> {
-    const NAME: &'static str = O::NAME;
-    const CLASS: TrafficClass = O::CLASS;
-    type Response = Result<O::Output, ReadRefusal>;
 }
 
 /// A node serves all the requested shards or none.
@@ -133,16 +127,6 @@ impl ReadQueue {
             }
         }
     }
-}
-
-pub(super) async fn serve_read<O: ReadOperation>(
-    context: Arc<Context>,
-    request: ReadShards<O>,
-) -> Result<O::Output, ReadRefusal> {
-    let scope = RequestScope::new(&context.runtime);
-    scope
-        .run_request(async move { read_local_shards(&context, &request).await })
-        .await
 }
 
 pub(super) async fn read_local_shards<O: ReadOperation>(

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, ops::Bound, sync::Arc, time::Duration};
 
-use liveshard_model::{ClusterVersion, Condition, Filter, PointChange, PointId, ShardId};
+use liveshard_model::{Condition, Filter, PointChange, PointId, ShardId};
 use liveshard_shard_map::count_serialized_bytes;
 use liveshard_storage::ShardWrite;
 use tokio::{sync::Semaphore, time::Instant};
@@ -206,9 +206,7 @@ impl FilteredWrite {
             start,
             limit,
         };
-        self.matches = if filter_bytes > MAX_REPEATED_FILTER_BYTES
-            && context.runtime.get_cluster_version() >= ClusterVersion::V2
-        {
+        self.matches = if filter_bytes > MAX_REPEATED_FILTER_BYTES {
             let parts = read_shards(context, target, &shard_ids, FindVersions(operation)).await?;
             let points = parts.into_iter().flatten();
             points.map(|(id, read)| (id, Some(read))).collect()

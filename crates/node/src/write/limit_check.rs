@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, mem};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use liveshard_model::{ClusterVersion, Error, PointId, Result, ShardId};
+use liveshard_model::{Error, PointId, Result, ShardId};
 use liveshard_query::GroupedViews;
 use liveshard_runtime::Runtime;
 use liveshard_storage::{ShardWrite, check_write_limits};
@@ -55,9 +55,6 @@ pub(super) async fn check_limits(
     target: &Target,
     work: &PendingWork,
 ) -> TargetResult<()> {
-    if context.runtime.get_cluster_version() < ClusterVersion::V3 {
-        return Ok(());
-    }
     let vectors = target.collection.config.vectors.values();
     let total_dimension = vectors.map(|params| params.dimension).sum();
     let mut checks = Vec::new();

@@ -131,10 +131,7 @@ async fn plan_steps(
     target: &Target,
     mut request: WriteRequest,
 ) -> Result<(PendingWork, Vec<PointId>)> {
-    target
-        .collection
-        .config
-        .prepare_write(&mut request, context.runtime.get_cluster_version())?;
+    target.collection.config.prepare_write(&mut request)?;
     let operations = match request {
         WriteRequest::Batch(operations) => operations,
         operation => vec![operation],

@@ -6,9 +6,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use liveshard_model::{
-    ClusterVersion, Error, MapVersion, PointChange, PointId, Result, ShardId, WriteRequest,
-};
+use liveshard_model::{Error, MapVersion, PointChange, PointId, Result, ShardId, WriteRequest};
 use liveshard_replica::ShardCommand;
 use liveshard_runtime::request_scope::get_reserved_bytes;
 use liveshard_storage::ShardWrite;
@@ -171,10 +169,7 @@ impl ShardWriter<'_> {
     /// A write by filter may have deleted a point that a conditional vector update would skip.
     async fn check_next_step(&self, step: Option<&Step>) -> TargetResult<()> {
         match step {
-            Some(Step::Write(write))
-                if has_conditional_update(write)
-                    && self.context.runtime.get_cluster_version() >= ClusterVersion::V3 =>
-            {
+            Some(Step::Write(write)) if has_conditional_update(write) => {
                 let check = check_write(self.context, self.target, self.shard_id, write.clone());
                 Box::pin(check).await
             }
@@ -199,12 +194,11 @@ impl ShardWriter<'_> {
     /// Returns the points that `write` skipped.
     pub async fn propose_write(&self, mut write: ShardWrite) -> TargetResult<Vec<PointId>> {
         let is_update = !matches!(write, ShardWrite::Upsert(_)) && !write.is_deletion();
-        let cluster_version = self.context.runtime.get_cluster_version();
-        if is_update && cluster_version >= ClusterVersion::V2 {
+        if is_update {
             write = ShardWrite::WithValueLimit(Box::new(write));
         }
         let map_version = self.target.map_version;
-        let command = match is_update && cluster_version >= ClusterVersion::V3 {
+        let command = match is_update {
             true => ShardCommand::TryWrite { map_version, write },
             false => ShardCommand::Write { map_version, write },
         };

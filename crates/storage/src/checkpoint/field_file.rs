@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use liveshard_model::{ClusterVersion, FieldType};
+use liveshard_model::FieldType;
 use liveshard_payload_index::{FieldIndex, FieldValues, FieldValuesV1};
 use liveshard_rows::Row;
 use liveshard_runtime::FileFormat;
@@ -15,18 +15,9 @@ const FORMAT: FileFormat = FileFormat {
     version: 2,
 };
 
-/// In cluster version 1, a node of release 0.1.0 may copy the file.
-pub(super) fn encode_field_file(
-    index: &FieldIndex,
-    rows: &RoaringBitmap,
-    cluster_version: ClusterVersion,
-) -> Bytes {
+pub(super) fn encode_field_file(index: &FieldIndex, rows: &RoaringBitmap) -> Bytes {
     let rows = rows.iter().map(|row| (row, index.get_row_values(row)));
-    if cluster_version >= ClusterVersion::V2 {
-        return FORMAT.encode_value(&Sequence(rows));
-    }
-    let rows = rows.map(|(row, values)| (row, values.into_v1()));
-    FORMAT.with_version(1).encode_value(&Sequence(rows))
+    FORMAT.encode_value(&Sequence(rows))
 }
 
 /// Has the encoding of a `Vec` of the iterator's items.

@@ -84,7 +84,7 @@ fn compare_fields(view: &View, row: Row, payload: &Payload, paths: &mut BTreeSet
         }
         let text = find_field_text(path, payload);
         let expected = encode_value_text(path, index.get_field_type(), text, |_| true);
-        if !index.get_row_values(row).has_same_stored_form(&expected) {
+        if index.get_row_values(row) != expected {
             paths.insert(JsonPath::clone(path));
         }
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use liveshard_model::{ClusterVersion, JsonPath, SpaceLevel};
+use liveshard_model::{JsonPath, SpaceLevel};
 use roaring::RoaringBitmap;
 use tokio::{sync::oneshot, time::Instant};
 
@@ -83,9 +83,8 @@ pub(crate) struct CheckpointQueue {
     pub has_collectible_rows: bool,
     /// Whether compaction has dropped files that the last request still references.
     pub has_obsolete_files: bool,
-    /// Fields whose files may have format version 1, and would be converted again at every start.
-    /// The first checkpoint in cluster version 2 rewrites them.
-    pub v1_fields: BTreeSet<JsonPath>,
+    /// Fields whose files have outdated rows, which every start would convert again.
+    pub converted_fields: BTreeSet<JsonPath>,
     /// The request that has not started yet. A later one supersedes it.
     pub request: Option<CheckpointRequest>,
     pub is_running: bool,
@@ -104,7 +103,7 @@ impl CheckpointQueue {
             has_new_writes: false,
             has_obsolete_files: false,
             has_collectible_rows: false,
-            v1_fields: BTreeSet::new(),
+            converted_fields: BTreeSet::new(),
             request: None,
             is_running: false,
             index_deferral: None,
@@ -165,7 +164,7 @@ impl State {
         let idle_delay = self.context.options.idle_delay * IDLE_DELAY_FACTOR;
         queue.is_idle()
             && (queue.is_interval_reached
-                || !queue.v1_fields.is_empty() && !self.writes_v1_files()
+                || !queue.converted_fields.is_empty()
                 || (queue.has_obsolete_files || queue.has_collectible_rows)
                     && self.context.get_space_level() >= SpaceLevel::Low
                 || (queue.has_new_writes || queue.has_obsolete_files)
@@ -201,21 +200,6 @@ impl State {
         changes.has_omitted_tables = deferred_changes.has_omitted_tables;
     }
 
-    fn writes_v1_files(&self) -> bool {
-        self.context.runtime.get_cluster_version() < ClusterVersion::V2
-    }
-
-    fn update_v1_fields(&mut self) {
-        if self.writes_v1_files() {
-            let fields =
-                (self.view.field_indexes.iter()).filter(|(_, index)| index.depends_on_rules());
-            (self.checkpoints.v1_fields).extend(fields.map(|(path, _)| JsonPath::clone(path)));
-        } else {
-            let queue = &mut self.checkpoints;
-            queue.changes.built_fields.append(&mut queue.v1_fields);
-        }
-    }
-
     pub fn request_checkpoint(
         &mut self,
         log_index: u64,
@@ -226,8 +210,11 @@ impl State {
             "a checkpoint must have whole writes"
         );
         self.seal_buffers();
-        self.update_v1_fields();
         let queue = &mut self.checkpoints;
+        queue
+            .changes
+            .built_fields
+            .append(&mut queue.converted_fields);
         (
             queue.unsaved_bytes,
             queue.is_interval_reached,

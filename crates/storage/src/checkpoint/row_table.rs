@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use itertools::Itertools;
 use liveshard_index::PostingSegment;
-use liveshard_model::{ClusterVersion, ContentHash, JsonPath, PointId};
+use liveshard_model::{ContentHash, JsonPath, PointId};
 use liveshard_rows::Row;
 use liveshard_runtime::FileFormat;
 use roaring::RoaringBitmap;
@@ -261,12 +261,7 @@ impl TableKey {
         2 * weight * unit_bytes as u64
     }
 
-    pub fn encode_file(
-        &self,
-        view: &View,
-        rows: &RoaringBitmap,
-        cluster_version: ClusterVersion,
-    ) -> Bytes {
+    pub fn encode_file(&self, view: &View, rows: &RoaringBitmap) -> Bytes {
         match self {
             Self::Points => POINT_FORMAT.encode_value(&PointFile {
                 points: rows
@@ -294,7 +289,7 @@ impl TableKey {
                 let index = view
                     .get_field_index(path)
                     .expect("a planned field is indexed");
-                encode_field_file(index, rows, cluster_version)
+                encode_field_file(index, rows)
             }
             Self::Postings {
                 column_index,

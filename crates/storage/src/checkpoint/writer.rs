@@ -161,7 +161,6 @@ async fn write_row_tables(
 ) -> Result<RowTables> {
     let (view, previous) = (request.view.clone(), replica.checkpoint.load_full());
     let is_space_low = replica.context.get_space_level() >= SpaceLevel::Low;
-    let cluster_version = replica.get_runtime().get_cluster_version();
     let max_file_rows = replica.get_options().max_row_file_rows;
     let unsaved_fields = previous.list_unsaved_fields(&request.changes);
     let job = move || {
@@ -186,7 +185,7 @@ async fn write_row_tables(
             let _reservation = replica.context.file_memory.reserve_bytes(byte_count).await;
             let (key, view) = (plan.key.clone(), view.clone());
             let (content, valid_rows) = replica
-                .run_in_background(move || (key.encode_file(&view, &rows, cluster_version), rows))
+                .run_in_background(move || (key.encode_file(&view, &rows), rows))
                 .await;
             if matches!(plan.key, TableKey::Postings { .. })
                 && !fits_above_reserve(replica, content.len() as u64).await?

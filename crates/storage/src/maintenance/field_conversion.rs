@@ -51,7 +51,7 @@ pub(super) async fn convert_fields(replica: &Arc<Replica>) -> Result<()> {
             (state.view.get_field_index(path))
                 .is_none_or(|index| index.get_outdated_rows().is_empty())
         });
-        state.checkpoints.v1_fields.extend(converted_paths);
+        state.checkpoints.converted_fields.extend(converted_paths);
         std::mem::replace(&mut state.get_view_mut().lacks_term_memory, lacks_memory)
     };
     let lacked_memory = replica.submit_update(record_result).await;

@@ -123,6 +123,27 @@ fn deferred_rows_are_indexed_after_a_restart() {
 }
 
 #[test]
+fn conversion_keeps_concurrent_writes() {
+    run_simulation(1, async |simulation| {
+        let mut replica = create_replica(simulation.add_node("a")).await;
+        create_index(&replica).await;
+        replica.node.set_available_memory_bytes(0);
+        replica.apply_write(create_update(0, TERM_COUNT)).await;
+        replica.take_final_checkpoint().await;
+        reopen_store(&mut replica, MEMORY_BYTES).await;
+        let failpoint = (replica.node.get_failpoints()).hold_failpoint("storage.convert_fields");
+        failpoint.wait_for_hits(1).await;
+        check_deferral(&replica);
+        assert!(replica.store.load_view().get_statistics().is_indexing);
+        (replica.apply_write(create_price_update((0..POINT_COUNT).step_by(5), 500))).await;
+        (replica.apply_write(create_deletion((0..POINT_COUNT).step_by(3)))).await;
+        drop(failpoint);
+        check_conversion(&replica).await;
+        assert!(!replica.store.load_view().get_statistics().is_indexing);
+    });
+}
+
+#[test]
 fn conversion_skips_a_row_that_a_write_has_deferred_again() {
     run_simulation(1, async |simulation| {
         let mut replica = create_replica(simulation.add_node("a")).await;

@@ -3,7 +3,6 @@
 mod corrupt_records;
 mod deferred_terms;
 mod disk_usage;
-mod field_conversion;
 mod files;
 mod harness;
 mod imports;

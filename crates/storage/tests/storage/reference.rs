@@ -170,10 +170,7 @@ fn check_field_indexes(view: &View, points: &BTreeMap<Row, &PointWrite>) {
         let mut expected_count = 0;
         for (&row, point) in points {
             let field_type = index.get_field_type();
-            let mut expected = extract_values(&path, field_type, &point.payload.to_object());
-            if index.get_outdated_rows().contains(row) {
-                expected = FieldValues::from_v1(expected.into_v1(), field_type);
-            }
+            let expected = extract_values(&path, field_type, &point.payload.to_object());
             assert_eq!(index.get_row_values(row), expected);
             expected_count += u64::from(expected != FieldValues::default());
         }
