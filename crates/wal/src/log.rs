@@ -17,7 +17,7 @@ use crate::{
     recovery::recover_log,
     salvage::prepare_salvage,
     state::Shared,
-    summary::{is_summary_enabled, run_summary_loop},
+    summary::run_summary_loop,
     writer::Writer,
 };
 
@@ -193,16 +193,14 @@ impl Wal {
     /// Waits until a recovery would detect the loss of any record that has been submitted so far.
     /// Does not return while the disk is stalled or full.
     pub async fn write_summary(&self) {
-        if is_summary_enabled(&self.shared.runtime) {
-            let sequence = self.get_submitted_sequence();
-            let mut sequences = self.shared.summarized_sequence.subscribe();
-            self.shared.summary_wakeup.notify_one();
-            drop(
-                sequences
-                    .wait_for(|summarized| *summarized >= sequence)
-                    .await,
-            );
-        }
+        let sequence = self.get_submitted_sequence();
+        let mut sequences = self.shared.summarized_sequence.subscribe();
+        self.shared.summary_wakeup.notify_one();
+        drop(
+            sequences
+                .wait_for(|summarized| *summarized >= sequence)
+                .await,
+        );
     }
 
     /// Returns the approximate size of the records that are submitted and not yet durable.

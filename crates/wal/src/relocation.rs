@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use liveshard_model::{ClusterVersion, ReplicaId};
+use liveshard_model::ReplicaId;
 
 use crate::{
     Wal, WalError, find_first_index,
@@ -14,8 +14,6 @@ use crate::{
 
 /// Bounds the delay of other groups' commits. A chunk ends with the entry that reaches this size.
 const CHUNK_BYTES: u64 = 1 << 20;
-/// Before cluster version 3, only a whole log can be copied, as one append of up to this size.
-const MAX_APPEND_BYTES: u64 = 64 << 20;
 
 struct Chunk {
     replica_id: ReplicaId,
@@ -23,7 +21,6 @@ struct Chunk {
     /// Changes if any entry of the chunk is replaced.
     last_location: DataLocation,
     byte_count: u64,
-    is_whole_log_required: bool,
     plan: ReadPlan,
 }
 
@@ -84,20 +81,13 @@ impl Wal {
                     .map(move |run| (id, group, run))
             })
             .min_by_key(|(_, group, run)| group.get_location(run.start).file_number)?;
-        let is_whole_log_required = self.shared.runtime.get_cluster_version() < ClusterVersion::V3;
-        let indexes = if is_whole_log_required {
-            Some(group.base_index + 1..group.get_last_index() + 1)
-                .filter(|indexes| sum_bytes(group, indexes.clone()) <= MAX_APPEND_BYTES)?
-        } else {
-            run.start..find_first_index(run.clone(), |end| {
-                sum_bytes(group, run.start..end) >= CHUNK_BYTES
-            })
-        };
+        let indexes = run.start..find_first_index(run.clone(), |end| {
+            sum_bytes(group, run.start..end) >= CHUNK_BYTES
+        });
         Some(Chunk {
             replica_id,
             last_location: group.get_stored_entry(indexes.end - 1)?.location,
             byte_count: sum_bytes(group, indexes.clone()),
-            is_whole_log_required,
             plan: ReadPlan::new(&state, replica_id, indexes.clone(), usize::MAX).ok()?,
             indexes,
         })
@@ -121,15 +111,11 @@ impl Wal {
                     && group
                         .get_stored_entry(end - 1)
                         .is_some_and(|entry| entry.location == chunk.last_location)
-                    && (!chunk.is_whole_log_required || group.get_last_index() == end - 1)
             });
             if !is_unchanged {
                 return Ok(false);
             }
-            let mutation = match chunk.is_whole_log_required {
-                true => Mutation::Append(chunk.replica_id),
-                false => Mutation::Relocate(chunk.replica_id),
-            };
+            let mutation = Mutation::Relocate(chunk.replica_id);
             shared.enqueue_record(state, Record::from_entries(mutation, entries))
         };
         shared.wait_until_durable(sequence).await;

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, io, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use liveshard_model::{ClusterVersion, ReplicaId};
+use liveshard_model::ReplicaId;
 use liveshard_runtime::{FileFormat, Runtime};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -96,20 +96,13 @@ impl Summary {
     }
 }
 
-/// An earlier release would leave the file behind when it discards the log.
-pub(crate) fn is_summary_enabled(runtime: &Runtime) -> bool {
-    runtime.get_cluster_version() >= ClusterVersion::V3
-}
-
 pub(crate) async fn run_summary_loop(shared: Arc<Shared>) {
     loop {
         let _ = timeout(WRITE_INTERVAL, shared.summary_wakeup.notified()).await;
         let summarized_sequence = *shared.summarized_sequence.borrow();
         let summary = {
             let state = shared.state.lock();
-            if state.submitted_sequence == summarized_sequence
-                || !is_summary_enabled(&shared.runtime)
-            {
+            if state.submitted_sequence == summarized_sequence {
                 continue;
             }
             Summary::from_state(&state)

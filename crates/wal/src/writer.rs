@@ -5,7 +5,6 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use liveshard_model::ClusterVersion;
 use liveshard_runtime::Backoff;
 
 use crate::{
@@ -103,7 +102,9 @@ impl Writer {
 
     async fn write_batch(&mut self, batch: &Batch, record_bytes: usize) -> io::Result<()> {
         let file = self.select_file(record_bytes);
-        let allows_trailers = self.shared.runtime.get_cluster_version() >= ClusterVersion::V3;
+        // Salvage tests need the batches of release 0.2.0.
+        let allows_trailers =
+            !(self.shared.runtime.get_failpoints()).is_held(format_args!("wal.omit_trailers"));
         let (blocks, extents) = batch.encode_blocks(file.header.salt, allows_trailers);
         let end_offset = self.offset + blocks.len() as u64;
         (file

@@ -89,6 +89,10 @@ fn an_isolated_leader_fails_its_proposals_and_returns_without_disruption() {
 #[test]
 fn a_follower_that_cannot_reach_the_leader_does_not_depose_it() {
     run_cluster_test(3, 3, async |cluster| {
+        let _no_relays = Vec::from_iter(
+            (cluster.nodes.iter())
+                .map(|node| node.get_failpoints().hold_failpoint("transport.check_link")),
+        );
         cluster
             .simulation
             .get_network()

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::{ClusterVersion, ReplicaId};
+use liveshard_model::ReplicaId;
 use liveshard_simulator::{SimulatedNode, Simulation, run_simulation};
 use liveshard_wal::Wal;
 use tokio::time::sleep;
@@ -15,9 +15,8 @@ use crate::{OPTIONS, crashes::*, open_wal, scenarios::create_entry};
 /// No random mutation affects it.
 const STOPPED_GROUP: ReplicaId = ReplicaId(3);
 
-async fn open_relocating_wal(node: &SimulatedNode, version: ClusterVersion) -> Wal {
+async fn open_relocating_wal(node: &SimulatedNode) -> Wal {
     let (wal, runtime) = (open_wal(node).await.unwrap(), node.get_runtime());
-    runtime.raise_cluster_version(version);
     let (task_wal, replica_ids) = (
         wal.clone(),
         BTreeSet::from_iter((0..=STOPPED_GROUP.0).map(ReplicaId)),
@@ -32,11 +31,11 @@ async fn open_relocating_wal(node: &SimulatedNode, version: ClusterVersion) -> W
     wal
 }
 
-async fn run_crash_cycles(simulation: Simulation, version: ClusterVersion) {
+async fn run_crash_cycles(simulation: Simulation) {
     let node = simulation.add_node("a");
     node.get_disk()
         .set_latency_ms(0..=simulation.generate_in_range(0..2));
-    let (mut wal, mut reference) = (open_relocating_wal(&node, version).await, Reference::new());
+    let (mut wal, mut reference) = (open_relocating_wal(&node).await, Reference::new());
     // The longest of these logs need two chunks.
     for index in 1..simulation.generate_in_range(2..40) {
         let entry = create_entry(index, 40_000);
@@ -59,7 +58,7 @@ async fn run_crash_cycles(simulation: Simulation, version: ClusterVersion) {
         }
         let durable_sequence = wal.get_durable_sequence();
         crash_node(&simulation, &node);
-        wal = open_relocating_wal(&node, version).await;
+        wal = open_relocating_wal(&node).await;
         let recovered_sequence = wal.get_durable_sequence();
         assert!(recovered_sequence >= durable_sequence);
         reference = history
@@ -83,11 +82,7 @@ async fn run_crash_cycles(simulation: Simulation, version: ClusterVersion) {
 
 #[test]
 fn relocation_bounds_the_log_and_changes_no_entry() {
-    for version in [ClusterVersion::V2, ClusterVersion::V3] {
-        for seed in 0..60 {
-            run_simulation(seed, async |simulation| {
-                run_crash_cycles(simulation, version).await
-            });
-        }
+    for seed in 0..60 {
+        run_simulation(seed, async |simulation| run_crash_cycles(simulation).await);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use liveshard_model::{ClusterVersion, ReplicaId};
+use liveshard_model::ReplicaId;
 use liveshard_simulator::SimulatedNode;
 use liveshard_wal::{Entry, Wal};
 use tokio::time::{sleep, timeout};
@@ -33,7 +33,6 @@ fn create_entry_in_term(index: u64, term: u64, data_bytes: usize) -> Entry {
 #[test]
 fn salvage_loses_only_the_entries_of_the_damaged_group_despite_power_losses() {
     run_scenario(async |node, wal| {
-        node.get_runtime().raise_cluster_version(ClusterVersion::V3);
         commit_entries(&wal, 1..=10).await;
         let other_entries =
             [(1, 1), (2, 2)].map(|(index, term)| create_entry_in_term(index, term, 50));
@@ -72,9 +71,10 @@ fn salvage_loses_only_the_entries_of_the_damaged_group_despite_power_losses() {
 
 #[test]
 fn salvage_appends_no_entry_to_one_that_the_damaged_batch_has_replaced() {
-    for version in [ClusterVersion::V2, ClusterVersion::V3] {
+    for has_trailers in [false, true] {
         run_scenario(async |node, wal| {
-            node.get_runtime().raise_cluster_version(version);
+            let _old_format =
+                (!has_trailers).then(|| node.get_failpoints().hold_failpoint("wal.omit_trailers"));
             commit_entries(&wal, 1..=3).await;
             for entry in [
                 create_entry_in_term(3, 2, 200),
@@ -143,6 +143,7 @@ fn salvage_drops_a_replaced_entry_after_a_purge_that_follows_the_damaged_batch()
             .await;
         wal.wait_until_durable(wal.purge_prefix(OTHER_GROUP, 1))
             .await;
+        remove_summary(&node).await;
         damage_entry(&node, 1).await;
         assert!(read_other_terms(&node).await.is_empty());
     });
@@ -152,14 +153,14 @@ fn salvage_drops_a_replaced_entry_after_a_purge_that_follows_the_damaged_batch()
 fn salvage_keeps_a_new_term_after_the_summary_only_if_no_later_record_is_missing() {
     for is_damage_summarized in [true, false] {
         run_scenario(async |node, wal| {
-            node.get_runtime().raise_cluster_version(ClusterVersion::V3);
             commit_other_entry(&wal, 1, 1).await;
             wal.write_summary().await;
             commit_damageable_entry(&wal).await;
             if is_damage_summarized {
                 wal.write_summary().await;
             }
-            // The new process has not raised its cluster version, so no record names a previous term.
+            // No later record names a previous term.
+            let _old_format = node.get_failpoints().hold_failpoint("wal.omit_trailers");
             node.kill_process();
             let wal = open_wal(&node).await.unwrap();
             commit_other_entry(&wal, 2, 2).await;
@@ -180,7 +181,6 @@ fn salvage_keeps_a_new_term_after_the_summary_only_if_no_later_record_is_missing
 #[test]
 fn salvage_keeps_a_new_term_of_an_undamaged_group_without_a_later_summary() {
     run_scenario(async |node, wal| {
-        node.get_runtime().raise_cluster_version(ClusterVersion::V3);
         commit_other_entry(&wal, 1, 1).await;
         commit_damageable_entry(&wal).await;
         commit_other_entry(&wal, 2, 2).await;
@@ -194,7 +194,6 @@ fn salvage_keeps_a_new_term_of_an_undamaged_group_without_a_later_summary() {
 #[test]
 fn salvage_keeps_the_records_of_other_groups_in_the_damaged_batch() {
     run_scenario(async |node, wal| {
-        node.get_runtime().raise_cluster_version(ClusterVersion::V3);
         let other_entries =
             [(1, 1), (2, 2), (3, 2)].map(|(index, term)| create_entry_in_term(index, term, 50));
         wal.append_entries(OTHER_GROUP, other_entries[..1].to_vec());
@@ -219,7 +218,6 @@ fn salvage_keeps_the_records_of_other_groups_in_the_damaged_batch() {
 #[test]
 fn salvage_joins_no_entries_around_a_damaged_replacement_in_their_batch() {
     run_scenario(async |node, wal| {
-        node.get_runtime().raise_cluster_version(ClusterVersion::V3);
         wal.append_entries(OTHER_GROUP, vec![create_entry_in_term(1, 1, 50)]);
         wal.append_entries(OTHER_GROUP, vec![create_entry_in_term(1, 2, 200)]);
         commit_other_entry(&wal, 2, 2).await;
@@ -233,7 +231,6 @@ fn salvage_joins_no_entries_around_a_damaged_replacement_in_their_batch() {
 #[test]
 fn salvage_joins_no_entry_to_a_predecessor_of_another_term() {
     run_scenario(async |node, wal| {
-        node.get_runtime().raise_cluster_version(ClusterVersion::V3);
         commit_other_entry(&wal, 1, 1).await;
         let replacement = vec![create_entry_in_term(1, 2, 200)];
         wal.wait_until_durable(wal.append_entries(OTHER_GROUP, replacement))

@@ -96,11 +96,19 @@ fn read_respects_range_byte_limit_and_purge() {
     });
 }
 
+/// Kills the process, and leaves a log without a summary, like that of release 0.2.0.
+pub async fn remove_summary(node: &SimulatedNode) {
+    let disk = node.restart_process().get_disk().clone();
+    disk.remove_file("wal-summary".as_ref()).await.unwrap();
+    disk.sync_directory("".as_ref()).await.unwrap();
+}
+
 #[test]
 fn damage_to_any_committed_block_is_an_error() {
     run_scenario(async |node, wal| {
         commit_entries(&wal, 1..=20).await;
         sleep(TIMEOUT).await;
+        remove_summary(&node).await;
         let disk = node.get_disk();
         let image = disk.save_image();
         let mut blocks = Vec::new();

@@ -1,20 +1,14 @@
 //! Damage that only the summary file reveals or excuses.
 
-use liveshard_model::{ClusterVersion, ReplicaId};
-use liveshard_simulator::SimulatedNode;
+use liveshard_model::ReplicaId;
 use liveshard_wal::{Entry, Wal};
 use tokio::time::sleep;
 
 use crate::{open_wal, scenarios::*};
 
-fn enable_summary(node: &SimulatedNode) {
-    node.get_runtime().raise_cluster_version(ClusterVersion::V3);
-}
-
 #[test]
 fn loss_of_any_number_of_newest_files_is_an_error() {
     run_scenario(async |node, wal| {
-        enable_summary(&node);
         commit_entries(&wal, 1..=20).await;
         wal.write_summary().await;
         node.cut_power();
@@ -40,7 +34,6 @@ fn damaged_batch_is_an_error_only_if_it_holds_a_retained_entry() {
     let get_states =
         |wal: &Wal| [GROUP, OTHER_GROUP, REMOVED_GROUP].map(|id| wal.get_group_state(id));
     run_scenario(async |node, wal| {
-        enable_summary(&node);
         // This entry keeps all files.
         wal.wait_until_durable(wal.append_entries(OTHER_GROUP, vec![create_replacement(1)]))
             .await;
@@ -89,7 +82,6 @@ fn damaged_batch_is_an_error_only_if_it_holds_a_retained_entry() {
                         retained_entries
                     );
                     // A later summary excuses the same damage.
-                    enable_summary(&node);
                     wal.append_entries(GROUP, vec![create_replacement(12)]);
                     wal.write_summary().await;
                     assert_eq!(
@@ -105,7 +97,6 @@ fn damaged_batch_is_an_error_only_if_it_holds_a_retained_entry() {
 #[test]
 fn unreadable_block_or_damaged_file_header_is_an_error_only_if_an_entry_may_be_lost() {
     run_scenario(async |node, wal| {
-        enable_summary(&node);
         // This entry keeps all files.
         let retained_entries = vec![create_entry(1, 200)];
         wal.wait_until_durable(wal.append_entries(OTHER_GROUP, retained_entries.clone()))
@@ -143,7 +134,6 @@ fn unreadable_block_or_damaged_file_header_is_an_error_only_if_an_entry_may_be_l
             );
             let Ok(wal) = result else { continue };
             assert_eq!(wal.get_group_state(GROUP), expected_state);
-            enable_summary(&node);
             commit_entries(&wal, 21..=40).await;
             let wal = open_wal(&node).await.unwrap();
             let read_entries = |id, indexes| wal.read_entries(id, indexes, usize::MAX);
@@ -159,7 +149,6 @@ fn unreadable_block_or_damaged_file_header_is_an_error_only_if_an_entry_may_be_l
 #[test]
 fn file_with_a_damaged_header_opens_after_the_release_of_all_other_files() {
     run_scenario(async |node, wal| {
-        enable_summary(&node);
         commit_entries(&wal, 1..=1).await;
         wal.write_summary().await;
         node.kill_process();
