@@ -21,9 +21,8 @@ def check_removed_nodes(cluster: Cluster, is_control: bool) -> str | None:
     body = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 1}
     survivor.fetch_result("PUT", "/collections/c", body)
     survivor.upsert_points("c", [{"id": 1, "vector": [1, 1]}])
-    old_version = survivor.get_cluster_version() or 1
     survivor.stop_process(signal.SIGTERM)
-    arguments = [f"--max-cluster-version={old_version}"] if is_control else []
+    arguments = ["--max-cluster-version=3"] if is_control else []
     survivor.start_process(*arguments, binary=cluster.binary)
     survivor.wait_until_ready()
     time.sleep(2)
@@ -36,7 +35,7 @@ def check_removed_nodes(cluster: Cluster, is_control: bool) -> str | None:
         if status != 0:
             raise SetupError(f"recover {group} exited with {status}: {output}")
     if not is_control:
-        require_within(lambda: survivor.get_cluster_version() == 3, 10, "the cluster version is 3")
+        require_within(lambda: survivor.get_cluster_version() == 4, 10, "the cluster version is 4")
     survivor.fetch_result("POST", "/collections/c/points/delete", {"points": [1]})
     time.sleep(3)
 
