@@ -133,6 +133,43 @@ def test_grouped_prefetch_skips_points_without_the_key(client: QdrantClient, nam
             ]
 
 
+def test_large_group_does_not_displace_other_groups(client: QdrantClient, name: str) -> None:
+    client.create_collection(name, models.VectorParams(size=1, distance="Dot"))
+    ids = list(range(161))
+    payloads = [{"brand": point_id // 40, "price": point_id} for point_id in ids]
+    vectors = [[1000 - point_id] for point_id in ids]
+    client.upsert(name, models.Batch(ids=ids, vectors=vectors, payloads=payloads))
+    inner = models.Prefetch(query=[1.0], limit=3)
+    fused = models.Prefetch(prefetch=inner, query=RANK_FUSION, limit=3)
+    formula = models.FormulaQuery(formula="$score")
+    all_groups = [[0, 1], [40, 41], [80, 81], [120, 121], [160]]
+    for query, prefetch, score_threshold, expected_ids in [
+        ([1.0], inner, None, all_groups),
+        ([1.0], fused, None, all_groups),
+        (RANK_FUSION, inner, None, all_groups),
+        (models.FusionQuery(fusion="dbsf"), inner, None, all_groups),
+        (formula, inner, None, all_groups),
+        (formula, fused, None, all_groups),
+        ([1.0], inner, 959.5, [[0, 1], [40]]),
+        (formula, inner, 959.5, [[0, 1], [40]]),
+        (RANK_FUSION, inner, 0.4, [[0]]),
+    ]:
+        groups = client.query_points_groups(
+            name,
+            "brand",
+            query,
+            prefetch=prefetch,
+            limit=6,
+            group_size=2,
+            score_threshold=score_threshold,
+            with_payload=["price"],
+        ).groups
+        assert [[hit.id for hit in group.hits] for group in groups] == expected_ids
+        hits = [hit for group in groups for hit in group.hits]
+        assert [hit.score for hit in hits] == sorted((hit.score for hit in hits), reverse=True)
+        assert [hit.payload for hit in hits] == [{"price": hit.id} for hit in hits]
+
+
 def test_samples_vary_and_cover_all_matches(client: QdrantClient, name: str) -> None:
     collection = MirroredCollection(client, name)
     expected, _ = collection.reference.scroll(name, IS_ON_SALE, limit=POINT_COUNT)

@@ -24,7 +24,7 @@ use crate::{
     target::{Target, TargetResult},
 };
 
-/// The number of hits per round doubles while it is below this.
+/// The number of hits per round, and the limit of a prefetch, double while they are below this.
 const MAX_DOUBLED_HIT_COUNT: usize = 1_024;
 
 pub(crate) async fn query_groups(
@@ -35,26 +35,18 @@ pub(crate) async fn query_groups(
     let config = &target.collection.config;
     config.prepare_groups(&mut request)?;
     resolve_inputs(context, &target, &mut request.query, &ResultSize::default()).await?;
-    let mut ranking = None;
-    if !request.query.prefetches.is_empty() {
-        // The prefetches inherit this, so points without the key do not count toward their limits.
-        request.query.filter.must_not.push(Condition::Field {
-            key: request.key.clone(),
-            predicate: Predicate::IsEmpty,
-        });
-        let selector =
-            std::mem::replace(&mut request.query.projection.payload, PayloadSelector::All);
-        ranking = execute_prefetches(context, &target, &mut request.query).await?;
-        request.query.projection.payload = selector;
-    }
     let mut grouping = Grouping {
         normalizes_uuids: (config.payload_schema.get(&request.key))
             .is_some_and(|schema| schema.field_type == FieldType::Uuid),
         ..Grouping::default()
     };
-    match ranking {
-        Some(hits) => grouping.add_hits(&request, hits).await?,
-        None => grouping.run_rounds(context, &target, &request).await?,
+    match request.query.prefetches.is_empty() {
+        true => grouping.run_rounds(context, &target, &request).await?,
+        false => {
+            grouping
+                .run_prefetch_passes(context, &target, &mut request)
+                .await?
+        }
     }
     Ok(grouping.into_groups(|left, right| compare_hits(&target, &request.query, left, right)))
 }
@@ -81,6 +73,28 @@ fn compare_hits(
     compare_scored_records(distance, left, right)
 }
 
+/// Whether the score of a hit depends on the other hits of the prefetches.
+fn has_relative_scores(query: &QueryRequest) -> bool {
+    match query.target {
+        QueryTarget::Fusion(_) => true,
+        QueryTarget::Formula(_) => query.prefetches.iter().any(has_relative_scores),
+        _ => false,
+    }
+}
+
+fn double_hit_count(hit_count: &mut usize) {
+    if *hit_count < MAX_DOUBLED_HIT_COUNT {
+        *hit_count *= 2;
+    }
+}
+
+fn double_prefetch_limits(query: &mut QueryRequest) {
+    for prefetch in &mut query.prefetches {
+        double_hit_count(&mut prefetch.limit);
+        double_prefetch_limits(prefetch);
+    }
+}
+
 #[derive(Default)]
 struct Grouping {
     /// Whether the keys of `groups` are normalized. A group has the spelling of its first hit.
@@ -94,6 +108,52 @@ struct Grouping {
 }
 
 impl Grouping {
+    /// Groups the hits of the prefetches, and repeats them while groups are missing or incomplete.
+    /// They inherit the filter of a round. See `journal/grouped-prefetch-passes.md`.
+    async fn run_prefetch_passes(
+        &mut self,
+        context: &Context,
+        target: &Target,
+        request: &mut GroupRequest,
+    ) -> TargetResult<()> {
+        let initial_bytes = get_reserved_bytes();
+        let mut last_relative_score: Option<f32> = None;
+        while let Some(mut query) = self.plan_round(request, request.query.limit) {
+            let previous_count = self.excluded_ids.len();
+            let score_threshold = query.score_threshold.take();
+            if let Some(mut hits) = execute_prefetches(context, target, &mut query).await? {
+                // The ranks of each pass start at 0, but its hits rank below those of earlier passes.
+                if let Some(mut previous_score) = last_relative_score {
+                    for hit in &mut hits {
+                        hit.score = hit.score.min(previous_score.next_down()).max(f32::MIN);
+                        previous_score = hit.score;
+                    }
+                }
+                last_relative_score = (hits.last().map(|hit| hit.score))
+                    .filter(|_| has_relative_scores(&request.query));
+                hits.retain(|hit| score_threshold.is_none_or(|threshold| hit.score >= threshold));
+                self.add_hits(request, hits).await?;
+            } else {
+                let rescoring = GroupRequest {
+                    query: QueryRequest {
+                        score_threshold,
+                        projection: request.query.projection.clone(),
+                        ..query
+                    },
+                    key: request.key.clone(),
+                    group_size: request.group_size,
+                };
+                self.run_rounds(context, target, &rescoring).await?;
+            }
+            release_memory_above(initial_bytes + self.result_size.get_memory_bytes());
+            if self.excluded_ids.len() == previous_count {
+                break;
+            }
+            double_prefetch_limits(&mut request.query);
+        }
+        Ok(())
+    }
+
     async fn run_rounds(
         &mut self,
         context: &Context,
@@ -113,9 +173,7 @@ impl Grouping {
             if is_exhausted {
                 break;
             }
-            if hit_count < MAX_DOUBLED_HIT_COUNT {
-                hit_count *= 2;
-            }
+            double_hit_count(&mut hit_count);
         }
         Ok(())
     }
