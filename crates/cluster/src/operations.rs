@@ -11,7 +11,7 @@ use liveshard_shard_map::{
     Command, Observations, Planner, ShardMap, TransferCause, TransferRequest, WorkingReplicas,
     apply_command,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{Cluster, cluster::poll_until, metadata::METADATA_TIMEOUT, reports::collect_reports};
 
@@ -89,15 +89,43 @@ impl Cluster {
     /// Validates `operation` against liveness and disk space, and commits it. A transfer over the
     /// per-node limit stays queued. A drop copies no data, so the call also waits for it to end.
     pub async fn change_shard(&self, shard_key: ShardKey, operation: ShardOperation) -> Result<()> {
+        let deadline = Instant::now() + METADATA_TIMEOUT / 2;
+        let mut backoff = Backoff::for_foreground();
+        while let Err(error) = self.submit_shard_operation(shard_key, operation).await {
+            match (&error, operation) {
+                // The replicas are counted again after another transfer, or after their start.
+                (Error::Unavailable(_), ShardOperation::DropSurplusReplica { .. })
+                    if Instant::now() < deadline =>
+                {
+                    backoff.wait_for_retry().await
+                }
+                _ => return Err(error),
+            }
+        }
+        match operation {
+            ShardOperation::DropReplica { node_id }
+            | ShardOperation::DropSurplusReplica { node_id, .. } => {
+                self.wait_for_drop(shard_key, node_id).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn submit_shard_operation(
+        &self,
+        shard_key: ShardKey,
+        operation: ShardOperation,
+    ) -> Result<MapVersion> {
         let map = self.prepare_planning().await?;
+        let holder_ids =
+            (map.get_shard(shard_key).into_iter()).flat_map(|shard| shard.list_node_ids());
         let reporting_ids = match operation {
             ShardOperation::Move { to_node_id, .. }
             | ShardOperation::Replicate { to_node_id, .. } => {
-                let shards = map.get_shard(shard_key).into_iter();
-                shards
-                    .flat_map(|shard| shard.list_node_ids())
-                    .chain([to_node_id])
-                    .collect()
+                holder_ids.chain([to_node_id]).collect()
+            }
+            ShardOperation::DropSurplusReplica { node_id, .. } => {
+                holder_ids.filter(|&id| id != node_id).collect()
             }
             _ => Vec::new(),
         };
@@ -105,11 +133,7 @@ impl Cluster {
         let command = self.run_planner(&map, reports, |planner| {
             planner.plan_operation(shard_key, operation)
         })?;
-        self.submit_command(command).await?;
-        match operation {
-            ShardOperation::DropReplica { node_id } => self.wait_for_drop(shard_key, node_id).await,
-            _ => Ok(()),
-        }
+        self.submit_command(command).await
     }
 
     /// Returns the space above the reserve on each of `node_ids` that reports in time.

@@ -86,6 +86,11 @@ pub enum ShardOperation {
     DropReplica {
         node_id: NodeId,
     },
+    /// Like `DropReplica`, but fails unless `min_active_count` other replicas are working.
+    DropSurplusReplica {
+        node_id: NodeId,
+        min_active_count: u32,
+    },
 }
 
 /// The result of recovering a shard or the metadata group without its majority.

@@ -5,8 +5,13 @@ use qdrant_client::qdrant::update_collection_cluster_setup_request::Operation;
 
 use crate::errors::{SHARD_KEYS, build_unsupported_error, reject_feature};
 
-/// `method` is not read: every transfer is a staged install.
-pub async fn change_shard(service: &dyn Service, name: &str, operation: Operation) -> Result<()> {
+/// `method` is not read: every transfer is a staged install. Only REST has the `min_active` of a drop.
+pub async fn change_shard(
+    service: &dyn Service,
+    name: &str,
+    operation: Operation,
+    min_active: Option<u32>,
+) -> Result<()> {
     // The three transfer messages have the same fields but no common type.
     macro_rules! convert_transfer {
         ($transfer:ident, $variant:ident) => {{
@@ -28,7 +33,14 @@ pub async fn change_shard(service: &dyn Service, name: &str, operation: Operatio
         Operation::AbortTransfer(transfer) => convert_transfer!(transfer, AbortTransfer),
         Operation::DropReplica(replica) => {
             let node_id = NodeId(replica.peer_id);
-            (replica.shard_id, ShardOperation::DropReplica { node_id })
+            let operation = match min_active {
+                None | Some(0) => ShardOperation::DropReplica { node_id },
+                Some(min_active_count) => ShardOperation::DropSurplusReplica {
+                    node_id,
+                    min_active_count,
+                },
+            };
+            (replica.shard_id, operation)
         }
         Operation::RestartTransfer(_) => return Err(build_unsupported_error("`restart_transfer`")),
         Operation::CreateShardKey(_)

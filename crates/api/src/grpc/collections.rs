@@ -156,7 +156,7 @@ pub async fn change_shard(
     request: proto::UpdateCollectionClusterSetupRequest,
 ) -> Result<proto::UpdateCollectionClusterSetupResponse> {
     let operation = require_field(request.operation, "operation")?;
-    shards::change_shard(service, &request.collection_name, operation).await?;
+    shards::change_shard(service, &request.collection_name, operation, None).await?;
     Ok(proto::UpdateCollectionClusterSetupResponse {
         result: true,
         ..Default::default()

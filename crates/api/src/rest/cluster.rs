@@ -135,7 +135,12 @@ pub async fn change_shard(mut call: Call) -> Result<bool> {
         reject_feature(!body[key].is_null(), feature)?;
     }
     let operation = JsonForm::from_json(&body, "body")?;
-    shards::change_shard(&*call.service, call.get_collection_name(), operation).await?;
+    let min_active = JsonForm::from_json(
+        &body["drop_replica"]["min_active"],
+        "body.drop_replica.min_active",
+    )?;
+    let name = call.get_collection_name();
+    shards::change_shard(&*call.service, name, operation, min_active).await?;
     Ok(true)
 }
 

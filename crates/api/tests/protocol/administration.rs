@@ -266,6 +266,13 @@ async fn cluster_operations_reach_the_service() {
             json!({"drop_replica": {"shard_id": 3, "peer_id": 2}}),
             ShardOperation::DropReplica { node_id: NodeId(2) },
         ),
+        (
+            json!({"drop_replica": {"shard_id": 3, "peer_id": 2, "min_active": 4}}),
+            ShardOperation::DropSurplusReplica {
+                node_id: NodeId(2),
+                min_active_count: 4,
+            },
+        ),
     ] {
         assert_eq!(
             harness.record_request("POST C/cluster", body).await,

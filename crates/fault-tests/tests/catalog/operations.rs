@@ -1,5 +1,9 @@
 //! Routine operations and single failures fail no request.
 
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, Host};
+use liveshard_model::{Result, ShardOperation};
+use tokio::time::sleep;
+
 use crate::scenario::*;
 
 #[test]
@@ -78,6 +82,54 @@ fn one_of_two_concurrent_drops_of_the_last_replicas_fails() {
             assert_eq!(results.0.is_err(), scenario.has_replica(&first));
             assert_eq!(results.1.is_err(), scenario.has_replica(&second));
             assert_error_contains(results.0.and(results.1), "was aborted");
+        });
+}
+
+async fn drop_surplus_replica(
+    scenario: &Scenario,
+    host: &Host,
+    min_active_count: u32,
+) -> Result<()> {
+    let node_id = host.get_node_id();
+    let operation = ShardOperation::DropSurplusReplica {
+        node_id,
+        min_active_count,
+    };
+    scenario.change_shard(0, operation).await
+}
+
+#[test]
+fn concurrent_drops_leave_min_active_replicas() {
+    Layout::new(5, 1)
+        .with_replication_factor(5)
+        .run_scenario(async |scenario| {
+            let hosts = scenario.list_replica_hosts(0);
+            let drops = hosts
+                .iter()
+                .map(|host| drop_surplus_replica(scenario, host, 3));
+            let mut results = futures::future::join_all(drops).await;
+            scenario.wait_for_convergence().await;
+            assert_eq!(scenario.get_shard(0).replicas.len(), 3);
+            results.retain(|result| result.is_err());
+            assert_eq!(results.len(), 3);
+            for result in results {
+                assert_error_contains(result, "`min_active` is 3");
+            }
+        });
+}
+
+#[test]
+fn replica_of_a_dead_node_does_not_count_toward_min_active() {
+    Layout::new(5, 1)
+        .with_replication_factor(4)
+        .run_scenario(async |scenario| {
+            let [_, _, live_host, stopped_host] = scenario.get_replica_hosts();
+            stopped_host.machine.cut_power();
+            sleep(GUARANTEE_TIMEOUT).await;
+            let result = drop_surplus_replica(scenario, &live_host, 3).await;
+            assert_error_contains(result, "has 2 other active replicas");
+            drop_surplus_replica(scenario, &live_host, 2).await.unwrap();
+            stopped_host.restart_process();
         });
 }
 

@@ -7,7 +7,9 @@ use itertools::Itertools;
 use liveshard_model::{Error, NodeId, ReplicaId, Result, ShardKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, NodeState, Replica, Shard, ShardMap, SnapshotCommand, TransferCause};
+use crate::{
+    Command, NodeState, OperationCommand, Replica, Shard, ShardMap, SnapshotCommand, TransferCause,
+};
 
 /// The shard replicas that worked when a removal was planned.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +80,7 @@ fn check_restore_conflict(command: &Command, map: &ShardMap) -> Result<()> {
         });
         match command {
             Command::QueueTransfer(request)
+            | Command::Operation(OperationCommand::StartExclusiveTransfer { request, .. })
                 if request.cause == TransferCause::Operator
                     && shard_keys.clone().contains(&request.shard_key) =>
             {

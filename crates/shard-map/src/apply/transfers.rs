@@ -5,8 +5,8 @@ use liveshard_model::{Error, NodeId, Result, ShardKey, TransferId};
 
 use super::edit_shard;
 use crate::{
-    NodeState, RequeuedTransfer, ShardMap, Transfer, TransferCause, TransferEvent, TransferRequest,
-    TransferStage, map::allocate_id,
+    NodeState, Replica, RequeuedTransfer, ShardMap, Transfer, TransferCause, TransferEvent,
+    TransferRequest, TransferStage, map::allocate_id,
 };
 
 const MAX_QUEUED_TRANSFER_COUNT: usize = 4096;
@@ -64,6 +64,26 @@ pub fn queue_transfer(map: &mut ShardMap, request: &TransferRequest) -> Result<(
     // A fill would replace the replica that the operator removes.
     map.end_fill(request.removed_node_id);
     Ok(())
+}
+
+pub fn start_exclusive_transfer(
+    map: &mut ShardMap,
+    request: &TransferRequest,
+    expected_replicas: &[Replica],
+) -> Result<()> {
+    let shard = map.require_shard(request.shard_key)?.clone();
+    if shard.replicas != expected_replicas
+        || shard.transfer.is_some()
+        || map.iter_undecided_transfers(shard.key).next().is_some()
+    {
+        return Err(Error::Unavailable(format!(
+            "Another transfer is changing the replicas of shard {}. Repeat the request after it",
+            shard.key.shard_id
+        )));
+    }
+    queue_transfer(map, request)?;
+    let queued_id = TransferId(map.last_ids.transfer);
+    start_transfer(map, request, &shard.list_node_ids(), Some(queued_id))
 }
 
 pub fn start_transfer(

@@ -42,7 +42,8 @@ impl Planner<'_> {
                 from_node_id,
                 to_node_id,
             } => (Some(from_node_id), Some(to_node_id), None),
-            ShardOperation::DropReplica { node_id } => (None, None, Some(node_id)),
+            ShardOperation::DropReplica { node_id }
+            | ShardOperation::DropSurplusReplica { node_id, .. } => (None, None, Some(node_id)),
             ShardOperation::AbortTransfer {
                 from_node_id,
                 to_node_id,
@@ -57,7 +58,50 @@ impl Planner<'_> {
             source_node_id,
             cause: TransferCause::Operator,
         };
-        self.plan_queued_request(shard, request)
+        let command = self.plan_queued_request(shard, request)?;
+        if let ShardOperation::DropSurplusReplica {
+            min_active_count, ..
+        } = operation
+        {
+            self.check_active_count(shard, &request, min_active_count as usize)?;
+            if self.map.cluster_version >= ClusterVersion::V4 {
+                return Ok(Command::Operation(
+                    OperationCommand::StartExclusiveTransfer {
+                        request,
+                        expected_replicas: shard.replicas.clone(),
+                    },
+                ));
+            }
+        }
+        Ok(command)
+    }
+
+    /// Fails unless `request` leaves `min_active_count` working replicas. The error is `Unavailable`
+    /// if the replicas that are starting would suffice.
+    fn check_active_count(
+        &self,
+        shard: &Shard,
+        request: &TransferRequest,
+        min_active_count: usize,
+    ) -> Result<()> {
+        let (mut active_count, mut starting_count) = (0, 0);
+        for node_id in list_new_node_ids(shard, request) {
+            match self.get_replica_condition(node_id, shard.key) {
+                ReplicaCondition::CatchingUp | ReplicaCondition::Unreported => starting_count += 1,
+                condition => active_count += usize::from(condition.is_working()),
+            }
+        }
+        if active_count >= min_active_count {
+            return Ok(());
+        }
+        let message = format!(
+            "`min_active` is {min_active_count}, but shard {} has {active_count} other active replicas",
+            shard.key.shard_id
+        );
+        Err(match active_count + starting_count >= min_active_count {
+            true => Error::Unavailable(message),
+            false => Error::InvalidInput(message),
+        })
     }
 
     /// Plans a replica on `node_id`, for the restore of a snapshot into its live shard. It replaces
