@@ -287,7 +287,7 @@ fn real_misses_after_overwrites_lower_a_high_estimate_and_cause_a_training() {
         sleep(Duration::from_secs(70)).await;
         assert_estimates(&cluster, 0.95..=1.0).await;
         let old_hash = get_codebook_hash(&cluster);
-        upsert_vectors(&cluster, 0..120, |id| generate_clustered_vector(id, 5.0)).await;
+        upsert_vectors(&cluster, 0..18, |id| generate_clustered_vector(id, 12.0)).await;
         check_fall_and_training(&cluster, old_hash, 0.8).await;
     });
 }
