@@ -25,4 +25,4 @@ loses acknowledged writes.
 
 Only an acknowledgement that waits for the disk of every node would help, and one dead node would then block all changes. A wait for
 the reachable nodes leaves the case of a survivor that was cut off, and lets one slow disk delay every change. Neither was built.
-`metadata_recovery_keeps_a_change_that_the_survivor_has_not_stored` shows it as an expected failure.
+`metadata_recovery_undoes_unstored_changes_only_with_consent_and_deletes_no_replica` asserts the safest behavior.

@@ -18,7 +18,5 @@ and `histories/second_recovery_reuses_ids.py`.
 
 **Cost.** Ids have up to 14 digits after one recovery, and stay below 2^53 for at least 140 recoveries instead of 9,000.
 
-**Remaining.** The ranges still collide if the founders' ids are equal modulo 64, above all if one founder recovers again from an old
-disk. That disk is the same whether or not the first recovery happened. `second_recovery_from_an_old_disk_reuses_no_id` is an expected failure.
-By reading, they can also collide with a recovery from before this fix. And the later recovery can have the lower range, so a node of the
-earlier history that returns at the address of a current member is still believed: `histories/node_of_first_recovery_removes_survivor.py`.
+**Superseded** by [random recovery ids](recovery-history.md). The ranges collided if one founder recovered again from an old disk. And the
+later recovery could have the lower range, so a node of the earlier one at the address of a current member was still believed.

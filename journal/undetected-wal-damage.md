@@ -40,4 +40,4 @@ alone. These cases have tests that are expected to fail:
   knows with another content. Keeping its id needs a proof that it has committed none.
   An attempt exempted the metadata group from the check of sole voters in `late_rejection.rs`. That test then passed, but if the voter
   had created an alias on its old disk, both nodes ended at map version 5 with different aliases. It was dropped, and
-  `late_rejection_of_the_only_metadata_voter_leaves_no_diverged_maps` now excludes it. A comparison of the maps was not built.
+  `late_rejection_of_the_only_metadata_voter_leaves_no_diverged_maps` now excludes it. It was [fixed later](recovery-history.md), and the test passes.

@@ -80,6 +80,9 @@ impl Cluster {
             .spawn_task(cluster.clone().resume_announced_removals())
             .detach();
         runtime
+            .spawn_task(cluster.clone().rejoin_after_fork())
+            .detach();
+        runtime
             .spawn_task(cluster.clone().replace_outdated_log())
             .detach();
         runtime

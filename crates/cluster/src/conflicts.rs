@@ -1,4 +1,5 @@
-//! Handles contact with a member of another cluster (G8). See `journal/founding.md`.
+//! Handles contact with a member of another cluster (G8): one with another id, or with a diverged
+//! recovery history. See `journal/founding.md`.
 
 use std::{
     cmp::Reverse,
@@ -124,6 +125,9 @@ impl Cluster {
         let cluster = self.clone();
         (self.membership.transport)
             .register_join_handler(move |DescribeCluster| cluster.clone().describe_cluster());
+        let cluster = self.clone();
+        (self.membership.transport)
+            .register_diverged_handler(move |DescribeCluster| cluster.clone().describe_cluster());
     }
 
     async fn describe_cluster(self) -> ClusterDescription {
@@ -249,12 +253,16 @@ impl Cluster {
                  it lists this peer's address. If that cluster is obsolete, stop its nodes",
             ),
         };
+        let other_cluster = match other_cluster_id == map.cluster_id {
+            true => "which another metadata recovery has created".into(),
+            false => other_cluster_id.to_string(),
+        };
         Conflict {
             other_cluster_id,
             effect,
             message: format!(
                 "The peer at {} belongs to cluster {}, but the node at {other_address} belongs to \
-                 another cluster, {other_cluster_id}. {details}",
+                 another cluster, {other_cluster}. {details}",
                 self.membership.options.location.peer_address, map.cluster_id
             ),
         }

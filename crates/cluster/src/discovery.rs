@@ -56,6 +56,8 @@ pub(crate) enum ProbeResponse {
         changed_addresses: Vec<String>,
         map_update: Option<MapUpdate>,
     },
+    /// The recovery histories of the two nodes diverge. Only a node at cluster version 4 receives it.
+    Diverged(Announcement),
 }
 
 pub(crate) async fn probe_address(
@@ -215,6 +217,13 @@ impl Discovery {
         }
     }
 
+    pub fn answer_diverged_probe(&self, Probe(sender): Probe) -> ProbeResponse {
+        if let Some(sender) = &sender {
+            self.conflicts.record_contact(sender);
+        }
+        ProbeResponse::Diverged(self.create_announcement())
+    }
+
     /// Answers only a removed node, with a map that every release decodes and accepts as newer.
     pub fn answer_outdated_probe(&self, Probe(sender): Probe) -> Option<ProbeResponse> {
         let mut map = ShardMap::clone(&self.store.load_received_map());
@@ -298,27 +307,23 @@ impl Discovery {
         addresses
     }
 
-    /// Whether a gap of versions separates `snapshot` from `map`, but not by the recovery of an isolated
-    /// copy, whose map can also have the id of this node.
-    fn is_continuation_after_gap(&self, map: &ShardMap, snapshot: &ShardMap) -> bool {
-        snapshot.cluster_id == map.cluster_id
-            && snapshot.has_recovery_after(map.version)
-            && !snapshot.may_be_recovered_copy(map, self.node_id)
-    }
-
     async fn exchange_announcements(self: Arc<Self>, address: String) {
         let probe = Probe(Some(self.create_announcement()));
+        let response = probe_address(&self.transport, &address, &probe).await;
+        if let Some(ProbeResponse::Diverged(announcement)) = &response {
+            self.conflicts.record_contact(announcement);
+        }
         if let Some(ProbeResponse::Member {
             announcement,
             changed_addresses,
             map_update,
-        }) = probe_address(&self.transport, &address, &probe).await
+        }) = response
             && let map = self.store.load_received_map()
             && !(announcement.cluster_id == map.cluster_id
                 && map.is_node_removed(announcement.node_id))
             && (self.record_announcement(&announcement)
                 || matches!(&map_update, Some(MapUpdate::Snapshot(snapshot))
-                    if self.is_continuation_after_gap(&map, snapshot)))
+                    if is_continuation_after_skip(&map, snapshot)))
         {
             self.state
                 .lock()
@@ -330,7 +335,7 @@ impl Discovery {
                 // The removal by an ignored peer may be a lost version, unless it follows a recovery.
                 Some(MapUpdate::Snapshot(mut snapshot))
                     if snapshot.is_node_removed(self.node_id)
-                        && (!is_ignored || snapshot.may_be_recovered_from(&map))
+                        && (!is_ignored || snapshot.is_recovered_from(&map))
                         && !map.is_node_removed(self.node_id) =>
                 {
                     let version = snapshot.version.max(MapVersion(map.version.0 + 1));
@@ -342,4 +347,12 @@ impl Discovery {
             }
         }
     }
+}
+
+/// Whether a gap of versions separates `snapshot` from `map`, but no recovery. That of an isolated
+/// copy can also have the id of this node.
+fn is_continuation_after_skip(map: &ShardMap, snapshot: &ShardMap) -> bool {
+    snapshot.cluster_id == map.cluster_id
+        && snapshot.has_recovery_after(map.version)
+        && !snapshot.is_recovered_from(map)
 }

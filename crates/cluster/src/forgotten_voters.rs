@@ -71,6 +71,10 @@ impl MapEvidence for CurrentMap {
             .collect()
     }
 
+    fn find_only_metadata_replica(&self) -> Option<ReplicaId> {
+        (self.membership.find_only_metadata_replica()).map(|replica| replica.replica_id)
+    }
+
     fn has_running_transfer(&self, member: Member) -> bool {
         (self.membership.load_map().iter_node_members(member.node_id))
             .filter(|(_, _, replica)| to_member(*replica) == member)

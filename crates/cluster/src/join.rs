@@ -251,6 +251,7 @@ impl Joiner {
                         continue;
                     }
                 },
+                Some(ProbeResponse::Diverged(_)) => "belongs to another cluster",
                 Some(ProbeResponse::Joining) => "is joining a cluster",
                 None => "does not answer",
             };

@@ -22,6 +22,7 @@ mod duplicates;
 mod fences;
 mod forgotten_voters;
 mod identity;
+mod inapplicable_commands;
 mod init;
 mod join;
 mod legacy_removals;

@@ -65,6 +65,8 @@ pub(crate) struct MapStore {
     pub ignored_peers: Mutex<BTreeMap<NodeId, MapVersion>>,
     /// Makes the metadata replica rewrite its checkpoint.
     pub is_checkpoint_corrupt: AtomicBool,
+    /// The last received version on which the commands of an update have failed.
+    pub failed_base_version: watch::Sender<MapVersion>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -79,7 +81,7 @@ impl Cluster {
     /// unless a metadata recovery may lie between the two.
     pub fn load_map_before_skip(&self, map: &ShardMap) -> Option<Arc<ShardMap>> {
         let earlier_map = self.membership.store.map_before_gap.lock().clone()?;
-        (map.has_recovery_after(earlier_map.version) && !map.may_be_recovered_from(&earlier_map))
+        (map.has_recovery_after(earlier_map.version) && !map.is_recovered_from(&earlier_map))
             .then_some(earlier_map)
     }
 
@@ -137,11 +139,12 @@ impl MapStore {
             cache_write_requested: Notify::new(),
             ignored_peers: Mutex::new(ignored_peers),
             is_checkpoint_corrupt: AtomicBool::new(false),
+            failed_base_version: watch::Sender::default(),
         }
     }
 
     /// Takes the versions of `update` that directly follow the newest known one. Updates may
-    /// arrive repeatedly and in any order.
+    /// arrive repeatedly and in any order. No update undoes a metadata recovery.
     pub fn receive_update(&self, update: MapUpdate) {
         let mut history = self.history.lock();
         if self.is_frozen.load(Ordering::Relaxed) {
@@ -150,7 +153,11 @@ impl MapStore {
         let mut map = self.received.borrow().clone();
         let known_version = map.version;
         match update {
-            MapUpdate::Snapshot(snapshot) if snapshot.version > known_version => {
+            MapUpdate::Snapshot(snapshot)
+                if snapshot.version > known_version
+                    && (snapshot.tagged_fields.recovery_history)
+                        .descends_from(&map.tagged_fields.recovery_history) =>
+            {
                 history.clear();
                 if snapshot.has_recovery_after(known_version) {
                     *self.map_before_gap.lock() = Some(map);
@@ -162,9 +169,19 @@ impl MapStore {
                 commands,
             } if base_version <= known_version => {
                 let known_count = (known_version.0 - base_version.0) as usize;
+                for command in commands.iter().skip(known_count) {
+                    match apply_command(&map, command) {
+                        Ok(next_map) => map = Arc::new(next_map),
+                        Err(error) => {
+                            if self.failed_base_version.send_replace(known_version) != known_version
+                            {
+                                tracing::error!(%error, %map.version, "a committed command fails on this node's shard map");
+                            }
+                            return;
+                        }
+                    }
+                }
                 for command in commands.into_iter().skip(known_count) {
-                    let next_map = apply_command(&map, &command);
-                    map = Arc::new(next_map.expect("the command succeeded on a metadata voter"));
                     if count_serialized_bytes(&command) > LARGE_COMMAND_BYTES {
                         history.clear();
                     } else if history.len() == HISTORY_LENGTH {

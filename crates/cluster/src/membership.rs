@@ -125,6 +125,7 @@ pub async fn join_cluster(
     majority_changes::register_handler(transport, store.clone());
     map_forks::register_handler(runtime, transport, &store);
     transport.set_map_version(map.version);
+    transport.set_recovery_history(&map.tagged_fields.recovery_history);
     transport.set_identity(map.cluster_id, node_id);
     let membership = Membership {
         node_id,
@@ -161,6 +162,13 @@ impl ProbeResponders {
             (responders.discovery.get())
                 .and_then(|discovery| discovery.answer_outdated_probe(probe))
                 .unwrap_or(ProbeResponse::Joining)
+        });
+        let responders = self.clone();
+        transport.register_diverged_handler(move |probe| {
+            std::future::ready(match responders.discovery.get() {
+                Some(discovery) => discovery.answer_diverged_probe(probe),
+                None => ProbeResponse::Joining,
+            })
         });
         transport.register_join_handler(move |probe| {
             std::future::ready(match (self.discovery.get(), self.joiner.get()) {
@@ -199,6 +207,7 @@ impl Membership {
         let maintain_map = async move {
             tokio::join!(
                 store.publish_maps(&runtime, |map| {
+                    transport.set_recovery_history(&map.tagged_fields.recovery_history);
                     discovery.set_map(map);
                     transport.set_map_version(map.version);
                 }),

@@ -114,7 +114,7 @@ async fn may_hold_last_copy(
         };
         let may_lack_shard = match (predecessor_id, &old_map) {
             (Some(id), Some(old_map)) => {
-                map.may_be_recovered_from(old_map)
+                map.is_recovered_from(old_map)
                     && (old_map.iter_node_members(id))
                         .any(|(_, shard, _)| map.get_shard(shard.key).is_none())
             }

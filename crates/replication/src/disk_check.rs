@@ -29,6 +29,9 @@ pub trait MapEvidence: Send + Sync + 'static {
     /// Returns the local replicas whose shards have no other voter.
     fn list_only_replicas(&self) -> Vec<ReplicaId>;
 
+    /// Returns the local metadata replica, if its group has no other member.
+    fn find_only_metadata_replica(&self) -> Option<ReplicaId>;
+
     /// Whether the shard of the local replica `member` has an undecided transfer.
     fn has_running_transfer(&self, member: Member) -> bool;
 

@@ -39,6 +39,7 @@ pub use deduplication::{Applied, RequestId, RequestLease};
 pub use disk_check::MapEvidence;
 pub use error::{BarrierError, HandoverError, ProposeError, StartError};
 pub use group::Group;
+pub use late_rejection::is_log_forked;
 pub use liveshard_raft::{
     Change, ChangeStep, Configuration, Decision, LogId, LogSummary, Member, Origin, Stage,
 };

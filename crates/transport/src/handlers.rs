@@ -26,6 +26,7 @@ pub(crate) type JoinHandlers = HandlerTable<RequestHandler<()>>;
 #[derive(Default)]
 pub(crate) struct Handlers {
     pub requests: HandlerTable<RequestHandler<NodeId>>,
+    pub diverged_requests: JoinHandlers,
     pub join_requests: JoinHandlers,
     pub outdated_requests: JoinHandlers,
     pub messages: HandlerTable<MessageHandler>,
@@ -54,6 +55,7 @@ impl Handlers {
     /// Handlers own the components that own the transport; this breaks those reference cycles.
     pub(crate) fn remove_all(&self) {
         self.requests.0.store(Arc::default());
+        self.diverged_requests.0.store(Arc::default());
         self.join_requests.0.store(Arc::default());
         self.outdated_requests.0.store(Arc::default());
         self.messages.0.store(Arc::default());

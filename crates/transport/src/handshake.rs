@@ -3,7 +3,7 @@
 
 use std::{io, ops::RangeInclusive, time::Duration};
 
-use liveshard_model::{ClusterId, ClusterVersion, NodeId};
+use liveshard_model::{ClusterId, ClusterVersion, NodeId, RecoveryHistory};
 use liveshard_runtime::Connection;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
@@ -82,7 +82,10 @@ pub(crate) async fn open_connection(
             Hello::Probe(_) => {
                 write_handshake(shared, &mut connection, &(&hello, token, PROBE_PADDING)).await?
             }
-            _ => write_handshake(shared, &mut connection, &(&hello, token)).await?,
+            _ => {
+                let history = shared.recovery_history.lock().clone();
+                write_handshake(shared, &mut connection, &(&hello, token, history)).await?
+            }
         }
         let frame = read_handshake(&mut connection).await?;
         let (reply, version, _) = decode_handshake::<HelloReply>(shared, &frame)?;
@@ -153,6 +156,18 @@ pub(crate) async fn write_with_versions(
 pub(crate) struct HandshakeFrame {
     pub versions: RangeInclusive<u32>,
     pub body: Vec<u8>,
+}
+
+/// Whether the hello in `frame` has a recovery history that diverges from that of this node. The
+/// history follows the token. Release 0.3.0 sends none, and ignores it.
+pub(crate) fn has_diverged_history(shared: &Shared, frame: &HandshakeFrame) -> bool {
+    postcard::from_bytes::<(Hello, Option<ProcessToken>, RecoveryHistory)>(&frame.body).is_ok_and(
+        |(hello, _, history)| {
+            // A probe has its padding there.
+            !matches!(hello, Hello::Probe(_))
+                && history.diverges_from(&shared.recovery_history.lock())
+        },
+    )
 }
 
 fn create_error(reason: String) -> io::Error {

@@ -19,8 +19,8 @@ use crate::{
     frame::{FrameReader, Header, encode_error_response},
     handlers::JoinHandlers,
     handshake::{
-        HANDSHAKE_TIMEOUT, Hello, HelloReply, PROBE_PADDING, decode_hello, read_handshake,
-        report_mismatch, write_handshake, write_with_versions,
+        HANDSHAKE_TIMEOUT, Hello, HelloReply, PROBE_PADDING, decode_hello, has_diverged_history,
+        read_handshake, report_mismatch, write_handshake, write_with_versions,
     },
     process_token::{ProcessToken, admit_process},
     relay::start_forwarding,
@@ -106,6 +106,7 @@ async fn admit_connection(
     mut connection: Box<dyn Connection>,
 ) -> io::Result<()> {
     let frame = timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut connection)).await?;
+    let has_diverged = (frame.as_ref()).is_ok_and(|frame| has_diverged_history(&shared, frame));
     if let Ok(frame) = &frame
         && let Some(version) = accept_outdated_hello(&shared, frame)
     {
@@ -138,6 +139,9 @@ async fn admit_connection(
         {
             Err(format!("this is not a node of cluster {}", to.cluster_id))
         }
+        Hello::Member { from, .. } | Hello::Relay { from, .. } if has_diverged => Err(format!(
+            "node {from} descends from another metadata recovery"
+        )),
         Hello::Member { from, .. } | Hello::Relay { from, .. } if shared.is_node_removed(*from) => {
             Err(format!("node {from} has been removed from the cluster"))
         }
@@ -159,6 +163,9 @@ async fn admit_connection(
     reply.map_err(io::Error::other)?;
     let (from, to, class) = match hello {
         Hello::Member { from, to, class } => (from, to, class),
+        Hello::Join if has_diverged => {
+            return serve_join_call(&shared.handlers.diverged_requests, connection).await;
+        }
         Hello::Join => return serve_join_call(&shared.handlers.join_requests, connection).await,
         Hello::Relay { .. } | Hello::Probe(_) => return Ok(()),
     };

@@ -8,7 +8,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use liveshard_model::{ClusterId, ClusterVersion, MapVersion, NodeId};
+use liveshard_model::{ClusterId, ClusterVersion, MapVersion, NodeId, RecoveryHistory};
 use liveshard_runtime::{Executor, Runtime, Task};
 use parking_lot::Mutex;
 use tokio::{io::AsyncWriteExt, sync::watch, time::Instant};
@@ -42,6 +42,7 @@ pub(crate) struct Shared {
     pub start_time: Instant,
     pub identity: OnceLock<Identity>,
     pub process_token: ProcessToken,
+    pub recovery_history: Mutex<RecoveryHistory>,
     pub handlers: Handlers,
     pub gauges: Mutex<Gauges>,
     pub peer_changes: watch::Sender<()>,
@@ -134,6 +135,7 @@ impl Transport {
             start_time: Instant::now(),
             identity: OnceLock::new(),
             process_token: ProcessToken(runtime.generate_random_u64()),
+            recovery_history: Mutex::default(),
             handlers: Handlers::default(),
             gauges: Mutex::default(),
             peer_changes: watch::Sender::new(()),
@@ -237,6 +239,18 @@ impl Transport {
             .handlers
             .requests
             .insert_handler(R::NAME, erase_request_handler(handler));
+    }
+
+    /// Registers a join handler for callers whose recovery history diverges from that of this node.
+    /// They reach no other handler.
+    pub fn register_diverged_handler<R: Rpc, F>(
+        &self,
+        handler: impl Fn(R) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        let handler = erase_request_handler(move |(), request| handler(request));
+        (self.0.handlers.diverged_requests).insert_handler(R::NAME, handler);
     }
 
     /// Registers a handler for `call_address`, whose caller need not be a member.
@@ -431,6 +445,11 @@ impl Transport {
     /// belong to removed nodes. Call it after `set_peers`.
     pub fn set_last_node_id(&self, node_id: NodeId) {
         *self.0.last_node_id.lock() = node_id;
+    }
+
+    /// Applies to later handshakes; see `register_diverged_handler`.
+    pub fn set_recovery_history(&self, history: &RecoveryHistory) {
+        self.0.recovery_history.lock().clone_from(history);
     }
 
     pub fn set_cpu_permille(&self, cpu_permille: u16) {

@@ -96,6 +96,8 @@ pub(crate) struct Voter {
     pub replication: Replication,
     pub group: Group,
     pub applied_version: Arc<AtomicU64>,
+    /// Whether the log may have other commands than those that produced the committed versions.
+    pub is_log_forked: bool,
     /// The last term in which `collect_ignored_peers` succeeded.
     pub inspected_term: AtomicU64,
     /// Whether `drive_upgrade` may propose a command for bindings that it has requested.
@@ -238,7 +240,7 @@ impl Voter {
     fn lacks_version(&self, version: MapVersion) -> bool {
         let map = self.membership.store.load_received_map();
         let mut voters = map.metadata_group.voters.iter().copied().map(to_member);
-        self.applied_version.load(Ordering::SeqCst) < version.0
+        (self.is_log_forked || self.applied_version.load(Ordering::SeqCst) < version.0)
             && voters.any(|voter| voter == self.group.get_member())
     }
 

@@ -18,6 +18,12 @@ pub(super) struct LoggedMap {
     pub map: Arc<ShardMap>,
 }
 
+/// The map of a checkpoint, and the entries that follow it.
+struct StoredLog {
+    map: Arc<ShardMap>,
+    commands: Vec<(LogId, Command)>,
+}
+
 impl Cluster {
     /// Returns the last successor of `committed_map` that the local metadata log produces.
     pub(super) async fn read_logged_map(
@@ -26,6 +32,24 @@ impl Cluster {
         survivor_ids: &BTreeSet<NodeId>,
         survivor_logs: &[LogSummary],
     ) -> io::Result<Option<LoggedMap>> {
+        Ok(self
+            .read_log()
+            .await?
+            .and_then(|StoredLog { map, commands }| {
+                replay_commands(map, commands, committed_map, survivor_ids, survivor_logs)
+            }))
+    }
+
+    /// Returns the map that the whole local metadata log produces.
+    pub(super) async fn replay_whole_log(&self) -> io::Result<Option<Arc<ShardMap>>> {
+        Ok(self.read_log().await?.map(|StoredLog { map, commands }| {
+            (commands.iter()).fold(map, |map, (_, command)| {
+                apply_command(&map, command).map_or(map, Arc::new)
+            })
+        }))
+    }
+
+    async fn read_log(&self) -> io::Result<Option<StoredLog>> {
         let Some(checkpoint) = Checkpoint::read_file(&self.membership.runtime).await? else {
             return Ok(None);
         };
@@ -36,13 +60,10 @@ impl Cluster {
             .map(|(id, command)| Ok((*id, postcard::from_bytes(command)?)))
             .collect::<postcard::Result<Vec<_>>>()
             .map_err(io::Error::other)?;
-        Ok(replay_commands(
-            checkpoint.map,
+        Ok(Some(StoredLog {
+            map: checkpoint.map,
             commands,
-            committed_map,
-            survivor_ids,
-            survivor_logs,
-        ))
+        }))
     }
 }
 

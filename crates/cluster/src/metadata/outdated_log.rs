@@ -1,10 +1,19 @@
 //! Handles an only metadata voter whose log lacks a committed version. See
 //! `journal/accepted-truncation-lost-node.md`.
 
+use std::sync::Arc;
+
+use itertools::Itertools;
+use liveshard_model::{Error, Result};
+use liveshard_replication::is_log_forked;
 use liveshard_runtime::Backoff;
+use liveshard_shard_map::ShardMap;
 
 use super::recovery::RecoveryCause;
-use crate::{Cluster, log_damage::LogDamage, map_store::wait_for_map};
+use crate::{
+    Cluster, inapplicable_commands::are_forks_compatible, log_damage::LogDamage,
+    map_store::wait_for_map,
+};
 
 impl Cluster {
     pub(crate) fn is_outdated_sole_voter(&self) -> bool {
@@ -12,6 +21,45 @@ impl Cluster {
         *self.membership.metadata_damage.borrow() == Some(LogDamage::OutdatedMetadataLog)
             && (map.metadata_group.voters.iter().map(|voter| voter.node_id))
                 .eq([self.get_node_id()])
+    }
+
+    /// Makes the node rejoin, and fails, if its log is forked and is incompatible with `maps`.
+    pub(super) async fn check_forked_log(&self, mut maps: Vec<Arc<ShardMap>>) -> Result<()> {
+        let Some(logged_map) = self.read_forked_map().await? else {
+            return Ok(());
+        };
+        maps.push(logged_map);
+        if (maps.iter().tuple_combinations()).all(|(map, other)| are_forks_compatible(map, other)) {
+            return Ok(());
+        }
+        self.client.replication.mark_as_behind();
+        Err(Error::Unavailable(
+            "The metadata log and a shard map have other voters, or give one id to two objects"
+                .into(),
+        ))
+    }
+
+    /// Returns the last map of the current metadata replica, if its log is forked.
+    async fn read_forked_map(&self) -> Result<Option<Arc<ShardMap>>> {
+        let map = self.membership.store.load_received_map();
+        if let Some(replica) = map.metadata_group.find_member(self.get_node_id())
+            && is_log_forked(&self.membership.runtime, replica.replica_id).await?
+        {
+            return Ok(self.replay_whole_log().await?);
+        }
+        Ok(None)
+    }
+
+    /// Compares each received map with a forked log, until a recovery has replaced that log.
+    pub(crate) async fn monitor_forked_log(&self) {
+        let mut maps = self.membership.store.subscribe_received_map();
+        while !matches!(self.read_forked_map().await, Ok(None)) {
+            let map = maps.borrow().clone();
+            if let Err(error) = self.check_forked_log(vec![map.clone()]).await {
+                tracing::error!(%error, "cannot continue with the forked metadata log");
+            }
+            wait_for_map(&mut maps, |next_map| next_map.version > map.version).await;
+        }
     }
 
     /// Makes the node rejoin if other nodes have all its shards. Otherwise founds a new metadata

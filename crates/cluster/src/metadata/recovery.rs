@@ -10,7 +10,7 @@ use std::{
 
 use futures::future::try_join_all;
 use itertools::Itertools;
-use liveshard_model::{Error, NodeId, RecoveryOutcome, Result, ShardKey};
+use liveshard_model::{Error, NodeId, RecoveryId, RecoveryOutcome, Result, ShardKey};
 use liveshard_replication::{Configuration, LogSummary, Stage};
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, ShardMap, create_recovered_map};
@@ -179,6 +179,13 @@ impl Cluster {
     pub(super) async fn found_group(&self, cause: RecoveryCause) -> Result<RecoveryOutcome> {
         sleep(CONNECT_DELAY).await;
         let survivors = self.list_survivors(cause).await?;
+        if cause == RecoveryCause::OutdatedLog {
+            let maps = survivors
+                .iter()
+                .map(|survivor| survivor.map.clone())
+                .collect();
+            self.check_forked_log(maps).await?;
+        }
         let newest = survivors.iter().max_by_key(|survivor| survivor.map.version);
         let Survivor {
             node_id,
@@ -276,6 +283,7 @@ impl Cluster {
             self.get_node_id(),
             &lost_ids,
             &logged_voters,
+            RecoveryId(runtime.generate_random_u64()),
         )?);
         // After an error the file may exist. Only a restart determines whether it does.
         let checkpoint = Checkpoint::from_founding_map(map.clone());

@@ -2,7 +2,7 @@
 
 use std::{error::Error, io, sync::Arc};
 
-use liveshard_replication::{Decision, Group, GroupStatus, StartError};
+use liveshard_replication::{Decision, Group, GroupStatus, StartError, is_log_forked};
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, TransferStage};
 use tokio::time::timeout;
@@ -109,6 +109,7 @@ impl ReplicaHost {
             })
             .await
         };
+        let is_log_forked = is_log_forked(runtime, replica.replica_id).await?;
         let (mut replacement, mut backoff) = (None, Backoff::for_background());
         loop {
             let (checkpoint, is_stored) = tokio::select! {
@@ -125,7 +126,7 @@ impl ReplicaHost {
                 replacement = Some(checkpoint);
                 continue;
             }
-            let voter = match self.start_voter(checkpoint).await {
+            let voter = match self.start_voter(checkpoint, is_log_forked).await {
                 // A new checkpoint of the leader replaces the unreadable entries.
                 Err(StartError::Wal(error)) => {
                     let fetch = timeout(METADATA_TIMEOUT, self.fetch_checkpoint(replica));
@@ -134,7 +135,7 @@ impl ReplicaHost {
                 }
                 result => Arc::new(result?),
             };
-            damage.send_replace(None);
+            damage.send_replace(is_log_forked.then_some(LogDamage::OutdatedMetadataLog));
             self.slot.store(Some(voter.clone()));
             tokio::select! {
                 _ = wait_for_retirement() => {}
@@ -205,7 +206,11 @@ impl ReplicaHost {
         }
     }
 
-    async fn start_voter(&self, checkpoint: Checkpoint) -> Result<Voter, StartError> {
+    async fn start_voter(
+        &self,
+        checkpoint: Checkpoint,
+        is_log_forked: bool,
+    ) -> Result<Voter, StartError> {
         let Membership { runtime, store, .. } = &*self.membership;
         runtime.pass_failpoint("cluster.start_voter").await;
         store.receive_snapshot(checkpoint.map.clone());
@@ -222,6 +227,7 @@ impl ReplicaHost {
             replication,
             group,
             applied_version,
+            is_log_forked,
             inspected_term: 0.into(),
             is_raising_version: false.into(),
             unrecorded_deletion_version,

@@ -474,9 +474,7 @@ fn salvage_keeps_the_intact_writes_after_a_damaged_entry() {
     });
 }
 
-/// A known issue; see `journal/undetected-wal-damage.md`.
 #[test]
-#[should_panic(expected = "the only metadata voter has given up its id")]
 fn only_metadata_voter_keeps_its_id_after_a_late_rejection() {
     run_seeds(async |simulation| {
         let (cluster, _, host) = start_cluster(&simulation, 2).await;
@@ -524,15 +522,8 @@ fn late_rejection_of_the_only_metadata_voter_leaves_no_diverged_maps() {
         create_alias("new").await;
         witness.restart_process();
         sleep(RECOVERY_TIMEOUT).await;
-        // A host that has given up its id has no map.
-        if host.find_node_id().is_some() {
-            accept_truncation(&host).await;
-            sleep(RECOVERY_TIMEOUT).await;
-            let [actual, expected] = [witness, host].map(|host| {
-                let map = host.load_map().unwrap();
-                (map.version, map.aliases.clone())
-            });
-            assert_eq!(actual, expected);
-        }
+        accept_truncation(&host).await;
+        sleep(RECOVERY_TIMEOUT).await;
+        assert_eq!(witness.load_map().unwrap(), host.load_map().unwrap());
     });
 }

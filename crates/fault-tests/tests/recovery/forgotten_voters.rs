@@ -10,7 +10,7 @@ use super::{
     *,
 };
 
-async fn replicate_collection(cluster: &TestCluster) {
+pub(super) async fn replicate_collection(cluster: &TestCluster) {
     cluster.set_replication_factor(NAME, 3).await;
     wait_until(RECOVERY_TIMEOUT, || {
         cluster.list_first_shard_hosts(NAME).len() == 3

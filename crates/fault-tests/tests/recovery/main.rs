@@ -10,6 +10,7 @@ mod disk_waits;
 mod divergent_survivors;
 mod fences;
 mod forgotten_voters;
+mod forked_logs;
 mod founding;
 mod full_disk;
 mod joins;

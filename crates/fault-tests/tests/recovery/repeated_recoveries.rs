@@ -57,9 +57,45 @@ fn node_that_joined_after_a_missed_recovery_removes_no_survivor() {
     }
 }
 
-/// A known issue; see `journal/second-recovery-reused-ids.md`.
 #[test]
-#[should_panic(expected = "the recovery has reused a replica id")]
+fn disk_of_another_recovery_at_the_address_of_a_member_is_another_cluster() {
+    for indexes in [[0, 1], [1, 0], [1, 1]] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, 3).await;
+            let ([first, second], added) = (
+                indexes.map(|index| cluster.get_host(index)),
+                cluster.get_host(2),
+            );
+            sleep(GUARANTEE_TIMEOUT).await;
+            (cluster.list_hosts().iter()).for_each(|host| host.machine.cut_power());
+            let unrecovered_image = second.machine.get_disk().save_image();
+            let recover_and_add_node = async |founder: &Host| {
+                restart_and_recover(founder).await;
+                added.restart_with_empty_disk();
+                wait_until(RECOVERY_TIMEOUT, || added.is_ready()).await;
+                sleep(GUARANTEE_TIMEOUT).await;
+            };
+            recover_and_add_node(&first).await;
+            (cluster.list_hosts().iter()).for_each(|host| host.machine.cut_power());
+            let diverged_image = added.machine.get_disk().save_image();
+
+            second.machine.get_disk().restore_image(&unrecovered_image);
+            recover_and_add_node(&second).await;
+            let workload = load_collection(&cluster, 1).await;
+            let node_id = second.get_node_id();
+            reboot_from_image(&added, &diverged_image);
+            sleep(4 * REBUILD_DELAY).await;
+            for host in [&second, &added] {
+                assert!(host.get_exit().is_none(), "{:?}", host.get_exit());
+            }
+            assert!(second.is_ready() && !added.is_ready());
+            assert_eq!(second.get_node_id(), node_id);
+            write_key(&workload, &second).await;
+        });
+    }
+}
+
+#[test]
 fn second_recovery_from_an_old_disk_reuses_no_id() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 3).await;

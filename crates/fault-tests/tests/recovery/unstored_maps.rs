@@ -230,24 +230,42 @@ fn metadata_recovery_replays_an_acknowledged_deletion_and_later_commands() {
     });
 }
 
-/// A known issue; see `journal/recovery-undid-deletion.md`.
+/// The survivor's disk is the same as if nobody had requested the changes; see
+/// `journal/recovery-undid-deletion.md`.
 #[test]
-#[should_panic(expected = "the recovery undid an acknowledged change")]
-fn metadata_recovery_keeps_a_change_that_the_survivor_has_not_stored() {
+fn metadata_recovery_undoes_unstored_changes_only_with_consent_and_deletes_no_replica() {
     run_seeds(async |simulation| {
-        let (cluster, _, hosts) = start_two_hosts(&simulation).await;
+        let (cluster, workload, hosts) = start_two_hosts(&simulation).await;
         let survivor = &hosts[1];
+        move_replica_and_write(&workload, &hosts).await;
         let cache_writes = hold_cache_writes(survivor);
         let deletion = survivor.run_request(async |node| node.delete_collection(NAME, false).await);
         deletion.await.unwrap();
+        sleep(GUARANTEE_TIMEOUT).await;
+        let lost_version = cluster.load_latest_map().version;
         stop_hosts(&hosts).await;
         drop(cache_writes);
         survivor.restart_process();
         sleep(GUARANTEE_TIMEOUT).await;
-        recover_metadata(survivor, true).await.unwrap();
-        assert!(
-            !cluster.has_collection(NAME),
-            "the recovery undid an acknowledged change"
+
+        let stored_version = survivor.load_map().unwrap().version;
+        assert!(stored_version < lost_version);
+        assert_error_contains(
+            recover_metadata(survivor, false).await,
+            &format!(
+                "map version {stored_version} of peer {}, loses all later metadata changes",
+                survivor.get_node_id()
+            ),
         );
+        assert_eq!(survivor.load_map().unwrap().version, stored_version);
+
+        recover_metadata(survivor, true).await.unwrap();
+        assert!(survivor.load_map().unwrap().version > lost_version);
+        assert_eq!(
+            majority_loss::count_points(&cluster).await,
+            STATIC_POINT_COUNT + 1
+        );
+        (cluster.retry_request(async |node| node.delete_collection(NAME, false).await)).await;
+        assert!(!cluster.has_collection(NAME));
     });
 }

@@ -33,6 +33,10 @@ impl Raft {
     }
 
     pub(super) fn handle_append(&mut self, from: Member, mut append: Append) {
+        // A former sole voter on an old disk has elected itself. The shard map makes its node rejoin.
+        if self.is_leader() && self.get_configuration().list_voters().eq([self.member]) {
+            return;
+        }
         assert!(
             !self.is_leader(),
             "{from:?} and {:?} both lead term {}",

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_model::{
-    ClusterVersion, Error, MapVersion, NodeId, ReplicaId, Result, ShardKey, TransferId,
+    ClusterVersion, Error, MapVersion, NodeId, RecoveryId, ReplicaId, Result, ShardKey, TransferId,
 };
 
 use super::{edit_shard, fences::clear_fences, nodes::remove_matching_nodes, remove_entries};
@@ -17,9 +17,9 @@ use crate::{
 const SKIP_ID_GAP: u64 = 1_000_000_000;
 /// Also exceeds the skips that only lost nodes can have seen.
 const RECOVERY_ID_GAP: u64 = 1_000 * SKIP_ID_GAP;
-/// Founders whose ids differ modulo this number share no range of ids. Ids stay below 2^53 for at
+/// A recovery continues in one of this many ranges of `SKIP_ID_GAP` ids. Ids stay below 2^53 for at
 /// least 140 recoveries.
-const FOUNDER_RANGE_COUNT: u64 = 64;
+const RECOVERY_RANGE_COUNT: u64 = 63_000;
 
 impl ShardMap {
     /// Whether a metadata recovery lies between `version` and this map.
@@ -32,30 +32,16 @@ impl ShardMap {
         self.version.0 >= RECOVERY_ID_GAP
     }
 
-    /// False if only a `Command::SkipVersions` can lie between `earlier_map` and this map, because a
-    /// recovery replaces all metadata voters.
-    pub fn may_be_recovered_from(&self, earlier_map: &ShardMap) -> bool {
+    /// Whether a metadata recovery lies between `earlier_map` and this map. Cluster version 3 records
+    /// none, so there a gap counts as one unless a metadata voter predates it.
+    pub fn is_recovered_from(&self, earlier_map: &ShardMap) -> bool {
+        if self.cluster_version.min(earlier_map.cluster_version) >= ClusterVersion::V4 {
+            return !(earlier_map.tagged_fields.recovery_history)
+                .descends_from(&self.tagged_fields.recovery_history);
+        }
         self.has_recovery_after(earlier_map.version)
             && (self.metadata_group.voters.iter())
                 .all(|voter| voter.replica_id > earlier_map.get_last_replica_id())
-    }
-
-    /// Whether this map, which follows `earlier_map` of `node_id`, may descend from the recovery of a copy.
-    ///
-    /// A recovery by release 0.1.0 or 0.2.0 has the gap of a skip. It has either removed `node_id`, or
-    /// retained a copy of that node, which has registered another address.
-    pub fn may_be_recovered_copy(&self, earlier_map: &ShardMap, node_id: NodeId) -> bool {
-        let has_same_address = (self
-            .nodes
-            .get(&node_id)
-            .zip(earlier_map.nodes.get(&node_id)))
-        .is_some_and(|(node, earlier_node)| {
-            node.location.peer_address == earlier_node.location.peer_address
-        });
-        self.may_be_recovered_from(earlier_map)
-            && (self.version.0 / RECOVERY_ID_GAP > earlier_map.version.0 / RECOVERY_ID_GAP
-                || self.cluster_version < ClusterVersion::V3
-                || !has_same_address)
     }
 
     /// Whether the retired `replica_id` cannot have the only copy of a write, although a
@@ -100,12 +86,20 @@ pub fn create_recovered_map(
     founder_id: NodeId,
     lost_node_ids: &[NodeId],
     logged_voters: &BTreeMap<ShardKey, Vec<Replica>>,
+    recovery_id: RecoveryId,
 ) -> Result<ShardMap> {
     let mut map = map.clone();
     remove_lost_nodes(&mut map, lost_node_ids)?;
     map.require_node(founder_id)?;
-    let gap = compute_recovery_gap(map.version, founder_id);
-    add_id_gap(&mut map, gap);
+    let first_id = compute_first_id(map.version, recovery_id);
+    for counter in list_counters(&mut map) {
+        *counter = first_id;
+    }
+    if map.cluster_version >= ClusterVersion::V4 {
+        map.tagged_fields
+            .recovery_history
+            .append_recovery(recovery_id);
+    }
     for node_id in map.nodes.clone().keys() {
         let node = Arc::make_mut(&mut map.nodes[node_id]);
         node.is_counted_in_majority = true;
@@ -129,26 +123,33 @@ pub fn create_recovered_map(
     Ok(map)
 }
 
-/// Returns the gap from `version` to the next range of `RECOVERY_ID_GAP` ids that belongs to `founder_id`.
-/// Lost nodes may have run recoveries that the founder has missed.
-fn compute_recovery_gap(version: MapVersion, founder_id: NodeId) -> u64 {
-    let next_range_index = version.0 / RECOVERY_ID_GAP + 1;
-    let skipped_range_count = (founder_id.0 + FOUNDER_RANGE_COUNT
-        - next_range_index % FOUNDER_RANGE_COUNT)
-        % FOUNDER_RANGE_COUNT;
-    (1 + skipped_range_count) * RECOVERY_ID_GAP
+/// Returns the value at which the version and all ids continue. It depends on the random `recovery_id`,
+/// because a disk is the same whether or not it has missed another recovery. It lies in the lower half
+/// of its range, so that only a gap leaves that range.
+fn compute_first_id(version: MapVersion, RecoveryId(random_bits): RecoveryId) -> u64 {
+    let range_index =
+        (version.0 + RECOVERY_ID_GAP) / SKIP_ID_GAP + 1 + random_bits % RECOVERY_RANGE_COUNT;
+    range_index * SKIP_ID_GAP + random_bits / RECOVERY_RANGE_COUNT % (SKIP_ID_GAP / 2)
 }
 
-fn add_id_gap(map: &mut ShardMap, gap: u64) {
+fn list_counters(map: &mut ShardMap) -> [&mut u64; 5] {
     let ids = &mut map.last_ids;
-    for counter in [
+    [
         &mut map.version.0,
         &mut ids.node,
         &mut ids.collection,
         &mut ids.replica,
         &mut ids.transfer,
-    ] {
-        *counter += gap;
+    ]
+}
+
+/// Records all gaps from before cluster version 4 as one recovery, which the map version identifies.
+pub(super) fn record_earlier_recoveries(map: &mut ShardMap) {
+    if map.has_recovery_after(MapVersion::default()) {
+        let recovery_id = RecoveryId(map.version.0);
+        map.tagged_fields
+            .recovery_history
+            .append_recovery(recovery_id);
     }
 }
 
@@ -159,7 +160,9 @@ pub(super) fn skip_versions(map: &mut ShardMap, expected_version: MapVersion) ->
             "The map version is {previous_version}, expected {expected_version}"
         )));
     }
-    add_id_gap(map, SKIP_ID_GAP);
+    for counter in list_counters(map) {
+        *counter += SKIP_ID_GAP;
+    }
     Ok(())
 }
 

@@ -21,6 +21,9 @@ pub fn raise_cluster_version(
             map.get_last_node_id()
         )));
     }
+    if map.cluster_version < ClusterVersion::V4 && version >= ClusterVersion::V4 {
+        super::recovery::record_earlier_recoveries(map);
+    }
     map.cluster_version = version;
     map.additions.upgrade_version = map.version;
     Ok(())

@@ -51,38 +51,65 @@ fn only_the_first_of_a_concurrent_join_and_upgrade_succeeds() {
     }
 }
 
-#[test]
-fn recovered_copy_is_recognized_with_the_gap_of_each_release() {
-    let mut fixture = Fixture::new(3, 3);
-    let (original, [copied_id, lost_id]) = (fixture.map.clone(), [1, 2].map(NodeId));
-    fixture.map =
-        create_recovered_map(&original, copied_id, &[lost_id], &Default::default()).unwrap();
-    assert!(fixture.map.may_be_recovered_copy(&original, copied_id));
+fn recover_map(map: &ShardMap, recovery_id: u64) -> ShardMap {
+    let recovery_id = liveshard_model::RecoveryId(recovery_id);
+    create_recovered_map(map, NodeId(1), &[], &Default::default(), recovery_id).unwrap()
+}
 
-    // The gap of releases 0.1.0 and 0.2.0.
-    fixture.map.version.0 = original.version.0 + 1_000_000_000;
-    fixture.run_command(Command::SetNodeLocation {
-        node_id: copied_id,
-        location: create_location(9, 0),
-    });
-    for node_id in [copied_id, lost_id] {
-        assert!(fixture.map.may_be_recovered_copy(&original, node_id));
+#[test]
+fn recovery_is_recognized_with_the_gap_of_each_release_and_a_skip_is_not() {
+    for cluster_version in [ClusterVersion::V3, ClusterVersion::V4] {
+        let mut fixture = Fixture::new(3, 3);
+        fixture.map.cluster_version = cluster_version;
+        let original = fixture.map.clone();
+        let mut recovered = recover_map(&original, 7);
+        assert!(recovered.is_recovered_from(&original));
+        // The gap of releases 0.1.0 and 0.2.0.
+        recovered.version.0 = original.version.0 + 1_000_000_000;
+        assert!(recovered.is_recovered_from(&original));
+
+        let skip = Command::SkipVersions(original.version);
+        let skipped = liveshard_shard_map::apply_command(&original, &skip).unwrap();
+        assert!(!skipped.is_recovered_from(&original));
     }
 }
 
 #[test]
-fn repeated_recoveries_of_different_founders_share_no_range_of_ids() {
-    let mut range_indexes = std::collections::BTreeSet::new();
-    let original = Fixture::new(9, 3).map;
-    for &founder_id in original.nodes.keys() {
-        let mut map = original.clone();
-        for _ in 0..140 {
-            let next_map =
-                create_recovered_map(&map, founder_id, &[], &Default::default()).unwrap();
-            assert!(next_map.may_be_recovered_copy(&map, founder_id));
-            map = next_map;
-            assert!(range_indexes.insert(map.get_last_node_id().0 / 1_000_000_000_000));
-        }
-        assert!(map.version.0 < 1 << 53);
-    }
+fn recoveries_at_cluster_version_3_diverge_after_the_upgrade() {
+    let [first, second] = [7, 8].map(|recovery_id| {
+        let mut fixture = Fixture::new(3, 3);
+        fixture.map.cluster_version = ClusterVersion::V3;
+        fixture.map = recover_map(&fixture.map, recovery_id);
+        assert_eq!(
+            fixture.map.tagged_fields.recovery_history,
+            Default::default()
+        );
+        fixture.run_command(Command::RaiseClusterVersion {
+            version: ClusterVersion::V4,
+            last_node_id: fixture.map.get_last_node_id(),
+        });
+        fixture.map.tagged_fields.recovery_history
+    });
+    assert!(first.diverges_from(&second));
+}
+
+#[test]
+fn recoveries_of_one_map_share_none_of_their_first_million_ids() {
+    let original = Fixture::new(3, 3).map;
+    let recovery_ids = (0..200u64).map(|index| index.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let mut first_ids =
+        Vec::from_iter(recovery_ids.map(|id| recover_map(&original, id).get_last_node_id().0));
+    first_ids.sort();
+    assert!(first_ids[0] > 1_000_000_000_000);
+    assert!(first_ids.is_sorted_by(|lower, upper| upper - lower > 1_000_000));
+}
+
+#[test]
+fn ids_fit_in_53_bits_after_140_recoveries_with_the_largest_gap() {
+    let map = (0..140).fold(Fixture::new(3, 3).map, |map, _| {
+        let next_map = recover_map(&map, 62_999);
+        assert!(next_map.is_recovered_from(&map));
+        next_map
+    });
+    assert!(map.version.0 < 1 << 53);
 }

@@ -1,0 +1,105 @@
+//! Handles a committed command that fails on this node's map. That map and the sender's then have one
+//! version with two contents (G8). See `journal/recovery-history.md`.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use itertools::Itertools;
+use liveshard_model::{MapVersion, NodeId, ReplicaId, ShardKey};
+use liveshard_runtime::Backoff;
+use liveshard_shard_map::{Replica, ShardMap};
+use tokio::time::sleep;
+
+use crate::{
+    Cluster, Membership, distribution::fetch_update, map_store::MapUpdate,
+    metadata::METADATA_TIMEOUT,
+};
+
+/// Whether a node that has acted on `map` can continue with `other_map`: both have the same metadata
+/// group, and no id means two things.
+pub(crate) fn are_forks_compatible(map: &ShardMap, other_map: &ShardMap) -> bool {
+    let other_owners = collect_replica_owners(other_map);
+    map.metadata_group == other_map.metadata_group
+        && map.nodes.iter().all(|(id, node)| {
+            (other_map.nodes.get(id)).is_none_or(|other| other.join_token == node.join_token)
+        })
+        && map.collections.iter().all(|(id, collection)| {
+            other_map.collections.get(id).is_none_or(|other| {
+                other.name == collection.name
+                    && other.config.vectors == collection.config.vectors
+                    && other.config.shard_count == collection.config.shard_count
+            })
+        })
+        && (collect_replica_owners(map).iter())
+            .all(|(id, owner)| other_owners.get(id).is_none_or(|other| other == owner))
+}
+
+fn collect_replica_owners(map: &ShardMap) -> BTreeMap<ReplicaId, (ShardKey, NodeId)> {
+    BTreeMap::from_iter(map.iter_shards().flat_map(|shard| {
+        (shard.iter_members()).map(|member| (member.replica_id, (shard.key, member.node_id)))
+    }))
+}
+
+impl Membership {
+    /// Returns this node's metadata replica, if its group has no other member.
+    pub(crate) fn find_only_metadata_replica(&self) -> Option<Replica> {
+        let map = self.store.load_received_map();
+        let member = map.metadata_group.iter_members().exactly_one().ok();
+        member.filter(|member| member.node_id == self.node_id)
+    }
+}
+
+impl Cluster {
+    /// Makes the node rejoin once its own map is known to be the forked one.
+    pub(crate) async fn rejoin_after_fork(self) {
+        let resolve_commands = async {
+            let mut failed_versions = self.membership.store.failed_base_version.subscribe();
+            while failed_versions.changed().await.is_ok() {
+                let map = self.membership.store.load_received_map();
+                let is_unresolved = *failed_versions.borrow() == map.version;
+                if is_unresolved && !self.resolve_inapplicable_command(&map).await {
+                    tracing::error!(
+                        "the shard map of this node has forked from that of its cluster"
+                    );
+                    return self.client.replication.mark_as_behind();
+                }
+            }
+        };
+        tokio::join!(resolve_commands, self.monitor_forked_log());
+    }
+
+    /// Returns whether this node can keep its id.
+    async fn resolve_inapplicable_command(&self, map: &ShardMap) -> bool {
+        let store = &self.membership.store;
+        // Only an old disk lets the only voter lack a version. `replace_outdated_log` continues.
+        if self.membership.find_only_metadata_replica().is_some() {
+            let newer_map = self.fetch_newer_map(map).await;
+            let newer_map = newer_map.filter(|newer_map| are_forks_compatible(map, newer_map));
+            return newer_map.map(|map| store.receive_snapshot(map)).is_some();
+        }
+        // The sender may be the forked one, so only the metadata quorum can decide.
+        let confirms_later_version = async || {
+            (self.client.read_version().await).is_ok_and(|read| read.version > map.version)
+        };
+        if !confirms_later_version().await {
+            return true;
+        }
+        // Meanwhile, that version arrives or fails too, and a voter with an old disk is rejected.
+        sleep(METADATA_TIMEOUT).await;
+        !confirms_later_version().await || store.get_received_version() > map.version
+    }
+
+    async fn fetch_newer_map(&self, map: &ShardMap) -> Option<Arc<ShardMap>> {
+        let transport = &self.membership.transport;
+        let mut backoff = Backoff::for_foreground().with_timeout(METADATA_TIMEOUT);
+        for node_id in transport.list_peers().into_iter().cycle() {
+            match fetch_update(transport, node_id, MapVersion(0)).await {
+                Some(MapUpdate::Snapshot(peer_map)) if peer_map.version > map.version => {
+                    return Some(peer_map);
+                }
+                _ if backoff.is_expired() => break,
+                _ => backoff.wait_for_retry().await,
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,140 @@
+//! An only metadata voter commits on an old disk, so that map versions have two contents.
+
+use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
+use liveshard_model::Service;
+use liveshard_simulator::wait_until;
+use tokio::time::sleep;
+
+use super::{
+    accepted_truncation::accept_truncation, joins::reboot_from_image, majority_loss::count_points,
+    *,
+};
+
+/// Returns the only metadata voter, which runs on a disk from before `change_map`, and its stopped peer.
+async fn roll_back_voter(
+    simulation: &Simulation,
+    change_map: impl AsyncFnOnce(&TestCluster),
+) -> (TestCluster, [Host; 2]) {
+    let cluster = TestCluster::start(simulation, 2).await;
+    load_collection(&cluster, 1).await;
+    let [voter, peer] = [0, 1].map(|index| cluster.get_host(index));
+    sleep(2 * GUARANTEE_TIMEOUT).await;
+    let image = voter.machine.get_disk().save_image();
+    change_map(&cluster).await;
+    sleep(2 * GUARANTEE_TIMEOUT).await;
+    peer.machine.cut_power();
+    voter.update_options(|options| options.replication.assumes_current_disk = true);
+    reboot_from_image(&voter, &image);
+    assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
+    (cluster, [voter, peer])
+}
+
+#[test]
+fn forked_log_is_replaced_although_the_voter_crashes_after_the_acceptance() {
+    for [lost_count, forked_count] in [[1, 1], [5, 1], [1, 5]] {
+        run_seeds(async |simulation| {
+            let (cluster, [voter, peer]) = roll_back_voter(&simulation, async |cluster| {
+                for index in 0..lost_count {
+                    Workload::create_collection(cluster, format!("lost{index}").leak(), 1, 2).await;
+                }
+            })
+            .await;
+            for _ in 0..forked_count {
+                cluster.set_replication_factor(NAME, 1).await;
+            }
+            let (node_id, forked_map) = (voter.get_node_id(), voter.load_map().unwrap());
+            peer.restart_process();
+            accept_truncation(&voter).await;
+            voter.restart_process();
+            sleep(RECOVERY_TIMEOUT).await;
+            if (voter.machine.get_disk().get_file_content("wal-truncated")).is_some() {
+                accept_truncation(&voter).await;
+            }
+            assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
+            Workload::create_collection(&cluster, "later", 1, 2).await;
+            sleep(RECOVERY_TIMEOUT).await;
+            assert_eq!(voter.get_node_id(), node_id);
+            assert_eq!(voter.load_map(), peer.load_map());
+            assert!((voter.load_map().unwrap()).has_recovery_after(forked_map.version));
+        });
+    }
+}
+
+#[test]
+fn voter_that_has_reused_a_collection_id_gives_up_its_node_id() {
+    for lost_count in [0, 5] {
+        run_seeds(async |simulation| {
+            let (cluster, [voter, peer]) = roll_back_voter(&simulation, async |cluster| {
+                Workload::create_collection(cluster, "lost", 2, 1).await;
+                for _ in 0..lost_count {
+                    cluster.set_replication_factor("lost", 1).await;
+                }
+            })
+            .await;
+            Workload::create_collection(&cluster, "forked", 2, 1).await;
+            peer.restart_process();
+            sleep(RECOVERY_TIMEOUT).await;
+            if voter.find_node_id().is_some() {
+                accept_truncation(&voter).await;
+                sleep(RECOVERY_TIMEOUT).await;
+            }
+            assert_eq!(voter.find_node_id(), None);
+        });
+    }
+}
+
+#[test]
+fn forked_founder_rejoins_after_an_inapplicable_command() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 1).await;
+        load_collection(&cluster, 1).await;
+        let founder = cluster.get_host(0);
+        sleep(GUARANTEE_TIMEOUT).await;
+        let (node_id, image) = (
+            founder.get_node_id(),
+            founder.machine.get_disk().save_image(),
+        );
+        (0..2).for_each(|_| cluster.add_host().restart_process());
+        forgotten_voters::replicate_collection(&cluster).await;
+        cluster.wait_for_convergence().await;
+        let list_peer_ids = || [1, 2].map(|index| cluster.get_host(index).get_node_id());
+        let peer_ids = list_peer_ids();
+
+        simulation.get_network().isolate_nodes([&founder.machine]);
+        founder.update_options(|options| options.cluster.join_addresses.truncate(1));
+        reboot_from_image(&founder, &image);
+        wait_until(RECOVERY_TIMEOUT, || founder.is_ready()).await;
+        let deletion = founder.run_request(async |node| node.delete_collection(NAME, false).await);
+        deletion.await.unwrap();
+        simulation.get_network().heal_partitions();
+        wait_until(RECOVERY_TIMEOUT, || {
+            founder.is_ready() && founder.get_node_id() != node_id
+        })
+        .await;
+        cluster.wait_for_convergence().await;
+        assert_eq!(list_peer_ids(), peer_ids);
+        assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
+    });
+}
+
+#[test]
+fn peer_with_lost_versions_rejoins_once_the_quorum_confirms_later_ones() {
+    run_seeds(async |simulation| {
+        let (cluster, [voter, peer]) = roll_back_voter(&simulation, async |cluster| {
+            (cluster.retry_request(async |node| node.delete_collection(NAME, false).await)).await;
+        })
+        .await;
+        let node_ids = Vec::from_iter(voter.load_map().unwrap().nodes.keys().copied());
+        for _ in 0..10 {
+            cluster.set_replication_factor(NAME, 1).await;
+        }
+        // Without its record of the voter's log position, the peer cannot reject the old disk.
+        peer.machine.get_disk().flip_bit("wal-stamps", 20);
+        peer.restart_process();
+        wait_until(RECOVERY_TIMEOUT, || {
+            peer.is_ready() && !node_ids.contains(&peer.get_node_id())
+        })
+        .await;
+        assert!(peer.load_map().unwrap().resolve_name(NAME).is_some());
+    });
+}
