@@ -6,16 +6,9 @@
 
 use std::{io, path::Path, sync::Arc};
 
-use liveshard_runtime::{AlignedBuffer, Backoff, File, FileFormat, OpenMode, OpenOptions, Runtime};
-use liveshard_wal::{Wal, WalSequence};
+use liveshard_runtime::{Backoff, File, OpenMode, OpenOptions, Runtime};
+use liveshard_wal::{COMMIT_RECORD_PATH, Wal, WalSequence, encode_commit_record};
 use tokio::sync::watch;
-
-/// Every release ignores this name, and discards the file together with the log.
-const PATH: &str = "wal/commit-record";
-const FORMAT: FileFormat = FileFormat {
-    magic: *b"LVSCOMIT",
-    version: 1,
-};
 
 #[derive(Default)]
 pub(crate) struct CommitRecord {
@@ -50,10 +43,10 @@ impl CommitRecord {
                     drop(requests.wait_for(|requested| *requested > sequence).await);
                 }
                 Err(error) if error.kind() != io::ErrorKind::StorageFull && self.is_awaited() => {
-                    runtime.stop_node(format!("cannot write {PATH}: {error}; if the rest of the disk works, delete that file"));
+                    runtime.stop_node(format!("cannot write {COMMIT_RECORD_PATH}: {error}; if the rest of the disk works, delete that file"));
                 }
                 Err(error) => {
-                    tracing::warn!(%error, "cannot write {PATH}, for which only replicas wait");
+                    tracing::warn!(%error, "cannot write {COMMIT_RECORD_PATH}, for which only replicas wait");
                     backoff.wait_for_retry().await;
                 }
             }
@@ -71,14 +64,12 @@ async fn write_sequence(
         Some(file) => file,
         None => open_or_create_file(runtime).await?,
     };
-    let mut buffer = AlignedBuffer::default();
-    buffer.extend_from_slice(&FORMAT.encode_value(&sequence.to_le_bytes()));
-    file.write_durably(0, buffer.into_blocks()).await?;
+    (file.write_durably(0, encode_commit_record(sequence))).await?;
     Ok(file)
 }
 
 async fn open_or_create_file(runtime: &Runtime) -> io::Result<Arc<dyn File>> {
-    let (disk, path) = (runtime.get_disk(), Path::new(PATH));
+    let (disk, path) = (runtime.get_disk(), Path::new(COMMIT_RECORD_PATH));
     let options = OpenOptions {
         mode: match disk.has_path(path).await? {
             true => OpenMode::Write,
@@ -90,19 +81,4 @@ async fn open_or_create_file(runtime: &Runtime) -> io::Result<Arc<dyn File>> {
     let file = disk.open_file_with(path, options).await?;
     disk.sync_parent_directory(path).await?;
     Ok(file)
-}
-
-/// Returns 0 for a missing or damaged file: a power loss can interrupt its write too.
-pub(crate) async fn read_committed_sequence(runtime: &Runtime) -> WalSequence {
-    let record_bytes = FORMAT.encode_value(&WalSequence::MIN.to_le_bytes()).len();
-    let read = async {
-        let file = runtime.get_disk().open_file(Path::new(PATH)).await?;
-        FORMAT.decode_value(&file.read_at(0, record_bytes).await?)
-    };
-    let result = read.await.inspect_err(|error| {
-        if error.kind() != io::ErrorKind::NotFound {
-            tracing::warn!(%error, "continuing without {PATH}");
-        }
-    });
-    result.map_or(0, WalSequence::from_le_bytes)
 }

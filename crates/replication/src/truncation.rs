@@ -11,10 +11,7 @@ use liveshard_runtime::{Backoff, FileFormat, Runtime};
 use liveshard_wal::Wal;
 use tokio::time::sleep;
 
-use crate::{
-    Member, Replication, ReplicationOptions, boot_record::read_previous_sequences,
-    commit_record::read_committed_sequence,
-};
+use crate::{Member, Replication, ReplicationOptions, boot_record::read_previous_sequences};
 
 /// Keeps the evidence across restarts. Only `late_rejection` reads its content.
 pub(crate) const MARKER_PATH: &str = "wal-truncated";
@@ -68,7 +65,7 @@ pub(crate) async fn detect_truncation(
         options.assumes_current_disk = false;
     }
     let sole_voter_sequence =
-        (previous.sole_voter_sequence).max(read_committed_sequence(runtime).await);
+        (previous.sole_voter_sequence).max(liveshard_wal::read_committed_sequence(runtime).await);
     if last_sequence < sole_voter_sequence {
         MARKER_FORMAT
             .write_file(runtime, path, &sole_voter_sequence)

@@ -9,7 +9,7 @@
 //! From cluster version 3, a record can end with a [`RecordTrailer`], which only a salvage uses.
 
 use std::{
-    collections::BTreeMap,
+    collections::BTreeSet,
     io,
     path::{Path, PathBuf},
 };
@@ -120,7 +120,7 @@ struct RecordTrailer {
     location: RecordLocation,
 }
 
-/// The position of a record in its batch. Its fixed size lets a salvage read the batch backward.
+/// The position of a record in its batch. It lets a salvage find the record behind any damage.
 #[derive(Serialize, Deserialize)]
 struct RecordLocation {
     #[serde(with = "postcard::fixint::le")]
@@ -273,6 +273,21 @@ impl BatchHeader {
         })
     }
 
+    /// Returns the fields that `checksum` covers.
+    fn encode_fields(payload_bytes: usize, identity: [u64; 3]) -> Vec<u8> {
+        let mut fields = Vec::with_capacity(BATCH_HEADER_BYTES);
+        fields.put_u32_le(u32::try_from(payload_bytes).expect("a batch is below 4 GiB"));
+        fields.extend(identity.into_iter().flat_map(u64::to_le_bytes));
+        fields
+    }
+
+    pub fn get_position(&self) -> BatchPosition {
+        BatchPosition {
+            batch_number: self.batch_number,
+            first_sequence: self.first_sequence,
+        }
+    }
+
     fn decode_fields(mut content: &[u8]) -> Option<Self> {
         (content.len() >= BATCH_HEADER_BYTES).then(|| Self {
             checksum: content.get_u32_le(),
@@ -294,6 +309,12 @@ impl BatchHeader {
             .get(CHECKSUM_BYTES..self.get_batch_bytes())
             .is_some_and(|covered| crc32fast::hash(covered) == self.checksum)
     }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct BatchPosition {
+    pub batch_number: u64,
+    pub first_sequence: WalSequence,
 }
 
 pub(crate) struct Batch {
@@ -366,13 +387,11 @@ impl Batch {
                 buffer.extend_from_slice(&encode_value(&(TRAILER_TAG, trailer)));
             }
         }
-        let payload_bytes =
-            u32::try_from(buffer.len() - BATCH_HEADER_BYTES).expect("a batch is below 4 GiB");
-        let mut header = &mut buffer[CHECKSUM_BYTES..];
-        header.put_u32_le(payload_bytes);
-        header.put_u64_le(salt);
-        header.put_u64_le(self.batch_number);
-        header.put_u64_le(self.first_sequence);
+        let fields = BatchHeader::encode_fields(
+            buffer.len() - BATCH_HEADER_BYTES,
+            [salt, self.batch_number, self.first_sequence],
+        );
+        buffer[CHECKSUM_BYTES..BATCH_HEADER_BYTES].copy_from_slice(&fields);
         let (mut checksum, covered) = buffer.split_at_mut(CHECKSUM_BYTES);
         checksum.put_u32_le(crc32fast::hash(covered));
         (buffer.into_blocks(), extents)
@@ -402,49 +421,97 @@ impl Batch {
             extents,
         ))
     }
+}
 
-    /// Returns each record of the damaged batch at the start of `content` that matches the checksum
-    /// of its trailer, as a valid batch of one record.
-    pub fn decode_intact_records(
-        header: &BatchHeader,
+/// The records of a damaged batch that match their checksums.
+pub(crate) struct IntactRecords {
+    pub position: BatchPosition,
+    /// Each record as a valid batch of its own.
+    pub records: Vec<(Batch, Vec<DataExtent>)>,
+}
+
+impl IntactRecords {
+    /// `content` starts with the batch. Its header may be damaged, so its position is the one that a
+    /// checksum confirms: that of the header, `expected`, or the one that ends at `successor`.
+    pub fn decode_content(
         content: &Bytes,
-    ) -> Vec<(Self, Vec<DataExtent>)> {
-        let content = content.slice(..header.get_batch_bytes().min(content.len()));
-        let verify_record = |decoded: DecodedRecord, index: u32| {
-            let sequence = header.first_sequence.checked_add(index.into())?;
-            let expected_checksum = compute_record_checksum(
-                [header.salt, header.batch_number, sequence],
-                decoded.encoded_headers,
-                &decoded.extents,
-                decoded.record.previous_term,
-            );
-            let batch = Self {
-                batch_number: header.batch_number,
-                first_sequence: sequence,
-                records: vec![decoded.record],
-            };
-            (decoded.checksum == Some(expected_checksum) && batch.is_valid())
-                .then_some((index, (batch, decoded.extents)))
+        salt: u64,
+        expected: BatchPosition,
+        successor: BatchPosition,
+    ) -> Option<Self> {
+        let header = BatchHeader::decode_fields(content)?;
+        let locations = find_record_locations(content);
+        let candidates = locations.iter().filter_map(|&(index, mut offset)| {
+            let decoded = decode_record(content, &mut offset).ok()?;
+            Some((index, decoded, offset))
+        });
+        let is_intact = |(index, decoded, end_offset): &(u64, DecodedRecord, usize),
+                         position: &BatchPosition| {
+            let sequence = position.first_sequence.saturating_add(*index);
+            let identity = [salt, position.batch_number, sequence];
+            let (headers, previous_term) = (decoded.encoded_headers, decoded.record.previous_term);
+            match decoded.checksum {
+                Some(checksum) => {
+                    checksum
+                        == compute_record_checksum(
+                            identity,
+                            headers,
+                            &decoded.extents,
+                            previous_term,
+                        )
+                }
+                // The only record of a batch has the checksum of that batch.
+                None if *index == 0 => {
+                    let payload = &content[BATCH_HEADER_BYTES..*end_offset];
+                    let mut hasher = crc32fast::Hasher::new();
+                    hasher.update(&BatchHeader::encode_fields(payload.len(), identity));
+                    hasher.update(payload);
+                    hasher.finalize() == header.checksum
+                }
+                None => false,
+            }
         };
-        let (mut batches, mut offset, mut index) = (BTreeMap::new(), BATCH_HEADER_BYTES, 0);
-        while let Ok(decoded) = decode_record(&content, &mut offset) {
-            batches.extend(verify_record(decoded, index));
-            index += 1;
-        }
-        // A damaged length hides the start of the next record, so the rest is read backward.
-        let mut end_offset = content.len();
-        while let Ok(location) = postcard::from_bytes::<RecordLocation>(
-            &content[end_offset - size_of::<RecordLocation>()..],
-        ) && let mut offset = location.offset as usize
-            && (BATCH_HEADER_BYTES..end_offset).contains(&offset)
-            && let Ok(decoded) = decode_record(&content, &mut offset)
-            && let Some((index, batch)) = verify_record(decoded, location.index)
-        {
-            batches.insert(index, batch);
-            end_offset = location.offset as usize;
-        }
-        batches.into_values().collect()
+        let position = candidates.clone().find_map(|candidate| {
+            let before_successor = BatchPosition {
+                batch_number: successor.batch_number.saturating_sub(1),
+                first_sequence: successor.first_sequence.saturating_sub(candidate.0 + 1),
+            };
+            let mut positions = [header.get_position(), expected, before_successor].into_iter();
+            positions.find(|position| {
+                position.batch_number >= expected.batch_number && is_intact(&candidate, position)
+            })
+        })?;
+        let records = candidates
+            .filter(|candidate| is_intact(candidate, &position))
+            .map(|(index, decoded, _)| {
+                let batch = Batch {
+                    batch_number: position.batch_number,
+                    first_sequence: position.first_sequence.saturating_add(index),
+                    records: vec![decoded.record],
+                };
+                (batch, decoded.extents)
+            })
+            .filter(|(batch, _)| batch.is_valid())
+            .collect();
+        Some(Self { position, records })
     }
+}
+
+/// Returns the index and the offset of each possible record of the batch at the start of `content`:
+/// the first one, and those before and after any bytes that resemble a trailer.
+fn find_record_locations(content: &[u8]) -> BTreeSet<(u64, usize)> {
+    let mut locations = BTreeSet::from([(0, BATCH_HEADER_BYTES)]);
+    for tag_offset in BATCH_HEADER_BYTES..content.len() {
+        if let [TRAILER_TAG, encoded @ ..] = &content[tag_offset..]
+            && let Ok((RecordTrailer { location, .. }, rest)) = postcard::take_from_bytes(encoded)
+        {
+            let (index, offset) = (u64::from(location.index), location.offset as usize);
+            if (BATCH_HEADER_BYTES..tag_offset).contains(&offset) {
+                locations.extend([(index, offset), (index + 1, content.len() - rest.len())]);
+            }
+        }
+    }
+    locations
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {

@@ -6,6 +6,7 @@
 //!
 //! `journal/wal.md` explains the design.
 
+mod commit_record;
 mod damaged_file;
 mod format;
 mod group;
@@ -26,6 +27,7 @@ use bytes::Bytes;
 use liveshard_model::ReplicaId;
 use serde::{Deserialize, Serialize};
 
+pub use commit_record::{COMMIT_RECORD_PATH, encode_commit_record, read_committed_sequence};
 pub use group::find_first_index;
 pub use log::Wal;
 

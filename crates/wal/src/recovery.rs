@@ -9,13 +9,15 @@ use bytes::Bytes;
 use liveshard_runtime::{BLOCK_BYTES, IoPriority, OpenMode, Runtime};
 
 use crate::{
-    WalError,
+    COMMIT_RECORD_PATH, WalError, WalSequence,
     damaged_file::FileContent,
     format::{
         Batch, BatchHeader, DIRECTORY, FIRST_BATCH_OFFSET, FIRST_FILE_NUMBER, FileHeader,
         format_log_path, parse_log_name,
     },
     group::Group,
+    read_committed_sequence,
+    salvage_scan::scan_directory,
     state::{BULK_PRIORITY, LogFile, State, open_direct_file},
     summary::{SUMMARY_PATH, Summary},
 };
@@ -91,6 +93,7 @@ pub(crate) async fn recover_log(runtime: &Runtime) -> Result<RecoveredLog, WalEr
         .values_mut()
         .for_each(Group::attach_entries);
     log.check_completeness().map_err(WalError::Corrupt)?;
+    check_discarded_records(runtime, log.state.submitted_sequence).await?;
     if let Some(file) = log.state.files.get(&log.state.active_file_number) {
         // A killed process can leave its last batch written but not synced.
         let handle = file.commit_handle.as_ref();
@@ -102,6 +105,24 @@ pub(crate) async fn recover_log(runtime: &Runtime) -> Result<RecoveredLog, WalEr
         }
     }
     Ok(log)
+}
+
+/// The next commit overwrites what follows `last_sequence`. Fails if a salvage can keep entries from there.
+async fn check_discarded_records(
+    runtime: &Runtime,
+    last_sequence: WalSequence,
+) -> Result<(), WalError> {
+    let committed_sequence = read_committed_sequence(runtime).await;
+    if committed_sequence > last_sequence
+        && (scan_directory(runtime, Path::new(DIRECTORY)).await?).last_append_sequence
+            > last_sequence
+    {
+        return Err(WalError::Corrupt(format!(
+            "the batch after record {last_sequence} is damaged but has intact entries, and \
+             {COMMIT_RECORD_PATH} shows that the log was durable through record {committed_sequence}"
+        )));
+    }
+    Ok(())
 }
 
 /// The next recovery needs an intact header, and the files that have one may be released before it.

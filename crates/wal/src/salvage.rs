@@ -46,7 +46,7 @@ impl Wal {
         convert_hard_state: fn(Bytes) -> io::Result<Bytes>,
     ) -> Result<(), WalError> {
         let (runtime, source) = (&self.shared.runtime, Path::new(SOURCE_DIRECTORY));
-        for (replica_id, mut group) in scan_directory(runtime, source).await? {
+        for (replica_id, mut group) in scan_directory(runtime, source).await?.groups {
             group.hard_state = group.hard_state.map(convert_hard_state).transpose()?;
             self.copy_group(replica_id, group).await?;
         }

@@ -8,9 +8,11 @@ use liveshard_runtime::{BLOCK_BYTES, OpenMode, Runtime};
 
 use crate::{
     LogPosition, WalError, WalSequence,
+    commit_record::read_commit_record,
     damaged_file::FileContent,
     format::{
-        Batch, BatchHeader, DataExtent, FIRST_BATCH_OFFSET, FileHeader, Mutation, parse_log_name,
+        Batch, BatchHeader, BatchPosition, DataExtent, FIRST_BATCH_OFFSET, FileHeader,
+        IntactRecords, Mutation, parse_log_name,
     },
     group::DataLocation,
     state::{BULK_PRIORITY, open_direct_file},
@@ -84,20 +86,23 @@ impl SalvagedGroup {
     }
 }
 
-/// A batch with a wrong checksum.
+/// The bytes from an offset at which a batch can start, but no intact one does, to the next such offset.
 struct DamagedBatch {
-    /// The result of [`Batch::decode_intact_records`].
-    intact_records: Vec<(Batch, Vec<DataExtent>)>,
+    content: Bytes,
+    salt: u64,
     file_number: u64,
     offset: u64,
 }
 
 #[derive(Default)]
-struct Scan {
-    /// Is not applied until its successor shows that it was durable.
-    damaged_batch: Option<DamagedBatch>,
-    groups: BTreeMap<ReplicaId, SalvagedGroup>,
-    next_batch_number: u64,
+pub(crate) struct Scan {
+    pub groups: BTreeMap<ReplicaId, SalvagedGroup>,
+    /// The sequence of the last applied [`Mutation::Append`].
+    pub last_append_sequence: WalSequence,
+    /// Those after the last intact batch. None is applied without a proof that it was durable.
+    damaged_batches: Vec<DamagedBatch>,
+    /// The position after the last intact batch.
+    next_position: BatchPosition,
     gap_count: u64,
     summary: Option<Summary>,
     has_applied_summary: bool,
@@ -106,10 +111,7 @@ struct Scan {
 }
 
 /// `directory` has the log files, and may have their summary. Fails for a newer format version.
-pub(crate) async fn scan_directory(
-    runtime: &Runtime,
-    directory: &Path,
-) -> Result<BTreeMap<ReplicaId, SalvagedGroup>, WalError> {
+pub(crate) async fn scan_directory(runtime: &Runtime, directory: &Path) -> Result<Scan, WalError> {
     let mut scan = Scan {
         summary: Summary::read_file(runtime, &directory.join(SUMMARY_PATH)).await,
         ..Scan::default()
@@ -126,6 +128,8 @@ pub(crate) async fn scan_directory(
             Err(error) => tracing::error!(file_number, %error, "skipping an unreadable WAL file"),
         }
     }
+    let summarized_sequence = scan.summary.as_ref().map_or(0, |summary| summary.sequence);
+    scan.apply_last_batches(summarized_sequence.max(read_commit_record(runtime, directory).await));
     scan.gap_count += 1;
     scan.apply_summary_before(WalSequence::MAX);
     for (id, group) in &mut scan.groups {
@@ -136,7 +140,7 @@ pub(crate) async fn scan_directory(
             scan.summary_gap_count,
         );
     }
-    Ok(scan.groups)
+    Ok(scan)
 }
 
 impl Scan {
@@ -145,56 +149,103 @@ impl Scan {
         let salt = match FileHeader::from_content(content) {
             Ok(header) => Some(header.salt),
             Err(error) if !FileHeader::is_damaged(content) => return Err(error),
-            Err(_) => file.recover_salt(self.next_batch_number).unwrap_or(None),
+            Err(_) => file
+                .recover_salt(self.next_position.batch_number)
+                .unwrap_or(None),
         };
         let mut offset = FIRST_BATCH_OFFSET as usize;
         while let Some(salt) = salt
             && offset < content.len()
         {
             let rest = content.slice(offset..);
-            let header = BatchHeader::from_content(&rest, salt)
-                .filter(|header| header.batch_number >= self.next_batch_number);
-            if let Some(header) = &header
+            if let Some(header) = self.decode_header(&rest, salt)
                 && header.is_checksum_valid(&rest)
-                && let Ok((batch, extents)) = Batch::decode_content(header, &rest)
+                && let Ok((batch, extents)) = Batch::decode_content(&header, &rest)
                 && batch.is_valid()
             {
-                self.apply_damaged_batch(header);
-                self.gap_count += u64::from(batch.batch_number != self.next_batch_number);
-                self.next_batch_number = batch.batch_number + 1;
+                self.apply_damaged_batches(header.get_position(), |_, _| false);
+                self.gap_count += u64::from(batch.batch_number != self.next_position.batch_number);
+                self.next_position = BatchPosition {
+                    batch_number: batch.batch_number + 1,
+                    first_sequence: batch.get_last_sequence() + 1,
+                };
                 self.apply_batch(batch, extents, file_number, offset as u64);
                 offset += header.get_batch_bytes().next_multiple_of(BLOCK_BYTES);
             } else {
-                // The checksum of an intact record confirms the numbers in the header.
-                if let Some(header) = &header
-                    && let intact_records = Batch::decode_intact_records(header, &rest)
-                    && !intact_records.is_empty()
-                {
-                    self.apply_damaged_batch(header);
-                    self.damaged_batch = Some(DamagedBatch {
-                        intact_records,
-                        file_number,
-                        offset: offset as u64,
-                    });
-                }
-                offset += BLOCK_BYTES;
+                let byte_count = ((BLOCK_BYTES..rest.len()).step_by(BLOCK_BYTES))
+                    .find(|&start| self.decode_header(&rest[start..], salt).is_some())
+                    .unwrap_or(rest.len());
+                self.damaged_batches.push(DamagedBatch {
+                    content: rest.slice(..byte_count),
+                    salt,
+                    file_number,
+                    offset: offset as u64,
+                });
+                offset += byte_count;
             }
         }
         Ok(())
     }
 
-    /// Applies the intact records of the batch before `successor`, each after a gap. A recovery
-    /// reuses the sequences of a torn batch, so its records are never applied.
-    fn apply_damaged_batch(&mut self, successor: &BatchHeader) {
-        let Some(damaged) = self.damaged_batch.take() else {
-            return;
+    fn decode_header(&self, content: &[u8], salt: u64) -> Option<BatchHeader> {
+        BatchHeader::from_content(content, salt)
+            .filter(|header| header.batch_number >= self.next_position.batch_number)
+    }
+
+    /// Applies the intact records up to `durable_sequence` that no intact batch follows, unless
+    /// another header shows that a recovery has reused their sequences.
+    fn apply_last_batches(&mut self, durable_sequence: WalSequence) {
+        let headers = Vec::from_iter(
+            (self.damaged_batches.iter())
+                .map(|batch| self.decode_header(&batch.content, batch.salt)),
+        );
+        self.apply_damaged_batches(BatchPosition::default(), |batch_index, record| {
+            let mut other_headers = (headers[..batch_index].iter())
+                .chain(&headers[batch_index + 1..])
+                .flatten();
+            record.first_sequence <= durable_sequence
+                && !other_headers.any(|header| {
+                    header.batch_number >= record.batch_number
+                        && header.first_sequence <= record.first_sequence
+                })
+        });
+    }
+
+    /// Applies the intact records of `damaged_batches`, each after a gap, if the next batch or
+    /// `is_durable` covers them. `successor` follows the last one. A recovery reuses the sequences of
+    /// a torn batch, so the next batch covers none of its records.
+    fn apply_damaged_batches(
+        &mut self,
+        successor: BatchPosition,
+        is_durable: impl Fn(usize, &Batch) -> bool,
+    ) {
+        let (batches, expected) = (
+            std::mem::take(&mut self.damaged_batches),
+            self.next_position,
+        );
+        let decode_batch = |(index, batch): (usize, &DamagedBatch)| {
+            IntactRecords::decode_content(&batch.content, batch.salt, expected, successor)
+                .map(|intact| (index, intact))
         };
-        for (batch, extents) in damaged.intact_records {
-            if batch.batch_number + 1 == successor.batch_number
-                && batch.first_sequence < successor.first_sequence
-            {
-                self.gap_count += 1;
-                self.apply_batch(batch, extents, damaged.file_number, damaged.offset);
+        let mut decoded = batches
+            .iter()
+            .enumerate()
+            .filter_map(decode_batch)
+            .peekable();
+        while let Some((index, intact)) = decoded.next() {
+            let next = decoded.peek().map_or(successor, |(_, next)| next.position);
+            for (record, extents) in intact.records {
+                let precedes_next = record.batch_number + 1 == next.batch_number
+                    && record.first_sequence < next.first_sequence;
+                if precedes_next || is_durable(index, &record) {
+                    self.gap_count += 1;
+                    self.apply_batch(
+                        record,
+                        extents,
+                        batches[index].file_number,
+                        batches[index].offset,
+                    );
+                }
             }
         }
     }
@@ -209,6 +260,9 @@ impl Scan {
         let (gap_count, mut extents) = (self.gap_count, extents.into_iter());
         for (sequence, record) in (batch.first_sequence..).zip(batch.records) {
             self.apply_summary_before(sequence);
+            if matches!(record.mutation, Mutation::Append(_)) {
+                self.last_append_sequence = sequence;
+            }
             let mut previous_term = record.previous_term;
             let entries = record
                 .entries
@@ -306,6 +360,10 @@ mod tests {
     }
 
     fn scan_replica_ids(batches: &[Vec<u8>]) -> Vec<u64> {
+        scan_durable_replica_ids(batches, 0)
+    }
+
+    fn scan_durable_replica_ids(batches: &[Vec<u8>], durable_sequence: WalSequence) -> Vec<u64> {
         let header = FileHeader {
             file_number: 1,
             salt: SALT,
@@ -318,6 +376,7 @@ mod tests {
         };
         let mut scan = Scan::default();
         scan.scan_file(1, &file).unwrap();
+        scan.apply_last_batches(durable_sequence);
         for group in scan.groups.values() {
             assert_eq!(group.hard_state, Some("vote".into()));
         }
@@ -343,14 +402,46 @@ mod tests {
     }
 
     #[test]
-    fn flipped_bit_after_the_batch_header_loses_at_most_one_record() {
+    fn last_batch_is_applied_only_if_it_was_durable() {
+        let [mut damaged, mut replacement] = [&[1, 2][..], &[]].map(|ids| encode_batch(5, 11, ids));
+        damaged[0] ^= 1;
+        replacement[0] ^= 1;
+        for (batches, durable_sequence, expected_ids) in [
+            (vec![damaged.clone()], 12, vec![1, 2]),
+            (vec![damaged.clone()], 10, vec![]),
+            (vec![damaged.clone(), encode_batch(5, 11, &[])], 12, vec![]),
+            (vec![encode_batch(5, 11, &[]), damaged.clone()], 12, vec![]),
+            (vec![damaged.clone(), replacement.clone()], 12, vec![]),
+            (vec![replacement, damaged], 12, vec![]),
+        ] {
+            assert_eq!(
+                scan_durable_replica_ids(&batches, durable_sequence),
+                expected_ids
+            );
+        }
+    }
+
+    #[test]
+    fn only_record_of_a_batch_survives_damage_to_the_header_fields() {
+        let mut damaged = encode_batch(6, 12, &[2]);
+        damaged[4..32].fill(0xff);
+        let batches = [
+            encode_batch(5, 11, &[1]),
+            damaged,
+            encode_batch(7, 13, &[3]),
+        ];
+        assert_eq!(scan_replica_ids(&batches), [1, 2, 3]);
+    }
+
+    #[test]
+    fn flipped_bit_loses_at_most_one_record() {
         for bit_index in 0..8 * 110 {
             let mut damaged = encode_batch(0, 1, &[10, 20, 40]);
             damaged[bit_index / 8] ^= 1 << (bit_index % 8);
             let ids = scan_replica_ids(&[damaged, encode_batch(1, 4, &[80])]);
             let is_in_header = bit_index < 8 * 32;
             assert!(
-                (is_in_header || ids.len() >= 3)
+                ids.len() >= 3 + usize::from(is_in_header)
                     && ids.contains(&80)
                     && ids.iter().all(|id| [10, 20, 40, 80].contains(id)),
                 "bit_index={bit_index}: {ids:?}"

@@ -1,10 +1,11 @@
 //! A corrupt log is replaced with its intact part.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use liveshard_model::ReplicaId;
+use liveshard_runtime::BLOCK_BYTES;
 use liveshard_simulator::SimulatedNode;
-use liveshard_wal::{Entry, Wal};
+use liveshard_wal::{COMMIT_RECORD_PATH, Entry, Wal, encode_commit_record};
 use tokio::time::{sleep, timeout};
 
 use crate::{open_wal, scenarios::*};
@@ -240,4 +241,85 @@ fn salvage_joins_no_entry_to_a_predecessor_of_another_term() {
         damage_entry(&node, 1).await;
         assert_eq!(read_other_terms(&node).await, [1]);
     });
+}
+
+/// Commits one batch with a 200-byte entry of `GROUP`, followed by entry 2 of `OTHER_GROUP`.
+async fn commit_shared_batch(node: &SimulatedNode, wal: &Wal) {
+    commit_other_entry(wal, 1, 1).await;
+    wal.append_entries(GROUP, vec![create_entry(1, 200)]);
+    commit_other_entry(wal, 2, 2).await;
+}
+
+/// Kills the process, and damages each byte at `offsets` of the batch of `commit_shared_batch`.
+fn damage_shared_batch(node: &SimulatedNode, offsets: Range<usize>) {
+    node.kill_process();
+    for path in list_log_files(node) {
+        let content = node.get_disk().get_file_content(&path).unwrap();
+        if let Some(entry_offset) = content.windows(200).position(|data| data == [1; 200]) {
+            let batch_offset = entry_offset - entry_offset % BLOCK_BYTES;
+            for offset in offsets.clone() {
+                node.get_disk()
+                    .flip_bit(&path, (batch_offset + offset) as u64);
+            }
+        }
+    }
+}
+
+async fn salvage_other_terms(node: &SimulatedNode) -> Vec<u64> {
+    assert!(open_wal(node).await.is_err(), "the damage is undetected");
+    Wal::request_salvage(&node.restart_process()).await.unwrap();
+    read_other_terms(node).await
+}
+
+/// Each header field, the header together with the first record, and only that record.
+const DAMAGED_RANGES: [Range<usize>; 7] = [0..4, 4..8, 8..16, 16..24, 24..32, 0..200, 100..101];
+
+#[test]
+fn salvage_keeps_the_records_behind_a_damaged_batch_header() {
+    for offsets in DAMAGED_RANGES {
+        run_scenario(async |node, wal| {
+            commit_shared_batch(&node, &wal).await;
+            commit_other_entry(&wal, 3, 2).await;
+            damage_shared_batch(&node, offsets.clone());
+            assert_eq!(salvage_other_terms(&node).await, [1, 2, 2], "{offsets:?}");
+        });
+    }
+}
+
+async fn write_commit_record(node: &SimulatedNode, sequence: u64) {
+    let (runtime, content) = (node.get_runtime(), encode_commit_record(sequence));
+    let write = (runtime.get_disk()).write_atomically(COMMIT_RECORD_PATH.as_ref(), content);
+    write.await.unwrap();
+}
+
+#[test]
+fn salvage_keeps_the_intact_records_of_a_durable_last_batch() {
+    for offsets in DAMAGED_RANGES {
+        for has_summary in [false, true] {
+            run_scenario(async |node, wal| {
+                commit_shared_batch(&node, &wal).await;
+                match has_summary {
+                    true => wal.write_summary().await,
+                    false => write_commit_record(&node, wal.get_durable_sequence()).await,
+                }
+                damage_shared_batch(&node, offsets.clone());
+                assert_eq!(salvage_other_terms(&node).await, [1, 2], "{offsets:?}");
+            });
+        }
+    }
+}
+
+#[test]
+fn intact_records_of_a_torn_last_batch_are_discarded() {
+    for is_salvaged in [false, true] {
+        run_scenario(async |node, wal| {
+            commit_shared_batch(&node, &wal).await;
+            write_commit_record(&node, wal.get_durable_sequence() - 2).await;
+            damage_shared_batch(&node, 100..101);
+            if is_salvaged {
+                Wal::request_salvage(&node.restart_process()).await.unwrap();
+            }
+            assert_eq!(read_other_terms(&node).await, [1]);
+        });
+    }
 }
