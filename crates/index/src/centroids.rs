@@ -9,6 +9,7 @@ use crate::codes::Residual;
 use crate::kernels::{RecordBatch, compute_dot, compute_squared_distance, sum_selected};
 use crate::selection::to_sort_key;
 use crate::space::{QuantizedVectors, Query};
+use crate::tolerance::is_within_tolerance;
 
 pub type ListId = u16;
 
@@ -30,7 +31,13 @@ pub struct Centroids {
 
 impl Centroids {
     fn from_vectors(vectors: &[f32], origin: &[f32]) -> Self {
-        let vectors = QuantizedVectors::from_vectors(vectors, origin.len());
+        Self::from_quantized(
+            QuantizedVectors::from_vectors(vectors, origin.len()),
+            origin,
+        )
+    }
+
+    fn from_quantized(vectors: QuantizedVectors, origin: &[f32]) -> Self {
         let (squared_norms, lengths) = (0..vectors.len())
             .map(|index| vectors.decode_vector(index))
             .map(|vector| {
@@ -51,6 +58,13 @@ impl Centroids {
         self.vectors.has_valid_sizes(dimension)
             && self.squared_norms.len() == self.vectors.len()
             && self.lengths.len() == self.vectors.len()
+    }
+
+    fn is_consistent(&self, origin: &[f32]) -> bool {
+        let expected = Self::from_quantized(self.vectors.clone(), origin);
+        (self.squared_norms.iter().zip(expected.squared_norms))
+            .chain(self.lengths.iter().zip(expected.lengths))
+            .all(|(&actual, expected)| is_within_tolerance(actual, expected, expected))
     }
 
     /// Codes relative to `group` are anchored at this multiple of its centroid. A dot product query
@@ -149,21 +163,60 @@ impl CentroidTable {
             let start = table.list_groups.len();
             let lists = start..start + centroids.len() / dimension;
             for list in lists.clone() {
-                let residual = Residual::new(
-                    &table.lists.vectors.decode_vector(list),
-                    table.groups.vectors.decode_vector(group),
-                );
-                let factors = residual.append_sign_code(&mut table.codes);
-                let dot_offset =
-                    compute_dot(&residual.values, &residual.anchor) - residual.anchor_score;
+                let residual = table.compute_residual(list, group);
+                let (scale, biases) = append_list_code(&residual, &mut table.codes);
                 table.list_groups.push(group as ListId);
-                table.code_scales.push(factors.scale);
-                table.code_biases[0].push(factors.bias);
-                table.code_biases[1].push(factors.bias + dot_offset);
+                table.code_scales.push(scale);
+                table.code_biases[0].push(biases[0]);
+                table.code_biases[1].push(biases[1]);
             }
             table.group_lists.push(lists);
         }
         table
+    }
+
+    fn compute_residual(&self, list: usize, group: usize) -> Residual {
+        Residual::new(
+            &self.lists.vectors.decode_vector(list),
+            self.groups.vectors.decode_vector(group),
+        )
+    }
+
+    /// Whether all fields match the centroids of the lists. Requires `has_valid_sizes`.
+    pub fn is_consistent(&self, origin: &[f32]) -> bool {
+        self.lists.is_consistent(origin)
+            && self.groups.is_consistent(origin)
+            && self.group_lists.iter().enumerate().all(|(group, lists)| {
+                self.is_mean_of_lists(group)
+                    && lists
+                        .clone()
+                        .all(|list| self.has_consistent_code(list, group))
+            })
+    }
+
+    /// The mean was computed before the centroids were rounded to their steps.
+    fn is_mean_of_lists(&self, group: usize) -> bool {
+        let (lists, vectors) = (self.group_lists[group].clone(), &self.lists.vectors);
+        let max_step =
+            (lists.clone().map(|list| vectors.get_step(list))).fold(f32::MIN_POSITIVE, f32::max);
+        let tolerance = max_step + self.groups.vectors.get_step(group);
+        let mean = compute_mean(lists.map(|list| vectors.decode_vector(list)));
+        (self.groups.vectors.decode_vector(group).iter().zip(mean))
+            .all(|(actual, expected)| (actual - expected).abs() <= tolerance)
+    }
+
+    fn has_consistent_code(&self, list: usize, group: usize) -> bool {
+        let (residual, mut code) = (self.compute_residual(list, group), Vec::new());
+        let (scale, biases) = append_list_code(&residual, &mut code);
+        let max_code_dot =
+            (residual.values.len() as f32).sqrt() * self.groups.squared_norms[group].sqrt();
+        let bias_magnitude = residual.squared_norm + scale * max_code_dot;
+        usize::from(self.list_groups[list]) == group
+            && self.codes[list * code.len()..][..code.len()] == code
+            && is_within_tolerance(self.code_scales[list], scale, scale)
+            && (self.code_biases.iter().zip(biases)).all(|(actual, expected)| {
+                is_within_tolerance(actual[list], expected, bias_magnitude)
+            })
     }
 
     /// Appends lists that `ListRanker` never yields, with their centroids at the center.
@@ -294,6 +347,13 @@ impl CentroidTable {
             .map(estimate_score)
             .collect()
     }
+}
+
+/// Appends the sign code of a list's `residual` to `codes`, and returns its scale and its biases.
+fn append_list_code(residual: &Residual, codes: &mut Vec<u8>) -> (f32, [f32; 2]) {
+    let factors = residual.append_sign_code(codes);
+    let dot_offset = compute_dot(&residual.values, &residual.anchor) - residual.anchor_score;
+    (factors.scale, [factors.bias, factors.bias + dot_offset])
 }
 
 /// The mean of at least one vector.

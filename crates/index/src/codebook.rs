@@ -29,6 +29,8 @@ pub struct Codebook {
     pub(crate) effort: Effort,
     pub(crate) estimated_recall: f32,
     pub(crate) distortion: Distortion,
+    #[serde(skip)]
+    pub(crate) is_consistent: bool,
 }
 
 impl Codebook {
@@ -40,6 +42,7 @@ impl Codebook {
             effort: Effort::new(space.params),
             estimated_recall: 1.0,
             distortion: Distortion::default(),
+            is_consistent: true,
             space,
             table,
             length_thresholds,
@@ -101,10 +104,18 @@ impl Codebook {
         FormatError::check_equal("codebook magic", magic.to_le_bytes(), MAGIC)?;
         FormatError::check_equal("codebook format version", version, FORMAT_VERSION)?;
         FormatError::check_equal("codebook checksum", crc32fast::hash(body), checksum)?;
-        let codebook: Self = postcard::from_bytes(body)
+        let mut codebook: Self = postcard::from_bytes(body)
             .map_err(|error| FormatError(format!("codebook body: {error}")))?;
         FormatError::check_consistency("codebook array sizes", codebook.has_valid_sizes())?;
+        codebook.is_consistent =
+            codebook.space.is_consistent() && codebook.table.is_consistent(&codebook.space.origin);
         Ok(codebook)
+    }
+
+    /// Whether the rotation and the projection preserve distances, and each derived field matches the
+    /// centroids. That holds after every training. Otherwise score estimates have no error bound.
+    pub fn is_consistent(&self) -> bool {
+        self.is_consistent
     }
 
     fn has_valid_sizes(&self) -> bool {

@@ -21,6 +21,7 @@ mod search;
 mod segment;
 mod selection;
 mod space;
+mod tolerance;
 mod training;
 
 pub use buffer::PostingBuffer;

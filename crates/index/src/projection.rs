@@ -60,6 +60,24 @@ impl Projection {
                 .has_valid_sizes(dimension.next_multiple_of(BLOCK_DIMENSION))
     }
 
+    /// Allows for the largest error that the 8-bit form of unit vectors can cause.
+    pub fn is_orthonormal(&self) -> bool {
+        const MAX_STEP: f32 = 1.0 / i8::MAX as f32;
+        const MIN_TOLERANCE: f32 = 0.01;
+        (0..self.axes.len()).all(|index| {
+            let axis = self.axes.decode_vector(index);
+            let compute_max_error =
+                |index| 0.5 * self.axes.get_step(index).min(MAX_STEP) * (axis.len() as f32).sqrt();
+            let dots = self
+                .axes
+                .compute_dots(0..index + 1, &FineVector::new(&axis));
+            dots.iter().enumerate().all(|(other_index, dot)| {
+                (dot - f32::from(other_index == index)).abs()
+                    <= MIN_TOLERANCE + compute_max_error(index) + compute_max_error(other_index)
+            })
+        })
+    }
+
     /// Returns the coordinates of `vector` on the axes, and the length of its tail.
     pub fn project_vector(&self, mut vector: Vec<f32>) -> (Vec<f32>, f32) {
         vector.resize(vector.len().next_multiple_of(BLOCK_DIMENSION), 0.0);

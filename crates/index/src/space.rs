@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::kernels::{self, BLOCK_DIMENSION, RecordBatch, compute_dot};
 use crate::projection::{Projection, TailWeights};
+use crate::tolerance::is_within_tolerance;
 
 const ROTATION_ROUND_COUNT: usize = 4;
 
@@ -56,6 +57,15 @@ impl Space {
             && self.center.len() == self.params.dimension
             && self.origin.len() == padded_dimension
             && self.signs.len() == ROTATION_ROUND_COUNT * padded_dimension
+    }
+
+    pub fn is_consistent(&self) -> bool {
+        let expected_origin = self.transform_point(&vec![0.0; self.params.dimension]);
+        let center_length = compute_dot(&self.center, &self.center).sqrt();
+        self.signs.iter().all(|sign| sign.abs() == 1.0)
+            && self.projection.iter().all(Projection::is_orthonormal)
+            && (self.origin.iter().zip(expected_origin))
+                .all(|(&actual, expected)| is_within_tolerance(actual, expected, center_length))
     }
 
     pub fn get_padded_dimension(&self) -> usize {

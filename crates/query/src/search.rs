@@ -87,6 +87,13 @@ pub(crate) async fn rank_points(
         request.filter = Condition::HasId(ids.await?).into();
         request.effort = SearchEffort::Exact;
     }
+    let mut groups = (views.iter())
+        .filter_map(|view| view.get_vector_column(&request.vector_name))
+        .flat_map(|column| column.get_posting_groups());
+    // A restore can bring such a codebook, which the next training replaces.
+    if groups.any(|group| !group.get_codebook().get_codebook().is_consistent()) {
+        request.effort = SearchEffort::Exact;
+    }
     let selection = Selection::new(runtime, views, std::mem::take(&mut request.filter)).await?;
     let request = Arc::new(request);
     let mut best = match rank_then_verify(&selection, &request).await? {

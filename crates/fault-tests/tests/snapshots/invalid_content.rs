@@ -381,6 +381,13 @@ async fn measure_target_recall(fixture: &Fixture) -> f32 {
     found_count as f32 / expected_count as f32
 }
 
+fn read_codebook(fixture: &Fixture, collection_name: &str) -> Codebook {
+    let hash = fixture.cluster.get_collection(collection_name).codebooks[""].hash;
+    let host = fixture.cluster.get_host(0);
+    let content = (host.machine.get_disk()).get_file_content(format!("codebooks/{hash}"));
+    Codebook::from_bytes(&content.unwrap()).unwrap()
+}
+
 const INDEXED_POINT_COUNT: u64 = 3000;
 
 /// Restores `TARGET` from an archive whose codebook is the result of `replace_codebook`.
@@ -391,9 +398,7 @@ async fn restore_with_codebook(
     let fixture = Fixture::start(simulation, 3, INDEXED_POINT_COUNT).await;
     sleep(Duration::from_secs(30)).await;
     let host = fixture.cluster.get_host(0);
-    let hash = fixture.cluster.get_collection(SOURCE).codebooks[""].hash;
-    let content = (host.machine.get_disk()).get_file_content(format!("codebooks/{hash}"));
-    let codebook = replace_codebook(Codebook::from_bytes(&content.unwrap()).unwrap()).await;
+    let codebook = replace_codebook(read_codebook(&fixture, SOURCE)).await;
     let points = Vec::from_iter((0..INDEXED_POINT_COUNT).map(|key| create_point(key, 0)));
     let archive =
         build_indexed_archive(&fixture, points, 1, PayloadSchema::new(), Some(codebook)).await;
@@ -429,9 +434,7 @@ async fn forge_rotation(codebook: Codebook) -> Codebook {
     serde_json::from_value(json).unwrap()
 }
 
-/// A known issue. See `journal/forged-codebook.md`.
 #[test]
-#[should_panic(expected = "low recall just after the restore")]
 fn forged_rotation_does_not_lower_recall_before_the_first_check() {
     run_simulation(0, async |simulation| {
         let fixture = restore_with_codebook(&simulation, forge_rotation).await;
@@ -445,6 +448,7 @@ fn training_replaces_a_forged_rotation_without_any_write() {
     run_simulation(0, async |simulation| {
         let fixture = restore_with_codebook(&simulation, forge_rotation).await;
         sleep(Duration::from_secs(10)).await;
+        assert!(read_codebook(&fixture, TARGET).is_consistent());
         let recall = measure_target_recall(&fixture).await;
         assert!(recall >= 0.95, "recall is {recall}");
     });

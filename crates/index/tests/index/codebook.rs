@@ -44,6 +44,39 @@ fn stored_codebook_encodes_identically_and_corruption_is_an_error() {
 }
 
 #[test]
+fn codebook_with_a_forged_derived_field_is_inconsistent() {
+    let dataset = generate_dataset(Distribution::Clustered, Distance::Dot, 16_000, 640);
+    let json = serde_json::to_value(train_on_prefix(&dataset, 16_000)).unwrap();
+    for pointer in [
+        "/space/signs",
+        "/space/center",
+        "/space/origin",
+        "/space/projection/axes/steps",
+        "/table/lists/vectors/steps",
+        "/table/lists/squared_norms",
+        "/table/lists/lengths",
+        "/table/groups/vectors/steps",
+        "/table/groups/squared_norms",
+        "/table/groups/lengths",
+        "/table/list_groups",
+        "/table/codes",
+        "/table/code_scales",
+        "/table/code_biases/0",
+        "/table/code_biases/1",
+    ] {
+        let mut json = json.clone();
+        let value = &mut json.pointer_mut(pointer).expect(pointer)[1];
+        *value = match value.as_u64() {
+            Some(integer) => (integer ^ 1).into(),
+            None => (10.0 * value.as_f64().unwrap() + 1.0).into(),
+        };
+        let forged: Codebook = serde_json::from_value(json).unwrap();
+        let loaded = Codebook::from_bytes(&forged.to_bytes()).unwrap();
+        assert!(!loaded.is_consistent(), "{pointer}");
+    }
+}
+
+#[test]
 fn drift_is_reported_only_for_another_distribution() {
     for distribution in [Distribution::Clustered, Distribution::Duplicates] {
         let dataset = generate_dataset(distribution, Distance::Euclid, 12_000, 128);

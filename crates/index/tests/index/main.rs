@@ -31,10 +31,10 @@ fn generate_dataset(
 }
 
 fn train_on_prefix(dataset: &Dataset, vector_count: usize) -> Codebook {
-    futures::executor::block_on(train_codebook(
-        dataset.draw_sample(vector_count),
-        &InlineRunner,
-    ))
+    let training = train_codebook(dataset.draw_sample(vector_count), &InlineRunner);
+    let codebook = futures::executor::block_on(training);
+    assert!((Codebook::from_bytes(&codebook.to_bytes()).unwrap()).is_consistent());
+    codebook
 }
 
 fn encode_vectors(dataset: &Dataset, codebook: &Codebook) -> Vec<EncodedVector> {

@@ -191,6 +191,9 @@ impl Trainer<'_> {
         let start_time = Instant::now();
         let mut is_due = is_codebook_outgrown(collection, vector_name, vector_count)
             || (codebook.iter()).any(|stored| stored.get_codebook().lacks_length_list());
+        // Searches scan all vectors under an inconsistent codebook, so their recall does not show it.
+        is_due |= schedules.drift.is_due(counters)
+            && (codebook.iter()).any(|stored| !stored.get_codebook().is_consistent());
         let mut next_baseline = RecallBaseline::default();
         if !is_due && let Some(codebook) = codebook {
             // Fewer vectors than a first codebook requires are cheap to scan under any codebook.
