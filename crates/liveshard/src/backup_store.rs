@@ -98,7 +98,7 @@ fn is_http_allowed() -> Result<bool> {
     match value.to_lowercase().as_str() {
         "" | "true" | "1" | "on" | "yes" | "y" => Ok(true),
         "false" | "0" | "off" | "no" | "n" => Ok(false),
-        _ => bail!("AWS_ALLOW_HTTP is {value:?}, expected true or false"),
+        _ => bail!("AWS_ALLOW_HTTP is invalid, expected true or false"),
     }
 }
 

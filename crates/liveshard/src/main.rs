@@ -40,7 +40,14 @@ enum Command {
     Demo,
 }
 
+/// Extends the umask, so that new files and directories are closed to users outside their group.
+fn deny_access_to_other_users() {
+    use rustix::{fs::Mode, process::umask};
+    umask(umask(Mode::RWXO) | Mode::RWXO);
+}
+
 fn main() -> anyhow::Result<()> {
+    deny_access_to_other_users();
     liveshard_runtime::set_allocator_purge(allocator::purge_arenas);
     match settings::parse_command()? {
         Command::Serve(options) => serve::run_server(*options),

@@ -109,7 +109,7 @@ impl RestClient {
     ) -> Result<RequestBuilder> {
         let mut url = self.base_url.clone();
         url.path_segments_mut()
-            .map_err(|()| anyhow!("--url is {}, expected http://HOST:PORT", self.base_url))?
+            .map_err(|()| anyhow!("--url is invalid, expected http://HOST:PORT"))?
             .pop_if_empty()
             .extend(path_segments);
         url.query_pairs_mut().extend_pairs(query_pairs);

@@ -64,7 +64,7 @@ pub struct ServeOptions {
     #[arg(long)]
     bootstrap: bool,
     /// Peer addresses of other nodes of the cluster
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse_join_address)]
     join: Vec<String>,
     /// Limit on concurrent transfers to a node, and separately on those from a node
     #[arg(long, value_name = "COUNT", default_value = ControllerPolicy::default().max_transfers_per_node.to_string())]
@@ -123,7 +123,7 @@ impl ServeOptions {
             });
             ensure!(
                 is_valid,
-                "other nodes cannot connect to --advertise-addr {address}; expected HOST:PORT"
+                "other nodes cannot connect to --advertise-addr; expected HOST:PORT"
             );
             return Ok(());
         }
@@ -189,21 +189,30 @@ fn parse_rack_name(text: &str) -> Result<String> {
     let name = liveshard_model::normalize_rack_name(text);
     ensure!(
         !name.contains(char::is_control),
-        "the rack name {name:?} contains a control character"
+        "the rack name contains a control character"
     );
     // Only an environment file passes a comment on as part of the value.
     ensure!(
         !name.contains(" #") || std::env::var("LIVESHARD_RACK").as_deref() != Ok(text),
-        "the rack name {name:?} in LIVESHARD_RACK contains a comment. If it is part of the name, \
+        "the rack name in LIVESHARD_RACK contains a comment. If it is part of the name, \
          use --rack or the configuration file instead of the variable"
     );
     Ok(name.to_owned())
 }
 
+/// The log names each address that does not answer, so a misplaced secret must not count as one.
+fn parse_join_address(text: &str) -> Result<String> {
+    ensure!(
+        text.contains(':') || liveshard_model::trim_setting(text).is_empty(),
+        "expected HOST:PORT"
+    );
+    Ok(text.to_owned())
+}
+
 pub fn resolve_address(flag: &str, address: &str) -> Result<impl Iterator<Item = SocketAddr>> {
     address
         .to_socket_addrs()
-        .with_context(|| format!("cannot resolve {flag} {address}; expected HOST:PORT"))
+        .with_context(|| format!("cannot resolve {flag}; expected HOST:PORT"))
 }
 
 pub fn run_server(options: ServeOptions) -> Result<()> {

@@ -39,6 +39,7 @@ pub fn parse_command<T: Parser>() -> Result<T> {
     });
     let mut arguments: Vec<OsString> = std::env::args_os().collect();
     trim_arguments(&mut arguments);
+    let argument_count = arguments.len();
     // The file may hold required settings, so errors are reported only by the second pass.
     let first_pass = command.clone().ignore_errors(true);
     if let Ok(matches) = first_pass.try_get_matches_from(&arguments)
@@ -54,24 +55,27 @@ pub fn parse_command<T: Parser>() -> Result<T> {
         arguments.extend(flags.into_iter().map(OsString::from));
     }
     let matches = (command.try_get_matches_from(&arguments))
-        .unwrap_or_else(|error| redact_error(error, &arguments).exit());
+        .unwrap_or_else(|error| redact_error(error, &arguments[..argument_count]).exit());
     Ok(T::from_arg_matches(&matches)?)
 }
 
-/// Removes the quoted input that may be a secret: a stray argument, or a URL with credentials.
+/// Replaces the quoted input, which may be a misplaced secret, with its position in `arguments`.
 fn redact_error(mut error: clap::Error, arguments: &[OsString]) -> clap::Error {
-    let (context_kind, may_be_secret): (_, fn(&str) -> bool) = match error.kind() {
-        ErrorKind::UnknownArgument => (ContextKind::InvalidArg, |text| !is_flag_name(text)),
-        ErrorKind::InvalidSubcommand if error.get(ContextKind::SuggestedSubcommand).is_none() => {
-            (ContextKind::InvalidSubcommand, |_| true)
-        }
-        ErrorKind::ValueValidation => (ContextKind::InvalidValue, |text| text.contains('@')),
-        _ => return error,
+    let context_kind = match error.kind() {
+        ErrorKind::UnknownArgument => ContextKind::InvalidArg,
+        ErrorKind::InvalidSubcommand => ContextKind::InvalidSubcommand,
+        _ => ContextKind::InvalidValue,
     };
     if let Some(ContextValue::String(text)) = error.get(context_kind)
-        && may_be_secret(text)
+        && !text.is_empty()
     {
-        let replacement = match arguments.iter().rposition(|argument| argument == &**text) {
+        let has_text = |argument: &OsString| {
+            let argument = argument.to_string_lossy();
+            argument == **text
+                || (argument.split_once('='))
+                    .is_some_and(|(flag, value)| flag == text || value == text)
+        };
+        let replacement = match arguments.iter().rposition(has_text) {
             Some(index) => format!("<argument {index}>"),
             None => "<redacted>".to_owned(),
         };
@@ -81,13 +85,11 @@ fn redact_error(mut error: clap::Error, arguments: &[OsString]) -> clap::Error {
     error
 }
 
-fn is_flag_name(text: &str) -> bool {
-    text.starts_with('-') && (text.bytes()).all(|byte| matches!(byte, b'a'..=b'z' | b'-' | b'_'))
-}
-
-/// Reduces a longer duration to `MAX_DURATION`.
-pub fn parse_duration(text: &str) -> Result<humantime::Duration, humantime::DurationError> {
-    Ok(humantime::parse_duration(text)?.min(MAX_DURATION).into())
+/// Reduces a longer duration to `MAX_DURATION`. The errors of `humantime` would quote parts of `text`.
+pub fn parse_duration(text: &str) -> Result<humantime::Duration, &'static str> {
+    let duration = humantime::parse_duration(text)
+        .map_err(|_| "expected a duration with a unit, such as 30s, 5m or 12h")?;
+    Ok(duration.min(MAX_DURATION).into())
 }
 
 /// `name` is a flag or an environment variable.
@@ -161,14 +163,14 @@ fn bind_environment_variable(argument: Arg) -> Arg {
 /// Returns the file's settings as flags, except those that `matches` already has.
 fn read_flags(path: &Path, serve: &Command, matches: &ArgMatches) -> Result<Vec<String>> {
     let text = std::fs::read_to_string(path)?;
+    let get_line_number = |offset| {
+        1 + (text.bytes().take(offset))
+            .filter(|&byte| byte == b'\n')
+            .count()
+    };
     // The error's `Display` quotes the line, which may hold a secret.
     let table = text.parse::<Table>().map_err(|error| {
-        let offset = error.span().unwrap_or_default().start;
-        let line_number = 1 + text
-            .bytes()
-            .take(offset)
-            .filter(|&byte| byte == b'\n')
-            .count();
+        let line_number = get_line_number(error.span().unwrap_or_default().start);
         let message = match error.message() {
             // This message quotes the number.
             text if text.starts_with("invalid type: integer") => {
@@ -186,7 +188,10 @@ fn read_flags(path: &Path, serve: &Command, matches: &ArgMatches) -> Result<Vec<
             .get_arguments()
             .find(|argument| argument.get_long() == Some(&flag) && flag != CONFIG_FLAG)
             .with_context(|| {
-                format!("unknown setting `{key}`; expected a top-level key named like a flag in `liveshard serve --help`")
+                let (source_key, _) = (source_table.get_ref().get_key_value(key.as_str()))
+                    .expect("both tables have the same keys");
+                let line_number = get_line_number(source_key.span().start);
+                format!("unknown setting in line {line_number}; expected a top-level key named like a flag in `liveshard serve --help`")
             })?;
         let converted = convert_setting(&flag, argument.get_action(), &value)
             .with_context(|| format!("invalid setting `{key}`"))?;

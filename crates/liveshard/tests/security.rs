@@ -1,7 +1,7 @@
 //! Settings and credentials of real `liveshard serve` processes.
 #![allow(clippy::disallowed_methods)]
 
-use std::{fs, path::Path, process::Command, sync::Arc, time::Duration};
+use std::{fs, os::unix::fs::MetadataExt, path::Path, process::Command, sync::Arc, time::Duration};
 
 use liveshard_testkit::{ClusterOptions, LiveshardLauncher, LocalCluster, wait_until};
 use qdrant_client::qdrant::{ListCollectionsRequest, collections_client::CollectionsClient};
@@ -117,7 +117,11 @@ fn invalid_settings_are_named() {
         ),
         ("api_key = confidential", "line 2"),
         ("api_key = ['confidential']", "invalid setting `api_key`"),
-        ("api_keys = 'confidential'", "unknown setting `api_keys`"),
+        ("api_keys = 'confidential'", "unknown setting in line 2"),
+        ("confidential = 'api_key'", "unknown setting in line 2"),
+        ("\n[confidential]\nkey = 1", "unknown setting in line 3"),
+        ("confidential = 1\nconfidential = 2", "line 3"),
+        ("log_format = 'confidential'", "--log-format"),
         ("read_only_api_key = 'confidential'", "--api-key"),
         (
             "api_key = 'confidential'\nread_only_api_key = 'confidential'",
@@ -140,7 +144,17 @@ fn misplaced_secret_is_not_printed() {
         (&["--api-key", "--cluster-secret", SECRET], "<argument 4>"),
         (&["--api-key confidential"], "<argument 2>"),
         (&["--api-key:confidential"], "<argument 2>"),
-        (&["--apikey=confidential"], "'--apikey'"),
+        (&["--apikey=confidential"], "<argument 2>"),
+        (&["--api-keyconfidential"], "<argument 2>"),
+        (&["--insecure=confidential"], "<argument 2>"),
+        (&["--log-format", SECRET], "<argument 3>"),
+        (&["--max-connections", SECRET], "<argument 3>"),
+        (&["--rebuild-delay=1confidential"], "such as 30s"),
+        (&["--rack=confidential\nname"], "control character"),
+        (&["--join", SECRET], "expected HOST:PORT"),
+        (&["--http-addr", SECRET], "expected HOST:PORT"),
+        (&["--peer-addr", SECRET], "expected HOST:PORT"),
+        (&["--advertise-addr", SECRET], "expected HOST:PORT"),
         (&["--backup-store=gs://id:confidential@b"], "s3://BUCKET"),
     ] {
         let output = run_failing_server("", &[], flags);
@@ -165,6 +179,33 @@ fn unquoted_secret_that_keeps_its_spelling_is_accepted() {
         let output = run_failing_server(&format!("api_key = {value}"), &[], &[]);
         assert!(output.contains("cannot open --data-dir"), "{output}");
     }
+}
+
+#[tokio::test]
+async fn other_users_have_no_access_to_data_and_backups() -> anyhow::Result<()> {
+    let directory = tempfile::tempdir()?;
+    let store_path = directory.path().join("backups");
+    let launcher = Arc::new(LiveshardLauncher {
+        binary_path: BINARY_PATH.into(),
+        extra_arguments: vec![format!("--backup-store={}", store_path.display())],
+    });
+    let mut cluster =
+        LocalCluster::start_nodes(launcher, ClusterOptions::new(directory.path(), 1)).await?;
+    let node = &mut cluster.get_nodes_mut()[0];
+    node.kill_process();
+    // The harness has created the data directory itself.
+    let data_entries = walkdir::WalkDir::new(&node.get_config().data_directory).min_depth(1);
+    let mut paths = vec![store_path];
+    paths.extend(
+        data_entries
+            .into_iter()
+            .map(|entry| entry.unwrap().into_path()),
+    );
+    assert!(paths.iter().any(|path| path.ends_with("wal")));
+    for path in paths {
+        assert_eq!(path.metadata()?.mode() & 0o007, 0, "{}", path.display());
+    }
+    Ok(())
 }
 
 #[tokio::test]

@@ -52,7 +52,7 @@ pub struct PassOptions {
     #[arg(long, value_name = "COUNT", default_value = "4")]
     pub concurrency: NonZeroUsize,
     /// How long to wait for a source that makes no progress in applying acknowledged writes
-    #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = |text: &str| crate::settings::parse_duration(text).map(Duration::from))]
     source_lag_timeout: Duration,
     /// Records the position of an unfinished copy, from which the same command resumes
     #[arg(long, value_name = "FILE", default_value = "liveshard-migrate.json")]
