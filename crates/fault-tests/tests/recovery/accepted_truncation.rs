@@ -452,10 +452,9 @@ fn salvaged_replica_does_not_rely_on_the_fence_of_its_stop() {
     });
 }
 
-/// A known issue; see `journal/undetected-wal-damage.md`.
+/// A later write can depend on the damaged one; see `journal/undetected-wal-damage.md`.
 #[test]
-#[should_panic(expected = "the salvage has lost an intact write")]
-fn salvage_keeps_the_intact_writes_after_a_damaged_entry() {
+fn salvage_serves_only_the_writes_before_a_damaged_entry_and_only_after_consent() {
     run_seeds(async |simulation| {
         let (cluster, workload, host) = start_cluster(&simulation, 1).await;
         upsert_marked_point(&host).await;
@@ -463,13 +462,24 @@ fn salvage_keeps_the_intact_writes_after_a_damaged_entry() {
         workload.write_keys(&host, &[100], write).await.unwrap();
         host.machine.kill_process();
         damage_marked_batch(&host);
+        let disk = host.machine.get_disk();
+        let read_files = |directory| {
+            let paths = disk.list_files(directory).into_iter();
+            paths.map(|path| disk.get_file_content(path)).collect_vec()
+        };
+        let original_files = read_files("wal");
+        assert_start_is_refused(&host, "--salvage-corrupt-wal").await;
         host.update_options(|options| options.salvages_corrupt_wal = true);
         host.restart_process();
+        assert_remains_unavailable(&workload, [&host]).await;
         accept_truncation(&host).await;
-        assert_eq!(
-            count_points(&cluster).await,
-            STATIC_POINT_COUNT + 1,
-            "the salvage has lost an intact write"
+        assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT);
+        let archived_files = read_files("corrupt-wal");
+        assert!(!original_files.is_empty());
+        assert!(
+            original_files
+                .iter()
+                .all(|file| archived_files.contains(file))
         );
     });
 }

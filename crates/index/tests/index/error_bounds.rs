@@ -217,14 +217,19 @@ fn add_close_matches(dataset: &mut Dataset) {
     }
 }
 
-/// A known issue. See `journal/single-close-match.md`.
+/// Only a scan finds all of them. See `journal/single-close-match.md`.
 #[test]
-#[should_panic(expected = "recall@1 is")]
-fn a_single_close_match_beside_real_neighbors_is_found() {
+fn single_close_matches_keep_their_recall_floor_and_a_scan_finds_all() {
     let mut dataset = generate_dataset(Distribution::Clustered, Distance::Cosine, 100_000, 384);
     add_close_matches(&mut dataset);
     let fixture = Fixture::new(dataset, 100_000);
-    let results = fixture.search_queries(&fixture.all_ids, 1, SearchEffort::Scaled(400));
-    assert_eq!(fixture.compute_recall(&results, &fixture.all_ids, 1), 1.0);
-    fixture.assert_default_recall(&fixture.all_ids, 1);
+    for (effort, min_recall) in [
+        (SearchEffort::Default, 0.78),
+        (SearchEffort::Scaled(200), 0.87),
+        (SearchEffort::Scaled(400), 1.0),
+    ] {
+        let results = fixture.search_queries(&fixture.all_ids, 1, effort);
+        let recall = fixture.compute_recall(&results, &fixture.all_ids, 1);
+        assert!(recall >= min_recall, "recall@1 is {recall} at {effort:?}");
+    }
 }
