@@ -44,7 +44,7 @@ pub async fn commit_entries(wal: &Wal, indexes: RangeInclusive<u64>) {
 
 pub fn list_log_files(node: &SimulatedNode) -> Vec<PathBuf> {
     let mut paths = node.get_disk().list_files("wal");
-    paths.retain(|path| path.extension().unwrap() == "log");
+    paths.retain(|path| path.extension() == Some("log".as_ref()));
     paths
 }
 
