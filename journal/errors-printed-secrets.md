@@ -16,3 +16,10 @@ value with `@` appear as `<argument N>` or `<redacted>`. A number that is too la
 **Limits.** A secret that is given as the value of another setting, or as a TOML key, is still printed.
 
 **Tests.** `misplaced_secret_is_not_printed` and `unquoted_secret_is_neither_converted_nor_printed`.
+
+## No input is quoted
+
+Guessing which input looks like a secret missed values of other settings, TOML keys and `--api-keySECRET`. Every clap error now has the position
+instead of the input, and an unknown key has its line. The causes needed the same: `humantime` quotes the letters after a leading digit, and the
+errors about addresses and rack names quoted their values. `--join` refuses a value without a colon, which the log would repeat.
+Paths are still printed, because an error about a file is of little use without its name.

@@ -1,6 +1,6 @@
 # A forged codebook in a snapshot lowered recall
 
-**Found by** a model's reading of the validation of uploads, with [the forged indexes](forged-indexes.md). **Part of it is open.**
+**Found by** a model's reading of the validation of uploads, with [the forged indexes](forged-indexes.md).
 
 **Symptom.** An archive with a forged search effort gave a recall@10 of 0.785 just after its restore.
 
@@ -9,7 +9,7 @@
 **Fix.** Calibration only raises the effort, so a search now raises each parameter to at least its initial value. No trained
 codebook is affected.
 
-**Still open.** Other fields can be forged. These are simulated restores of 3,000 vectors. In each array, every second value was multiplied.
+**Other fields** could still be forged. These are simulated restores of 3,000 vectors. In each array, every second value was multiplied.
 
 | Codebook | Recall@10 after the restore | After 7 s |
 | --- | --- | --- |
@@ -32,6 +32,21 @@ and the indexing end, just when clients return after an outage. That protects li
 - Measuring the recall before the restore completes would remove those seconds, but a sample cannot detect a forgery of a few lists.
 
 **Tests.** `forged_codebook_does_not_lower_recall` failed before the fix. `training_replaces_a_forged_rotation_without_any_write`
-covers the repair. `forged_rotation_does_not_lower_recall_before_the_first_check` is an expected failure.
+covers the repair. `forged_rotation_does_not_lower_recall_before_the_first_check` was an expected failure.
 
 **Cost.** Three comparisons per search.
+
+## Verification within a tolerance
+
+The rejection above was wrong: a dependence on the CPU calls only for a tolerance. `Codebook::from_bytes` now checks that the signs are ±1 and the
+axes orthonormal, and recomputes the origin, the norms, the group means and the codes with their scales and biases. The tolerance is 0.1% of the
+terms of each sum, or the bound of the 8-bit rounding.
+
+An inconsistent codebook makes each search under it exact, and causes a training. Removing it during the restore was rejected by reasoning:
+uploads, backups, shard restores and transfers would each need that step. An intact archive keeps its indexes, unlike in the failed attempt.
+The training repeats only after writes, so that a false mismatch could not cause a loop.
+
+**Tests.** `forged_rotation_does_not_lower_recall_before_the_first_check` now passes. `codebook_with_a_forged_derived_field_is_inconsistent` changes
+one value in each of 15 arrays, and the index tests assert that the codebooks that they train are consistent.
+
+**Limits.** Length thresholds, tail statistics and the choice of centroids come from a sample, and cannot be recomputed. The cost of a load was not measured.

@@ -34,3 +34,23 @@ without this fix reports a log with them as corrupt. No release runs at cluster 
 
 **Limits.** Records without a trailer are salvaged as before. All records of a batch are lost if its 32-byte header is destroyed, or if
 no next batch is readable. Such a last batch equals a torn one. A lost sector loses every record in it.
+
+## Damaged headers and the last batch
+
+Both limits were removed without a format change.
+
+- **The header.** A record's checksum includes the batch number and the sequence, so it can confirm a guess. The salvage tries the stored
+  numbers, those after the preceding intact batch, and those before the next one. The only record of a batch has no trailer, and is
+  verified with the batch's checksum under the guessed header.
+- **Finding the records.** Reading backward needs the batch's length, which is in the header. A search for trailers replaced both directions.
+- **The last batch.** `wal/commit-record` or `wal-summary` proves that it was durable. Their sequence alone does not suffice: a recovery reuses
+  the sequences of a torn batch, so any other header that reuses them rejects the records.
+- **A wrong assumption.** Changing the salvage was not enough. Without a later summary, recovery took the batch for a torn one and overwrote
+  it before any salvage could run. It now reports a corrupt WAL if the commit record covers an intact entry there. Salvaging without the flag was
+  rejected by reasoning, because it needs as much free space as the WAL.
+
+**Tests.** `salvage_keeps_the_records_behind_a_damaged_batch_header` and `salvage_keeps_the_intact_records_of_a_durable_last_batch` fail without
+the fix. `intact_records_of_a_torn_last_batch_are_discarded` and `last_batch_is_applied_only_if_it_was_durable` cover torn batches.
+
+**Remaining limits.** Of two adjacent batches whose salts are both destroyed, the second is not found. A record without a trailer is lost with the
+checksum of its batch.

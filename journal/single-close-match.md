@@ -1,7 +1,7 @@
 # A search misses a single close match beside real neighbors
 
 **Found by** an independent, model-run test of the clients. [An earlier fix](recall-of-distant-queries.md) covered the case
-without real neighbors. **This one is open.**
+without real neighbors. **This one is a limit.**
 
 **Symptom.** Among 100,000 clustered unit vectors, each of 100 queries gets one more vector. It is the best match by a cosine
 of 0.005, and otherwise resembles a random vector, so both of its lists can be far from the query.
@@ -22,4 +22,4 @@ of 0.005, and otherwise resembles a random vector, so both of its lists can be f
 - Always scanning finds all. It took about 12 times as long at 384 dimensions, in single runs on an overloaded machine, and that
   factor grows with the collection. `hnsw_ef` already offers it per request, so it did not become the default.
 
-**Test.** `a_single_close_match_beside_real_neighbors_is_found` is an expected failure.
+**Test.** `single_close_matches_keep_their_recall_floor_and_a_scan_finds_all` allows 3 more misses than the second row at efforts 100 and 200, and none at 400.

@@ -31,7 +31,8 @@ the new file of 4 KiB, which earlier releases ignore.
 The damaged write itself cannot be recovered: no copy exists. The loss of the whole directory `wal/` is still detected by `wal-summary`
 alone. These cases have tests that are expected to fail:
 
-- `salvage_keeps_the_intact_writes_after_a_damaged_entry`. The lost entry may have changed any point, and a later update or conditional
+- `salvage_keeps_the_intact_writes_after_a_damaged_entry`, since replaced by
+  `salvage_serves_only_the_writes_before_a_damaged_entry_and_only_after_consent`. The lost entry may have changed any point, and a later update or conditional
   write depends on the state that it found. No replay of the rest can therefore be known to equal an acknowledged state. Only later
   unconditional upserts and deletions could be kept, which would serve a state that the shard never had.
   Two histories leave the same readable bytes: the lost entry created point 1, or it created point 2. A later `insert_only` of point 1
