@@ -8,6 +8,7 @@ use liveshard_index::{DRIFT_SAMPLE_SIZE, JobRunner, TrainingSample, is_training_
 use liveshard_model::VectorParams;
 
 use super::*;
+use crate::fixture::DISTANCES;
 
 struct ThreadRunner;
 
@@ -73,6 +74,28 @@ fn codebook_with_a_forged_derived_field_is_inconsistent() {
         let forged: Codebook = serde_json::from_value(json).unwrap();
         let loaded = Codebook::from_bytes(&forged.to_bytes()).unwrap();
         assert!(!loaded.is_consistent(), "{pointer}");
+    }
+}
+
+#[test]
+fn codebook_of_extreme_valid_vectors_is_consistent() {
+    for distance in DISTANCES {
+        for (vector_count, dimension) in [(1, 3), (12, 1), (1000, 5)] {
+            for scale in [0.0, 1e-42, 1e-20, 1.0, 4e17] {
+                let mut vectors = generate_vectors(Distribution::Uniform, 1008, dimension, 1);
+                vectors
+                    .iter_mut()
+                    .flatten()
+                    .for_each(|value| *value *= scale);
+                vectors.splice(
+                    500..500,
+                    [0.0, 1e-42, 4e17, -4e17].map(|value| vec![value; dimension]),
+                );
+                let codebook = train_on_prefix(&Dataset::new(distance, vectors, 8), vector_count);
+                let loaded = Codebook::from_bytes(&codebook.to_bytes()).unwrap();
+                assert!(loaded.is_consistent(), "{codebook:?}, scale={scale}");
+            }
+        }
     }
 }
 
