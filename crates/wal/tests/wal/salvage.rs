@@ -244,7 +244,7 @@ fn salvage_joins_no_entry_to_a_predecessor_of_another_term() {
 }
 
 /// Commits one batch with a 200-byte entry of `GROUP`, followed by entry 2 of `OTHER_GROUP`.
-async fn commit_shared_batch(node: &SimulatedNode, wal: &Wal) {
+async fn commit_shared_batch(wal: &Wal) {
     commit_other_entry(wal, 1, 1).await;
     wal.append_entries(GROUP, vec![create_entry(1, 200)]);
     commit_other_entry(wal, 2, 2).await;
@@ -278,7 +278,7 @@ const DAMAGED_RANGES: [Range<usize>; 7] = [0..4, 4..8, 8..16, 16..24, 24..32, 0.
 fn salvage_keeps_the_records_behind_a_damaged_batch_header() {
     for offsets in DAMAGED_RANGES {
         run_scenario(async |node, wal| {
-            commit_shared_batch(&node, &wal).await;
+            commit_shared_batch(&wal).await;
             commit_other_entry(&wal, 3, 2).await;
             damage_shared_batch(&node, offsets.clone());
             assert_eq!(salvage_other_terms(&node).await, [1, 2, 2], "{offsets:?}");
@@ -297,7 +297,7 @@ fn salvage_keeps_the_intact_records_of_a_durable_last_batch() {
     for offsets in DAMAGED_RANGES {
         for has_summary in [false, true] {
             run_scenario(async |node, wal| {
-                commit_shared_batch(&node, &wal).await;
+                commit_shared_batch(&wal).await;
                 match has_summary {
                     true => wal.write_summary().await,
                     false => write_commit_record(&node, wal.get_durable_sequence()).await,
@@ -313,7 +313,7 @@ fn salvage_keeps_the_intact_records_of_a_durable_last_batch() {
 fn intact_records_of_a_torn_last_batch_are_discarded() {
     for is_salvaged in [false, true] {
         run_scenario(async |node, wal| {
-            commit_shared_batch(&node, &wal).await;
+            commit_shared_batch(&wal).await;
             write_commit_record(&node, wal.get_durable_sequence() - 2).await;
             damage_shared_batch(&node, 100..101);
             if is_salvaged {
