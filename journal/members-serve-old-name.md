@@ -30,7 +30,7 @@ cannot store the map counts as silent. A forced change beside a blocked shard ta
 
 - Removed nodes that are a node majority by themselves keep serving. The metadata quorum sees the same silence whether they are
   dead or cut off, and must be able to delete a collection in the first case. They see the same silence whether that quorum is dead
-  or has removed them, and must serve in the first case. `removed_node_majority_serves_no_old_name` shows it as an expected failure.
+  or has removed them, and must serve in the first case. Such a removal is now refused; see [guarded removals](guarded-removals.md).
 - Below cluster version 3, the confirmation does not exist, and removals still suffice.
 - By reading: after `recover shard`, the new group commits the fence, so no confirmation is requested. Lost replicas that still run
   beside a node majority are then not fenced.

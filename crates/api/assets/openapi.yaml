@@ -63,6 +63,16 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Success" }
         default: { $ref: "#/components/responses/Error" }
+  /cluster/peer/{peer_id}/recover-without:
+    post:
+      operationId: recoverWithoutPeer
+      summary: Remove a lost peer although a shard or the node majority needs it.
+      parameters:
+        - $ref: "#/components/parameters/PeerId"
+        - $ref: "#/components/parameters/AcceptDataLoss"
+      responses:
+        "200": { $ref: "#/components/responses/Recovery" }
+        default: { $ref: "#/components/responses/Error" }
   /cluster/metadata/recover:
     post:
       operationId: recoverMetadata

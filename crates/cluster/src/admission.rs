@@ -1,47 +1,23 @@
 //! Admits a joining node, unless it would replace a peer that runs or that a group needs (G8). See
 //! `journal/join-evicts-needed-node.md`.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::future::join_all;
-use itertools::Itertools;
-use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, ReplicaCondition, Result};
-use liveshard_shard_map::{Command, JoinNode, Replica, ShardMap, WorkingReplicas, apply_command};
+use futures::{StreamExt, stream::FuturesUnordered};
+use liveshard_model::{Error, MapVersion, NodeId, Result};
+use liveshard_shard_map::{Command, JoinNode, ShardMap, WorkingReplicas, apply_command};
 use tokio::time::timeout;
 
 use crate::{
     Cluster,
     discovery::{Probe, ProbeResponse, probe_address},
     duplicates::find_process,
-    forgotten_voters::AwaitedPeer,
     join::JoinRequest,
-    reports::collect_reports,
+    redundancy::Redundancy,
 };
 
 /// How long a refusal waits for the current map, by which the next request is judged.
 const MAP_READ_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// For which nodes the restarted replicas of the reachable nodes wait.
-struct PeerWaits {
-    /// Omits the nodes that have not answered.
-    awaited_ids: BTreeMap<NodeId, BTreeSet<NodeId>>,
-    /// The awaited nodes that are unreachable, and that no join replaces.
-    absent_ids: BTreeSet<NodeId>,
-}
-
-impl PeerWaits {
-    /// Whether `node_id` has answered, and waits for no absent node among `voters`.
-    fn can_resume(&self, node_id: NodeId, voters: &[Replica]) -> bool {
-        self.awaited_ids.get(&node_id).is_some_and(|awaited_ids| {
-            !(voters.iter().map(|voter| &voter.node_id))
-                .any(|id| awaited_ids.contains(id) && self.absent_ids.contains(id))
-        })
-    }
-}
 
 fn list_replaced_nodes(map: &ShardMap, join: &JoinNode) -> Result<BTreeSet<NodeId>> {
     let predecessor_ids = map.list_predecessors(join)?.into_iter();
@@ -61,6 +37,9 @@ impl Cluster {
         // new member's stamp verdict before they form one (G8).
         if map.find_node_by_token(join.join_token).is_some() {
             return Ok(map);
+        }
+        if map.nodes.len() == 1 {
+            self.require_other_join_address(&map, join).await?;
         }
         let has_quorum = self.membership.refresh_map_from_voters().await;
         let map = self.predict_map(join.join_token).await;
@@ -103,6 +82,33 @@ impl Cluster {
                 Err(error)
             }
         }
+    }
+
+    /// A disk from before the first peer names no other node. After a reboot from such a disk, only a
+    /// join address makes this node wait for its cluster instead of serving alone.
+    async fn require_other_join_address(&self, map: &ShardMap, join: &JoinNode) -> Result<()> {
+        let (options, transport) = (&self.membership.options, &self.membership.transport);
+        let (node_id, own_address) = (self.get_node_id(), &options.location.peer_address);
+        // An address may be an alias of this node.
+        let probes = FuturesUnordered::new();
+        for address in &options.join_addresses {
+            if address != own_address {
+                probes.push(find_process(transport, address, map.cluster_id, node_id));
+            }
+        }
+        if options.is_loopback_only
+            || probes
+                .any(|process| std::future::ready(process.is_none()))
+                .await
+        {
+            return Ok(());
+        }
+        Err(Error::InvalidInput(format!(
+            "Peer {node_id} at {own_address} admits no first peer, because its --join names no other \
+             node: after a reboot from an old disk, it would serve alone. Restart it with `--join \
+             {own_address},{}`, and the addresses of any further nodes",
+            join.location.peer_address
+        )))
     }
 
     /// Returns `join` with the version in which its address was last registered, if only `predicted_map`
@@ -192,33 +198,16 @@ impl Cluster {
         if replaced_ids.is_empty() {
             return Ok(WorkingReplicas::default());
         }
-        let (reports, mut waits) = tokio::join!(
-            collect_reports(&self.membership, map.nodes.keys().copied().collect()),
-            self.collect_peer_waits(map, &replaced_ids),
-        );
-        for &node_id in reports.free_byte_counts.keys() {
-            // Release 0.1.0 reports no waits, and ends them after a timeout.
-            let status = self.membership.transport.get_peer_status(node_id);
-            if status.protocol_version == Some(ClusterVersion::V1) {
-                waits.awaited_ids.insert(node_id, replaced_ids.clone());
-            }
-        }
-        let working_replicas = WorkingReplicas::from_map(map, &replaced_ids, |node_id, shard| {
-            let condition = reports.find_condition(node_id, shard.key);
-            // Without a metadata quorum, a node may lack the map that starts its replica.
-            !condition.is_some_and(ReplicaCondition::is_corrupt)
-                && (condition.is_some_and(ReplicaCondition::is_operational)
-                    || (waits.can_resume(node_id, &shard.replicas)
-                        && !(has_quorum && waits.awaited_ids[&node_id].is_disjoint(&replaced_ids))))
-        });
+        let redundancy =
+            Redundancy::collect_evidence(&self.membership, map, has_quorum, replaced_ids.clone())
+                .await;
         let voters = &map.metadata_group.voters;
         let resuming_count = (voters.iter())
             .filter(|voter| !replaced_ids.contains(&voter.node_id))
-            .filter(|voter| waits.can_resume(voter.node_id, voters))
+            .filter(|voter| redundancy.can_resume(voter.node_id, voters))
             .count();
         for &node_id in &replaced_ids {
-            let is_working = |id, key| working_replicas.has_replica(map, id, key);
-            let group = match map.find_dependent_shard(node_id, is_working) {
+            let group = match redundancy.find_dependent_shard(node_id) {
                 Some(shard) => shard,
                 None if has_quorum || 2 * resuming_count > voters.len() => continue,
                 None => "the metadata group".into(),
@@ -229,37 +218,6 @@ impl Cluster {
                  follow `liveshard status`"
             )));
         }
-        Ok(working_replicas)
-    }
-
-    async fn collect_peer_waits(
-        &self,
-        map: &ShardMap,
-        replaced_ids: &BTreeSet<NodeId>,
-    ) -> PeerWaits {
-        let list_member_ids = |peers: Vec<AwaitedPeer>| {
-            BTreeSet::from_iter(peers.into_iter().filter_map(|peer| match peer {
-                AwaitedPeer::Member(node_id) => Some(node_id),
-                _ => None,
-            }))
-        };
-        let awaited_ids = BTreeMap::from_iter(
-            (self.membership.fetch_awaited_peers().await.into_iter())
-                .map(|(node_id, peers)| (node_id, list_member_ids(peers))),
-        );
-        let unreachable_ids = (awaited_ids.values().flatten().copied().unique())
-            .filter(|&id| map.is_staying(id) && !self.is_node_reachable(id))
-            .filter(|id| !replaced_ids.contains(id))
-            .collect_vec();
-        // Two nodes that have lost their disks must not block each other's joins.
-        let probes = unreachable_ids.into_iter().map(|node_id| async move {
-            let address = &map.nodes[&node_id].location.peer_address;
-            let response = probe_address(&self.membership.transport, address, &Probe(None)).await;
-            (!matches!(response, Some(ProbeResponse::Joining))).then_some(node_id)
-        });
-        PeerWaits {
-            absent_ids: join_all(probes).await.into_iter().flatten().collect(),
-            awaited_ids,
-        }
+        Ok(redundancy.create_guard())
     }
 }

@@ -1,15 +1,15 @@
 //! Decides whether a node whose WAL is corrupt gives up its id and is rebuilt. See
 //! `journal/corruption-repair.md`.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use liveshard_model::{Error, NodeId, Result};
+use liveshard_model::{Error, Result};
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Replica, ShardMap};
 
 use crate::{
     Membership, forgotten_voters::AwaitedPeer, lost_nodes::is_removal_committed,
-    reports::collect_reports,
+    redundancy::Redundancy,
 };
 
 /// A waiting node answers heartbeats, which defers the rebuild of its replicas on other nodes.
@@ -45,13 +45,6 @@ impl Membership {
     async fn check_rejoin(&self, is_forced: bool) -> Result<(), Objection> {
         // This node runs no replica, so a read also proves that the metadata group does not need it.
         let is_map_current = self.refresh_map_from_voters().await;
-        // A rebooted peer that waits only for this node would otherwise wait forever.
-        let mut peer_waits = self.fetch_awaited_peers().await;
-        peer_waits.retain(|_, peers| {
-            peers
-                .iter()
-                .all(|peer| *peer == AwaitedPeer::Member(self.node_id))
-        });
         let map = self.load_map();
         if let Some(subject) = self.find_only_copy(&map) {
             return Err(Objection {
@@ -64,24 +57,20 @@ impl Membership {
                     && (map.nodes.len() > 1 || !self.options.join_addresses.is_empty()),
             });
         }
-        let (reason, is_temporary) = if is_forced {
+        if is_forced {
             return Ok(());
-        } else if is_removal_committed(&map, self.node_id) {
+        }
+        let redundancy =
+            Redundancy::collect_evidence(self, &map, is_map_current, [self.node_id].into()).await;
+        let (reason, is_temporary) = if is_removal_committed(&map, self.node_id) {
             ("This peer has been removed from its cluster".into(), false)
-        } else if !is_map_current && !self.is_blocking_metadata(&map, &peer_waits) {
+        } else if !is_map_current && !self.is_blocking_metadata(&map, &redundancy) {
             let reason = "The metadata group has no quorum without this peer";
             (reason.into(), true)
         } else if let Some(shard) = map.find_dependent_shard(self.node_id, |_, _| true) {
             (format!("Without this peer, {shard} has no majority"), false)
         } else {
-            let node_ids = map.nodes.keys().copied().collect();
-            let reports = collect_reports(self, node_ids).await;
-            let is_intact = |node_id, key| {
-                reports.is_reported_intact(node_id, key)
-                    || (peer_waits.get(&node_id))
-                        .is_some_and(|peers| !is_map_current || !peers.is_empty())
-            };
-            let Some(shard) = map.find_dependent_shard(self.node_id, is_intact) else {
+            let Some(shard) = redundancy.find_dependent_shard(self.node_id) else {
                 return Ok(());
             };
             let reason = format!("The intact, running replicas of {shard} are no majority");
@@ -99,11 +88,9 @@ impl Membership {
 
     /// Whether the other metadata voters are a majority, wait only for this node, and have no newer
     /// version than `map`.
-    fn is_blocking_metadata(
-        &self,
-        map: &ShardMap,
-        peer_waits: &BTreeMap<NodeId, Vec<AwaitedPeer>>,
-    ) -> bool {
+    fn is_blocking_metadata(&self, map: &ShardMap, redundancy: &Redundancy) -> bool {
+        let peer_waits = &redundancy.awaited_peers;
+        let is_local = |peer: &AwaitedPeer| *peer == AwaitedPeer::Member(self.node_id);
         let voters = &map.metadata_group.voters;
         let other_ids = Vec::from_iter(
             voters
@@ -113,7 +100,7 @@ impl Membership {
         );
         2 * other_ids.len() > voters.len()
             && other_ids.iter().all(|id| {
-                peer_waits.contains_key(id)
+                (peer_waits.get(id)).is_some_and(|peers| peers.iter().all(is_local))
                     && self.transport.get_peer_status(*id).gauges.map_version <= map.version
             })
             && other_ids.iter().any(|id| !peer_waits[id].is_empty())
@@ -132,7 +119,7 @@ impl Membership {
                 "shard {} of collection `{}`",
                 shard.key.shard_id, collection.name
             )),
-            None => (map.nodes.len() == 1).then(|| "the shard map".into()),
+            None => (map.nodes.keys().eq([&self.node_id])).then(|| "the shard map".into()),
         }
     }
 }

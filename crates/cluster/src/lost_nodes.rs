@@ -8,13 +8,15 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, Result};
-use liveshard_shard_map::{Command, JoinNode, JoinToken, NodeState, ShardMap, apply_command};
+use liveshard_shard_map::{
+    JoinNode, JoinToken, NodeState, ShardMap, WorkingReplicas, apply_command,
+};
 use liveshard_transport::{Rpc, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Cluster, cluster::poll_until, metadata::Checkpoint};
+use crate::{Cluster, cluster::poll_until, metadata::Checkpoint, removals::create_forced_removal};
 
 pub(crate) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a metadata replica may rely on one announcement.
@@ -174,11 +176,12 @@ impl Cluster {
     }
 
     /// Removes an unreachable node. Meanwhile, metadata replicas do not wait for it.
-    pub(crate) async fn submit_forced_removal(&self, node_id: NodeId) -> Result<MapVersion> {
-        let command = Command::RemoveNode {
-            node_id,
-            force: true,
-        };
+    pub(crate) async fn submit_forced_removal(
+        &self,
+        node_id: NodeId,
+        guard: Option<WorkingReplicas>,
+    ) -> Result<MapVersion> {
+        let command = create_forced_removal(node_id);
         let announcement = AnnounceRemoval {
             node_id,
             is_forced: true,
@@ -189,7 +192,8 @@ impl Cluster {
             (!failpoints.is_held(format_args!("cluster.announce_removal"))).then_some(announcement),
         );
         let _legacy_request = self.client.replication.report_node_as_lost(node_id);
-        let submission = self.announce_during(announcements, self.submit_command(command));
+        let submission =
+            self.announce_during(announcements, self.submit_with_guard(command, guard));
         submission.await.map_err(|error| match error {
             // A metadata replica may have accepted an announcement.
             Error::Unavailable(cause) => {
@@ -288,10 +292,7 @@ impl Cluster {
         sleep(ANNOUNCEMENT_INTERVAL).await;
         while !is_removal_committed(&self.load_map(), node_id) {
             if !self.needs_removal_evidence() {
-                let command = Command::RemoveNode {
-                    node_id,
-                    force: true,
-                };
+                let command = create_forced_removal(node_id);
                 if let Err(error) = self.submit_command(command).await {
                     tracing::warn!(%node_id, %error, "cannot complete the removal of the peer yet");
                 }

@@ -19,7 +19,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Answered once the receiver's disk has this map version or a newer one. Since cluster version 3.
 #[derive(Serialize, Deserialize)]
-struct WaitForDurableMap(MapVersion);
+pub(crate) struct WaitForDurableMap(pub MapVersion);
 
 impl Rpc for WaitForDurableMap {
     const NAME: &'static str = "cluster.wait_for_durable_map";

@@ -4,12 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use liveshard_model::{
-    CreateCollection, Error, MapVersion, NodeId, ReplicaCondition, Result, ShardKey, ShardOperation,
+    CreateCollection, Error, MapVersion, NodeId, Result, ShardKey, ShardOperation,
 };
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{
-    Command, Observations, Planner, ShardMap, TransferCause, TransferRequest, WorkingReplicas,
-    apply_command,
+    Command, Observations, Planner, ShardMap, TransferCause, TransferRequest,
 };
 use tokio::time::{Instant, timeout};
 
@@ -193,43 +192,6 @@ impl Cluster {
         self.submit_command(command).await.map(drop)
     }
 
-    /// Returns once the node has left the map. Removing an unknown node succeeds.
-    pub async fn remove_node(&self, node_id: NodeId, force: bool) -> Result<()> {
-        if !force {
-            (self.read_linearizable_map().await?).check_holder_removal(node_id)?;
-            (self.submit_command(Command::RemoveNode { node_id, force })).await?;
-        } else if self.is_node_lost(node_id).await? {
-            // No live majority includes this node, so no map can refuse the removal.
-            self.submit_forced_removal(node_id).await?;
-        } else {
-            self.remove_running_node(node_id).await?;
-        }
-        let removed = self.wait_for_map(|map| !map.nodes.contains_key(&node_id));
-        timeout(METADATA_TIMEOUT, removed).await.map(drop).map_err(|_| {
-            Error::UnknownOutcome(format!(
-                "Peer {node_id} is still a metadata voter after {METADATA_TIMEOUT:?}. It will be \
-                 removed once the other peers can form a quorum without it"
-            ))
-        })
-    }
-
-    /// Fails unless each shard of `node_id` keeps a majority of working replicas (F20).
-    async fn remove_running_node(&self, node_id: NodeId) -> Result<MapVersion> {
-        let map = self.prepare_planning().await?;
-        let node_ids = map.nodes.keys().copied().collect();
-        let reports = collect_reports(&self.membership, node_ids).await;
-        let guard = WorkingReplicas::from_map(&map, &[node_id].into(), |id, shard| {
-            (reports.find_condition(id, shard.key)).is_some_and(ReplicaCondition::is_working)
-        });
-        let command = Command::RemoveNode {
-            node_id,
-            force: true,
-        };
-        // Below cluster version 3, the guard is not part of the logged command.
-        apply_command(&self.load_map(), &command.clone().with_guard(guard.clone()))?;
-        self.submit_with_guard(command, Some(guard)).await
-    }
-
     /// Returns the current map once the reachability of its nodes is known.
     pub async fn prepare_planning(&self) -> Result<Arc<ShardMap>> {
         let map = self.read_linearizable_map().await?;
@@ -238,7 +200,7 @@ impl Cluster {
         Ok(self.load_map())
     }
 
-    async fn is_node_lost(&self, node_id: NodeId) -> Result<bool> {
+    pub(crate) async fn is_node_lost(&self, node_id: NodeId) -> Result<bool> {
         poll_until(CONNECT_TIMEOUT, || self.is_status_known(node_id)).await;
         Ok(self.load_map().nodes.contains_key(&node_id)
             && !self.is_node_reachable(node_id)

@@ -80,6 +80,9 @@ impl Cluster {
         let map = self.read_linearizable_map().await?;
         let result = if !map.is_staying(node_id) {
             Ok(())
+        } else if is_forced && self.is_node_lost(node_id).await? {
+            // The removal was checked, or its loss was accepted, before its announcement.
+            self.submit_forced_removal(node_id, None).await.map(drop)
         } else if is_forced {
             self.remove_node(node_id, true).await
         } else {

@@ -35,6 +35,8 @@ enum Group {
     },
     /// Continue the metadata group from the newest surviving map, and remove all unreachable peers
     Metadata,
+    /// Remove a lost peer although a shard or the node majority needs it
+    WithoutPeer { peer_id: u64 },
 }
 
 pub fn run_recovery(options: RecoverOptions) -> Result<()> {
@@ -61,10 +63,16 @@ pub fn run_recovery(options: RecoverOptions) -> Result<()> {
                 "recover",
             ],
             Group::Metadata => &["cluster", "metadata", "recover"],
+            Group::WithoutPeer { peer_id } => {
+                &["cluster", "peer", &peer_id.to_string(), "recover-without"]
+            }
         };
         let request = client.build_request(Method::POST, path_segments, &query_pairs)?;
         let outcome: Value = client.send_request(request).await?;
         let source = match &outcome["source_peer_id"] {
+            _ if matches!(options.group, Group::WithoutPeer { .. }) => {
+                "Run `liveshard status` for any further step.".to_owned()
+            }
             Value::Null => "Recreated the shard empty.".to_owned(),
             peer_id => format!("Recovered from peer {peer_id}."),
         };

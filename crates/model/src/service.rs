@@ -97,6 +97,9 @@ pub trait Service: OperatorService + SnapshotService + Send + Sync + 'static {
         accepts_data_loss: bool,
     ) -> Result<RecoveryOutcome>;
 
+    /// Removes a lost node although a shard or the node majority needs it, which `remove_node` refuses.
+    async fn recover_without_node(&self, node_id: NodeId, accepts_data_loss: bool) -> Result<()>;
+
     /// Like `recover_shard`, for the metadata group. It removes every unreachable node.
     async fn recover_metadata(&self, accepts_data_loss: bool) -> Result<RecoveryOutcome>;
 }

@@ -228,6 +228,14 @@ impl Service for Node {
         .await
     }
 
+    async fn recover_without_node(&self, node_id: NodeId, accepts_data_loss: bool) -> Result<()> {
+        let (context, _permit) = self.admit_operator_request()?;
+        (context
+            .cluster
+            .recover_without_node(node_id, accepts_data_loss))
+        .await
+    }
+
     async fn recover_metadata(&self, accepts_data_loss: bool) -> Result<RecoveryOutcome> {
         let (context, _permit) = self.admit_operator_request()?;
         context.cluster.recover_metadata(accepts_data_loss).await

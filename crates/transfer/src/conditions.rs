@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use liveshard_cluster::ReplicaReport;
-use liveshard_model::{ReplicaCondition, ShardKey, SpaceLevel};
+use liveshard_model::{Error, ReplicaCondition, ShardKey, SpaceLevel};
 use liveshard_replica::ShardReplica;
 
 use crate::context::Context;
@@ -11,7 +11,7 @@ use crate::context::Context;
 /// Omits the replicas that are being opened.
 pub(crate) fn describe_replicas(context: &Context) -> BTreeMap<ShardKey, ReplicaReport> {
     let map = context.cluster.load_map();
-    let failed_ids = context.failed_replica_ids.lock().clone();
+    let open_errors = context.open_errors.lock().clone();
     let mut reports = BTreeMap::new();
     for (_, shard, member) in map.iter_node_members(context.cluster.get_node_id()) {
         let replica = (context.find_replica(shard.key))
@@ -21,11 +21,14 @@ pub(crate) fn describe_replicas(context: &Context) -> BTreeMap<ShardKey, Replica
                 size_bytes: replica.get_store().estimate_size_bytes(),
                 condition: get_replica_condition(context, &replica),
             },
-            None if failed_ids.contains(&member.replica_id) => ReplicaReport {
+            None => ReplicaReport {
                 size_bytes: 0,
-                condition: ReplicaCondition::Recovering,
+                condition: match open_errors.get(&member.replica_id) {
+                    Some(Error::Internal(_)) => ReplicaCondition::RecoveringCorrupt,
+                    Some(_) => ReplicaCondition::Recovering,
+                    None => continue,
+                },
             },
-            None => continue,
         };
         reports.insert(shard.key, report);
     }

@@ -7,7 +7,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use liveshard_cluster::Cluster;
-use liveshard_model::{NodeId, ReplicaId, ShardKey, TransferId};
+use liveshard_model::{Error, NodeId, ReplicaId, ShardKey, TransferId};
 use liveshard_replica::{ShardReplica, ShardTable};
 use liveshard_replication::Replication;
 use liveshard_runtime::Runtime;
@@ -32,7 +32,7 @@ pub(crate) struct Context {
     /// The founders of running restores whose installs are durable.
     pub restored_replica_ids: Mutex<BTreeSet<ReplicaId>>,
     /// The supervised replicas whose latest attempt to open has ended with an error.
-    pub failed_replica_ids: Mutex<BTreeSet<ReplicaId>>,
+    pub open_errors: Mutex<BTreeMap<ReplicaId, Error>>,
     /// The running drops for which this node has verified the files of its replica.
     pub verified_drop_ids: Mutex<BTreeSet<TransferId>>,
     /// Limits the installs of voters. The controller limits those of transfer targets.

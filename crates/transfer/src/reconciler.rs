@@ -65,7 +65,7 @@ impl Reconciler {
             snapshot_sources,
             table: ArcSwap::default(),
             restored_replica_ids: Mutex::default(),
-            failed_replica_ids: Mutex::default(),
+            open_errors: Mutex::default(),
             verified_drop_ids: Mutex::default(),
             stagings: Mutex::default(),
             reinstall_permits: Semaphore::new(MAX_CONCURRENT_REINSTALLS),
@@ -129,7 +129,7 @@ impl Reconciler {
 
     /// Whether the latest attempt to open `replica_id` has ended with an error.
     pub fn has_failed_to_open(&self, replica_id: ReplicaId) -> bool {
-        self.0.failed_replica_ids.lock().contains(&replica_id)
+        self.0.open_errors.lock().contains_key(&replica_id)
     }
 
     /// Returns the progress of the transfers whose target is this node.

@@ -77,7 +77,7 @@ impl Supervisor {
             never = self.maintain_replica() => match never {},
         }
         self.stop_replica().await;
-        (self.context.failed_replica_ids.lock()).remove(&member.replica_id);
+        (self.context.open_errors.lock()).remove(&member.replica_id);
     }
 
     async fn maintain_replica(&mut self) -> Infallible {
@@ -85,10 +85,13 @@ impl Supervisor {
         let is_cache_cold = self.staging.has_directory().await.unwrap_or(true);
         loop {
             let replica_id = self.member.replica_id;
-            self.context.failed_replica_ids.lock().remove(&replica_id);
+            self.context.open_errors.lock().remove(&replica_id);
             let start_result = self.start_replica(is_cache_cold).await;
-            if start_result.is_err() {
-                self.context.failed_replica_ids.lock().insert(replica_id);
+            if let Err(error) = &start_result {
+                self.context
+                    .open_errors
+                    .lock()
+                    .insert(replica_id, error.clone());
             }
             let result = match start_result {
                 Ok(replica) => self.run_until_reinstall(&replica).await,

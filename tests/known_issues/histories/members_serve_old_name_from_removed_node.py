@@ -47,7 +47,8 @@ def reproduce_bug(binary: str, is_control: bool) -> str | None:
         ]
         cluster.set_blocked_links(links)
         time.sleep(4)
-        operator.get_result("DELETE", f"/cluster/peer/{holder_id}?force=true")
+        recovery_path = f"/cluster/peer/{holder_id}/recover-without?accept_data_loss=true"
+        operator.get_result("POST", recovery_path)
         try:
             bind_alias(operator, "new")
         except RuntimeError as error:

@@ -22,9 +22,7 @@ def count_readable_points(node: Node) -> int | None:
 
 
 def reproduce_bug(binary: str, is_control: bool) -> str | None:
-    has_witness = os.environ.get("WAIT_CAUSE") == "witness"
-    first_binary = os.environ["LIVESHARD_0_2_0_BINARY"] if has_witness else binary
-    with Cluster(first_binary, 3, FLAGS) as cluster:
+    with Cluster(binary, 3, FLAGS) as cluster:
         corrupt, lagging, intact = cluster.nodes
         corrupt.get_result("PUT", "/collections/items", VECTOR_CONFIG | {"shard_number": 1})
         intact_id = get_peer_id(intact)
@@ -55,11 +53,9 @@ def reproduce_bug(binary: str, is_control: bool) -> str | None:
             with path.open("r+b") as file:
                 file.seek(path.read_bytes().find(MARKER.encode()) + 100)
                 file.write(b"\xff" * 16)
-        cluster.binary = os.path.abspath(binary)
         cluster.flags.append("--scrub-interval=2s")
         for node in (corrupt, lagging):
-            if not has_witness:
-                node.delete_boot_record()
+            node.delete_boot_record()
             cluster.start_node(node)
         wait_until(lambda: list(corrupt.data_directory.rglob("*.suspect")), 40, "the scrub")
         time.sleep(3)

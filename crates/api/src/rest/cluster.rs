@@ -164,6 +164,18 @@ pub async fn recover_metadata(call: Call) -> Result<Value> {
     Ok(describe_recovery(&outcome))
 }
 
+pub async fn recover_without_peer(call: Call) -> Result<Value> {
+    let node_id = NodeId(call.parse_path_param("peer_id")?);
+    let accepts_data_loss = call.parse_flag("accept_data_loss")?;
+    call.service
+        .recover_without_node(node_id, accepts_data_loss)
+        .await?;
+    Ok(describe_recovery(&RecoveryOutcome {
+        source_node_id: None,
+        removed_node_ids: vec![node_id],
+    }))
+}
+
 fn describe_recovery(outcome: &RecoveryOutcome) -> Value {
     json!({"source_peer_id": outcome.source_node_id, "removed_peer_ids": outcome.removed_node_ids})
 }

@@ -72,6 +72,7 @@ pub fn build_router(server: Arc<Server>) -> Router<Arc<dyn Service>> {
         POST "/collections/{name}/cluster" => cluster::change_shard;
         POST "/collections/{name}/shards/{id}/recover" => cluster::recover_shard;
         POST "/cluster/metadata/recover" => cluster::recover_metadata;
+        POST "/cluster/peer/{peer_id}/recover-without" => cluster::recover_without_peer;
 
         POST "/collections/{name}/backups" => backups::create_backup;
         GET "/backups" => backups::list_backups;

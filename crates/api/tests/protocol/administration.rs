@@ -296,6 +296,14 @@ async fn cluster_operations_reach_the_service() {
             Call::SetDraining(NodeId(2), false),
         ),
         (
+            "POST /cluster/peer/2/recover-without",
+            Call::RecoverWithoutNode(NodeId(2), false),
+        ),
+        (
+            "POST /cluster/peer/2/recover-without?accept_data_loss=true",
+            Call::RecoverWithoutNode(NodeId(2), true),
+        ),
+        (
             "POST /cluster/metadata/recover",
             Call::RecoverMetadata(false),
         ),

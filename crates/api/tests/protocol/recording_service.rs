@@ -28,6 +28,7 @@ pub enum Call {
     RemoveNode(NodeId, bool),
     RecoverShard(ShardId, Option<NodeId>, bool),
     RecoverMetadata(bool),
+    RecoverWithoutNode(NodeId, bool),
 }
 
 #[derive(Default)]
@@ -337,6 +338,11 @@ impl Service for RecordingService {
         )
         .await?;
         Ok(RecoveryOutcome::default())
+    }
+
+    async fn recover_without_node(&self, node_id: NodeId, accepts_data_loss: bool) -> Result<()> {
+        self.record_call(Call::RecoverWithoutNode(node_id, accepts_data_loss))
+            .await
     }
 
     async fn recover_metadata(&self, accepts_data_loss: bool) -> Result<RecoveryOutcome> {

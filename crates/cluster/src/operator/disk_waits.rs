@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::quorum_loss::METADATA_RECOVERY;
 use crate::{
     Cluster, Membership, forgotten_voters::AwaitedPeer, log_damage::LogDamage,
-    lost_nodes::is_removal_committed, metadata::find_absent_majority,
+    lost_nodes::is_removal_committed, metadata::find_absent_majority, removals::RemovalRisks,
 };
 
 /// Exceeds the timeout of the probes that the handler may send.
@@ -85,22 +85,33 @@ impl Cluster {
                 waiting_ids.entry(peer).or_default().push(node_id);
             }
         }
-        let has_voter_majority = waiting_ids.is_empty() || {
-            let voter_sets = self.collect_voter_sets(&map).await;
-            find_absent_majority(&voter_sets, |id| self.is_node_reachable(id)).is_none()
+        let risks = match waiting_ids.is_empty() {
+            true => None,
+            false => self.collect_removal_risks(&map).await,
         };
         let peer_waits = (waiting_ids.into_iter())
-            .map(|(peer, node_ids)| self.describe_wait(&map, has_voter_majority, peer, node_ids));
+            .map(|(peer, node_ids)| self.describe_wait(&map, risks.as_ref(), peer, node_ids));
         (damaged_ids.into_iter())
             .filter_map(|(damage, node_ids)| describe_damage(&map, damage, node_ids))
             .chain(peer_waits)
             .collect()
     }
 
+    /// Returns `None` if too few metadata voters are reachable to commit a removal.
+    async fn collect_removal_risks<'a>(&self, map: &'a ShardMap) -> Option<RemovalRisks<'a>> {
+        let (voter_sets, info) =
+            tokio::join!(self.collect_voter_sets(map), self.get_cluster_info());
+        if find_absent_majority(&voter_sets, |id| self.is_node_reachable(id)).is_some() {
+            return None;
+        }
+        let has_quorum = info.metadata_leader.is_some();
+        Some(RemovalRisks::collect_evidence(&self.membership, map, has_quorum).await)
+    }
+
     fn describe_wait(
         &self,
         map: &ShardMap,
-        has_voter_majority: bool,
+        risks: Option<&RemovalRisks>,
         peer: AwaitedPeer,
         node_ids: Vec<NodeId>,
     ) -> DiskWait {
@@ -110,17 +121,17 @@ impl Cluster {
             AwaitedPeer::Member(node_id) => (
                 Some(node_id),
                 (map.nodes.get(&node_id)).map(|node| node.location.peer_address.clone()),
-                self.choose_remedy(map, has_voter_majority, node_id),
+                self.choose_remedy(map, risks, node_id),
             ),
             AwaitedPeer::SilentAddress(address) => {
                 let advice = "That --join address does not answer. Start its node. If no member ever \
-                              ran there, restart the waiting peer without that address, or add the \
-                              flag of this command to its arguments";
-                (
-                    None,
-                    Some(address),
-                    (advice.into(), Some(create_restart_remedy())),
-                )
+                              ran there, restart the waiting peer with a --join that omits it";
+                let mut addresses = map.nodes.values().map(|node| &node.location.peer_address);
+                let remedy = Remedy {
+                    command: format!("liveshard serve --join {}", addresses.join(",")),
+                    risk: OLD_DISK_RISK.into(),
+                };
+                (None, Some(address), (advice.into(), Some(remedy)))
             }
             AwaitedPeer::NewerMapAddress(address) => {
                 (None, Some(address), (OLD_DISK_ADVICE.into(), None))
@@ -138,11 +149,10 @@ impl Cluster {
         }
     }
 
-    /// Proposes a removal after which a shard would have no majority only if nothing else ends the wait.
     fn choose_remedy(
         &self,
         map: &ShardMap,
-        has_voter_majority: bool,
+        risks: Option<&RemovalRisks>,
         node_id: NodeId,
     ) -> (String, Option<Remedy>) {
         if self.is_node_reachable(node_id) {
@@ -154,51 +164,23 @@ impl Cluster {
             let advice = "is removed. The wait ends when the metadata group has a quorum";
             return (format!("Peer {node_id} {advice}"), None);
         }
-        let is_reachable = |id| self.is_node_reachable(id);
-        let dependent_group = map
-            .find_dependent_shard(node_id, |other_id, _| is_reachable(other_id))
-            .or_else(|| (!has_voter_majority).then(|| "the metadata group".into()));
-        let create_removal = |risk: String| Remedy {
-            command: format!("liveshard remove {node_id} --force"),
-            risk: format!("Peer {node_id} can return only with an empty data directory. {risk}"),
-        };
-        let Some(group) = dependent_group else {
-            return (
-                format!("Start peer {node_id}, which loses nothing. If it is lost, remove it"),
-                Some(create_removal(OLD_DISK_RISK.into())),
+        let Some(risks) = risks else {
+            let advice = format!(
+                "Start peer {node_id} and all other unreachable peers: the metadata group has no \
+                 majority without them. If they are lost, recover the metadata group"
             );
+            return (advice, None);
         };
-        let (alternative, remedy) = if self.can_collect_verdicts(map) {
-            (
-                "To resume the other shards first, restart each waiting peer with the flag of this \
-                 command added to its arguments",
-                Some(create_restart_remedy()),
-            )
-        } else if has_voter_majority {
-            let risk = format!(
-                "The writes of {group} that no reachable replica has are lost. {OLD_DISK_RISK}"
-            );
-            (
-                "If it is lost, remove it, and then recover that shard",
-                Some(create_removal(risk)),
-            )
-        } else {
-            ("If they are lost, recover the metadata group", None)
+        let advice = match risks.find_objection(node_id) {
+            None => format!("Start peer {node_id}, which loses nothing. If it is lost, remove it"),
+            Some(objection) => format!(
+                "Start peer {node_id} and all other unreachable peers: {objection}. If they are \
+                 lost, make sure that they are stopped, and recover without them"
+            ),
         };
-        let advice = format!(
-            "Start peer {node_id} and all other unreachable peers: {group} has no majority without \
-             them. {alternative}"
-        );
-        (advice, remedy)
-    }
-
-    /// Whether enough nodes are reachable to accept the stamp of a restarted one. Even
-    /// `--assume-current-disk` needs their verdicts.
-    fn can_collect_verdicts(&self, map: &ShardMap) -> bool {
-        let (reachable_ids, absent_ids): (Vec<NodeId>, Vec<NodeId>) = (map.nodes.keys().copied())
-            .filter(|&id| self.is_node_reachable(id) || map.is_staying(id))
-            .partition(|&id| self.is_node_reachable(id));
-        absent_ids.len() < reachable_ids.len() + usize::from(map.metadata_group.voters.len() == 1)
+        let mut remedy = risks.choose_remedy(node_id);
+        remedy.risk = format!("{}. {OLD_DISK_RISK}", remedy.risk);
+        (advice, Some(remedy))
     }
 }
 
@@ -252,10 +234,3 @@ fn describe_damage(map: &ShardMap, damage: LogDamage, node_ids: Vec<NodeId>) -> 
 
 const OLD_DISK_RISK: &str =
     "If the disk of a waiting peer was restored from a copy, acknowledged writes can be lost";
-
-fn create_restart_remedy() -> Remedy {
-    Remedy {
-        command: "liveshard serve --assume-current-disk".into(),
-        risk: OLD_DISK_RISK.into(),
-    }
-}

@@ -30,10 +30,15 @@ impl Cluster {
         let quorum_loss = quorum_loss::describe_loss(&map, voter_sets.as_deref(), |id| {
             self.is_node_reachable(id)
         });
+        let majority_loss = match has_majority {
+            true => None,
+            false => Some(
+                majority_loss::describe_loss(&self.membership, &map, has_metadata_leader).await,
+            ),
+        };
         self.observe_and_plan(map, move |planner| ClusterOverview {
             quorum_loss,
-            majority_loss: (!has_majority)
-                .then(|| majority_loss::describe_loss(planner, has_metadata_leader)),
+            majority_loss,
             ..overview::build_overview(planner, &transport, info.metadata_leader, disk_waits)
         })
         .await

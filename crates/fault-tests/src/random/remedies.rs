@@ -71,14 +71,23 @@ impl Run {
             .filter(|wait| wait.remedy.iter().any(|remedy| remedy.command == command))
             .flat_map(|wait| &wait.waiting_peer_ids)
             .filter_map(|&node_id| self.cluster.find_host(node_id));
+        let parse_lost_id = |text: &str| {
+            let node_id = NodeId(text.parse().unwrap());
+            assert!(
+                self.monitor.has_lost_disk(node_id),
+                "`{command}` names an intact node"
+            );
+            node_id
+        };
         match Vec::from_iter(command.split(' '))[..] {
             ["liveshard", "remove", node_id, "--force"] => {
-                let node_id = NodeId(node_id.parse().unwrap());
-                assert!(
-                    self.monitor.has_lost_disk(node_id),
-                    "`{command}` names an intact node"
-                );
+                let node_id = parse_lost_id(node_id);
                 host.run_request(async move |node| node.remove_node(node_id, true).await)
+                    .await
+            }
+            ["liveshard", "recover", "without-peer", node_id] => {
+                let node_id = parse_lost_id(node_id);
+                host.run_request(async move |node| node.recover_without_node(node_id, true).await)
                     .await
             }
             ["liveshard", "recover", "metadata"] => {
@@ -99,11 +108,13 @@ impl Run {
                 });
                 self.monitor.run_shard_recovery(shard.key, recovery).await
             }
-            ["liveshard", "serve", "--assume-current-disk"] => {
+            ["liveshard", "serve", "--join", addresses] => {
                 for host in waiting_hosts.filter(|host| self.has_intact_disk(host)) {
-                    host.update_options(|options| options.replication.assumes_current_disk = true);
+                    host.update_options(|options| {
+                        options.cluster.join_addresses =
+                            addresses.split(',').map(Into::into).collect();
+                    });
                     host.restart_process();
-                    host.update_options(|options| options.replication.assumes_current_disk = false);
                 }
                 Ok(())
             }

@@ -96,7 +96,8 @@ fn one_of_two_replicas_rejoins_only_with_the_flag() {
         assert_start_is_refused(&hosts[0], "--rejoin-if-wal-corrupt").await;
         let peer = hosts[1].get_node().get_cluster().unwrap().clone();
         wait_until(GUARANTEE_TIMEOUT, || !peer.is_node_reachable(old_id)).await;
-        let removal = hosts[1].run_request(async move |node| node.remove_node(old_id, true).await);
+        let removal =
+            hosts[1].run_request(async move |node| node.recover_without_node(old_id, true).await);
         removal.await.unwrap();
         assert_start_is_refused(&hosts[0], "has been removed").await;
         hosts[0].update_options(|options| options.rejoins_if_wal_is_corrupt = true);

@@ -1,10 +1,7 @@
 //! The overview names the nodes for which restarted replicas wait, and a remedy (G8).
 
-use std::sync::Arc;
-
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
 use liveshard_model::{ClusterVersion, DiskWait, Error, OperatorService, Service};
-use liveshard_node::Node;
 use liveshard_simulator::wait_until;
 use tokio::time::sleep;
 
@@ -70,13 +67,29 @@ fn removal_of_a_peer_with_an_only_copy_is_not_proposed() {
         let survivors = &cluster.list_hosts()[1..];
         reboot_cluster(&cluster, survivors).await;
         let [wait] = fetch_waits(&survivors[0]).await.try_into().unwrap();
-        assert!(wait.advice.contains("`single` has no majority"), "{wait:?}");
         assert!(
-            wait.remedy
-                .unwrap()
-                .command
-                .ends_with("--assume-current-disk")
+            wait.advice.contains("`single` has no intact majority"),
+            "{wait:?}"
         );
+        let node_id = wait.awaited_peer_id.unwrap();
+        lost_nodes::assert_recovery_is_required(&survivors[0], node_id, wait.remedy, "`single`")
+            .await;
+        lost_nodes::recover_without_node(&survivors[0], node_id, true)
+            .await
+            .unwrap();
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        assert_eq!(fetch_waits(&survivors[0]).await, []);
+        workload.count_keys(&survivors[0], None).await.unwrap();
+    });
+}
+
+#[test]
+fn assumed_current_disks_end_the_wait() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let workload = load_collection(&cluster, 3).await;
+        let survivors = &cluster.list_hosts()[1..];
+        reboot_cluster(&cluster, survivors).await;
         survivors.iter().for_each(restart_with_current_disk);
         sleep(2 * GUARANTEE_TIMEOUT).await;
         assert_eq!(fetch_waits(&survivors[0]).await, []);
@@ -95,14 +108,13 @@ fn sole_metadata_voter_names_its_silent_join_address() {
             let [wait] = fetch_waits(host).await.try_into().unwrap();
             assert_eq!(wait.waiting_peer_ids, [hosts[0].get_node_id()]);
             assert_eq!(wait.awaited_address.unwrap(), "host9:7000");
-            assert!(
-                wait.remedy
-                    .unwrap()
-                    .command
-                    .ends_with("--assume-current-disk")
+            assert_eq!(
+                wait.remedy.unwrap().command,
+                "liveshard serve --join host0:7000,host1:7000"
             );
         }
-        restart_with_current_disk(&hosts[0]);
+        hosts[0].update_options(|options| options.cluster.join_addresses.truncate(2));
+        hosts[0].restart_process();
         workload.finish_and_check().await;
         assert_eq!(fetch_waits(&hosts[1]).await, []);
     });
@@ -184,13 +196,12 @@ fn removal_of_a_needed_peer_is_proposed_if_half_of_the_peers_are_lost() {
                 break;
             };
             let (node_id, remedy) = (wait.awaited_peer_id.unwrap(), wait.remedy.unwrap());
-            if remedy.command == format!("liveshard remove {node_id} --force") {
-                assert!(remedy.risk.contains("writes of shard 0"), "{remedy:?}");
-                let removal = async move |node: Arc<Node>| node.remove_node(node_id, true).await;
-                drop(hosts[0].run_request(removal).await);
-            } else {
-                hosts[..2].iter().for_each(restart_with_current_disk);
-            }
+            assert_eq!(
+                remedy.command,
+                format!("liveshard recover without-peer {node_id}")
+            );
+            assert!(remedy.risk.contains("shard 0"), "{remedy:?}");
+            drop(lost_nodes::recover_without_node(&hosts[0], node_id, true).await);
             sleep(5 * GUARANTEE_TIMEOUT).await;
         }
         assert_eq!(fetch_waits(&hosts[0]).await, []);

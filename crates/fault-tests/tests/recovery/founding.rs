@@ -93,6 +93,28 @@ fn isolated_node_with_a_network_address_founds_no_second_cluster() {
 }
 
 #[test]
+fn founder_with_a_network_address_admits_a_peer_only_with_another_join_address() {
+    for join_address_count in [0, 1] {
+        run_seeds(async |simulation| {
+            let cluster = TestCluster::start(&simulation, 1).await;
+            let (founder, peer) = (cluster.get_host(0), cluster.add_host());
+            founder.update_options(|options| {
+                options.cluster.is_loopback_only = false;
+                options.cluster.join_addresses.truncate(join_address_count);
+            });
+            cluster.list_hosts().iter().for_each(Host::restart_process);
+            sleep(4 * ISOLATION_DURATION).await;
+            assert!(founder.is_ready());
+            assert_eq!(founder.load_map().unwrap().nodes.len(), 1);
+            founder
+                .update_options(|options| options.cluster.join_addresses.push("host1:7000".into()));
+            founder.restart_process();
+            wait_until(RECOVERY_TIMEOUT, || peer.is_ready()).await;
+        });
+    }
+}
+
+#[test]
 fn unchanged_founder_joins_the_cluster_that_lists_its_address() {
     for has_rebooted in [false, true] {
         run_seeds(async |simulation| {

@@ -14,6 +14,7 @@ mod forked_logs;
 mod founding;
 mod full_disk;
 mod joins;
+mod lost_nodes;
 mod lost_records;
 mod majority_loss;
 mod map_forks;

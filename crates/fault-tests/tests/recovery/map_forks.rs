@@ -280,7 +280,7 @@ fn late_node_keeps_an_only_replica_that_moved_to_it_in_lost_versions() {
         };
         lose_versions(&cluster, transfer).await;
         cluster
-            .retry_request(|node| async move { node.remove_node(lost_id, true).await })
+            .retry_request(|node| async move { node.recover_without_node(lost_id, true).await })
             .await;
         late.restart_process();
         wait_until(RECOVERY_TIMEOUT, || {

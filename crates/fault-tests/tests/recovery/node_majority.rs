@@ -116,9 +116,9 @@ fn overview_names_a_critical_rack_and_the_remedy_for_its_failure() {
         let node_id = loss.unreachable_peer_ids[0];
         assert_eq!(
             loss.remedy.unwrap().command,
-            format!("liveshard remove {node_id} --force")
+            format!("liveshard recover without-peer {node_id}")
         );
-        host.run_request(async move |node| node.remove_node(node_id, true).await)
+        host.run_request(async move |node| node.recover_without_node(node_id, true).await)
             .await
             .unwrap();
         write_after_timeout(&workload, &host).await.unwrap();

@@ -213,7 +213,7 @@ fn image_from_an_orderly_shutdown_is_not_accepted_twice() {
     }
 }
 
-fn corrupt_replica_files(host: &Host) {
+pub(super) fn corrupt_replica_files(host: &Host) {
     let disk = host.machine.get_disk();
     for path in disk.list_files("replicas") {
         disk.flip_bit(path, 20);
@@ -289,7 +289,7 @@ fn refused_removal_does_not_end_the_wait_for_the_node() {
 }
 
 #[test]
-fn forced_removal_ends_the_wait_for_a_node_whose_successor_is_refused() {
+fn recovery_ends_the_wait_for_a_node_whose_successor_is_refused() {
     run_seeds(async |simulation| {
         let (cluster, workload, [emptied, rebooted, intact]) = start_cluster(&simulation).await;
         Workload::create_collection(&cluster, "unreplicated", 3, 1).await;
@@ -299,8 +299,8 @@ fn forced_removal_ends_the_wait_for_a_node_whose_successor_is_refused() {
         rebooted.machine.cut_power();
         rebooted.restart_process();
         assert_remains_unavailable(&workload, [&rebooted, &intact]).await;
-        let removal =
-            intact.run_request(|node| async move { node.remove_node(node_id, true).await });
+        let removal = intact
+            .run_request(|node| async move { node.recover_without_node(node_id, true).await });
         removal.await.unwrap();
         write_key(&workload, &rebooted).await;
     });

@@ -1,6 +1,8 @@
 use std::time::Duration;
 
-use liveshard_fault_tests::{Host, TestCluster, Workload, create_collection_request};
+use liveshard_fault_tests::{
+    Host, TestCluster, Workload, assert_error_contains, create_collection_request,
+};
 use liveshard_model::*;
 use liveshard_simulator::{Simulation, run_simulation};
 use tokio::time::{sleep, timeout};
@@ -31,11 +33,18 @@ async fn count_points(host: &Host) -> Result<u64> {
         .await
 }
 
-/// Retries, because a node that still counts as reachable is not removed.
+/// Runs the recovery if the forced removal is refused. Retries, because a node that still counts as
+/// reachable is not removed.
 async fn force_removal(operator: &Host, host: &Host) {
     let node_id = host.get_node_id();
-    let remove_node =
-        || operator.run_request(async move |node| node.remove_node(node_id, true).await);
+    let remove_node = || {
+        operator.run_request(
+            async move |node| match node.remove_node(node_id, true).await {
+                Err(Error::InvalidInput(_)) => node.recover_without_node(node_id, true).await,
+                result => result,
+            },
+        )
+    };
     let removal = async {
         while remove_node().await.is_err() {
             sleep(Duration::from_millis(50)).await;
@@ -84,7 +93,8 @@ async fn check_refusal_until_removal(holder: &Host, operator: &Host) {
 
     holder.machine.kill_process();
     sleep(Duration::from_secs(5)).await;
-    let removal = operator.run_request(async move |node| node.remove_node(node_id, true).await);
+    let removal =
+        operator.run_request(async move |node| node.recover_without_node(node_id, true).await);
     removal.await.unwrap();
     bind_alias(operator, "new", true).await.unwrap();
     force_deletion(operator).await.unwrap();
@@ -236,18 +246,21 @@ fn forced_change_waits_until_a_removed_node_misses_the_node_majority() {
     }
 }
 
-/// A known issue; see `journal/members-serve-old-name.md`.
 #[test]
-#[should_panic(expected = "a removed node read the former collection: Ok(10)")]
-fn removed_node_majority_serves_no_old_name() {
+fn node_majority_is_not_removed_across_a_split() {
     run_simulation(7, async |simulation| {
         let (operator, hosts) = split_voters_from_node_majority(&simulation).await;
-        force_removals(&operator, &hosts).await;
+        for node_id in hosts.iter().map(Host::get_node_id) {
+            let removal =
+                operator.run_request(async move |node| node.remove_node(node_id, true).await);
+            assert_error_contains(removal.await, "no node majority");
+        }
+        bind_alias(&operator, "new", true).await.unwrap_err();
+        assert_eq!(count_points(&hosts[0]).await, Ok(10));
+        simulation.get_network().heal_partitions();
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(count_points(&operator).await, Ok(10));
         bind_alias(&operator, "new", true).await.unwrap();
-        let result = count_points(&hosts[0]).await;
-        assert!(
-            result.is_err(),
-            "a removed node read the former collection: {result:?}"
-        );
+        assert_eq!(count_points(&hosts[0]).await, Ok(0));
     });
 }

@@ -76,7 +76,7 @@ pub struct DrainArguments {
 pub struct RemoveArguments {
     /// An id from `liveshard nodes`
     peer_id: u64,
-    /// Give up the node's replicas, and rebuild them from the other nodes
+    /// Give up the node's replicas, and rebuild them from the other nodes. Refused if that could lose data
     #[arg(long)]
     force: bool,
 }

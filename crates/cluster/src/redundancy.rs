@@ -1,0 +1,107 @@
+//! Decides whether the shards of a lost node keep an intact majority without it. Joins, rejoins,
+//! removals and the advice of `status` all use this rule. See `journal/guarded-removals.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use itertools::Itertools;
+use liveshard_model::{NodeId, ReplicaCondition};
+use liveshard_shard_map::{Observations, Replica, Shard, ShardMap, WorkingReplicas};
+
+use crate::{
+    Membership,
+    discovery::{Probe, ProbeResponse, probe_address},
+    forgotten_voters::AwaitedPeer,
+    reports::collect_reports,
+};
+
+/// The state of the replicas on the reachable nodes.
+pub(crate) struct Redundancy<'a> {
+    map: &'a ShardMap,
+    has_quorum: bool,
+    /// The nodes whose disks are assumed never to return.
+    lost_ids: BTreeSet<NodeId>,
+    /// The other awaited nodes that are unreachable, and that no join replaces.
+    absent_ids: BTreeSet<NodeId>,
+    reports: Observations,
+    /// For whom the restarted replicas of each node wait. Omits the nodes that have not answered.
+    pub awaited_peers: BTreeMap<NodeId, Vec<AwaitedPeer>>,
+}
+
+impl<'a> Redundancy<'a> {
+    /// Needs no metadata quorum. `has_quorum` says whether there is one.
+    pub async fn collect_evidence(
+        membership: &Membership,
+        map: &'a ShardMap,
+        has_quorum: bool,
+        lost_ids: BTreeSet<NodeId>,
+    ) -> Self {
+        let mut reporting_ids = map.nodes.keys().copied().collect_vec();
+        reporting_ids.retain(|id| !lost_ids.contains(id));
+        let (reports, awaited_peers) = tokio::join!(
+            collect_reports(membership, reporting_ids),
+            membership.fetch_awaited_peers(),
+        );
+        let unreachable_ids = (awaited_peers.values())
+            .flat_map(|peers| iter_member_ids(peers))
+            .unique()
+            .filter(|&id| map.is_staying(id) && !membership.is_reachable(id))
+            .filter(|id| !lost_ids.contains(id))
+            .collect_vec();
+        // Two nodes that have lost their disks must not block each other's joins.
+        let probes = unreachable_ids.into_iter().map(|node_id| async move {
+            let address = &map.nodes[&node_id].location.peer_address;
+            let response = probe_address(&membership.transport, address, &Probe(None)).await;
+            (!matches!(response, Some(ProbeResponse::Joining))).then_some(node_id)
+        });
+        Self {
+            absent_ids: join_all(probes).await.into_iter().flatten().collect(),
+            map,
+            has_quorum,
+            lost_ids,
+            reports,
+            awaited_peers,
+        }
+    }
+
+    /// Names a shard of `node_id` whose other intact replicas are no majority.
+    pub fn find_dependent_shard(&self, node_id: NodeId) -> Option<String> {
+        self.map.find_dependent_shard(node_id, |other_id, key| {
+            (self.map.get_shard(key)).is_some_and(|shard| self.is_replica_intact(other_id, shard))
+        })
+    }
+
+    /// Returns the guard with which the metadata group repeats `find_dependent_shard` at the commit.
+    pub fn create_guard(&self) -> WorkingReplicas {
+        WorkingReplicas::from_map(self.map, &self.lost_ids, |node_id, shard| {
+            self.is_replica_intact(node_id, shard)
+        })
+    }
+
+    /// Whether `node_id` has answered, and waits for no absent node among `voters`.
+    pub fn can_resume(&self, node_id: NodeId, voters: &[Replica]) -> bool {
+        let is_absent_voter =
+            |id| self.absent_ids.contains(&id) && voters.iter().any(|voter| voter.node_id == id);
+        (self.awaited_peers.get(&node_id))
+            .is_some_and(|peers| !iter_member_ids(peers).any(is_absent_voter))
+    }
+
+    /// Whether the replica has no known damage, and votes now or once the lost nodes are removed.
+    fn is_replica_intact(&self, node_id: NodeId, shard: &Shard) -> bool {
+        let condition = self.reports.find_condition(node_id, shard.key);
+        let awaits_lost_node =
+            || iter_member_ids(&self.awaited_peers[&node_id]).any(|id| self.lost_ids.contains(&id));
+        // Without a metadata quorum, a node may lack the map that starts its replica.
+        !condition.is_some_and(ReplicaCondition::is_corrupt)
+            && (condition.is_some_and(ReplicaCondition::is_operational)
+                || (self.can_resume(node_id, &shard.replicas)
+                    && (!self.has_quorum || awaits_lost_node())))
+    }
+}
+
+fn iter_member_ids(peers: &[AwaitedPeer]) -> impl Iterator<Item = NodeId> {
+    peers.iter().filter_map(|peer| match peer {
+        AwaitedPeer::Member(node_id) => Some(*node_id),
+        _ => None,
+    })
+}
