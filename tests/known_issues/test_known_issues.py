@@ -1,8 +1,8 @@
 """Runs the scripts that show the open bugs, as expected failures, and those of `fixed_bugs.toml`.
 Requires root and cgroup v1.
 
-LIVESHARD_BINARY names a release build, LIVESHARD_PREVIOUS_BINARY release 0.1.0,
-LIVESHARD_0_2_0_BINARY release 0.2.0, and WEED_BINARY the server of SeaweedFS.
+LIVESHARD_BINARY names a release build, LIVESHARD_PREVIOUS_BINARY the previous release, and
+WEED_BINARY the server of SeaweedFS.
 """
 
 import os
@@ -10,7 +10,9 @@ import queue
 import subprocess
 import sys
 import tempfile
+import time
 import tomllib
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,9 +25,10 @@ SCRIPT_NAMES = [name for names in SCRIPT_NAMES_BY_TITLE.values() for name in nam
 FIXED_SCRIPT_NAMES = tomllib.loads((DIRECTORY / "fixed_bugs.toml").read_text())["scripts"]
 # A node's thread count grows with its CPUs, and unpinned clusters can exhaust `pid_max`.
 CPUS_PER_SCRIPT = 4
-JOB_COUNT = 8
+JOB_COUNT = max(len(os.sched_getaffinity(0)) // 2, 1)
 TIMEOUT_SECONDS = 600
-BUG_ABSENT_STATUS, BUG_SHOWN_STATUS = 0, 1
+MAX_SETUP_ATTEMPT_COUNT = 3
+BUG_ABSENT_STATUS, BUG_SHOWN_STATUS, SETUP_FAILED_STATUS = 0, 1, 2
 
 
 @dataclass
@@ -44,9 +47,21 @@ def run_script(name: str, cpu_ids: list[int]) -> ScriptResult:
     command += [sys.executable, "-B", str(DIRECTORY / f"{name}.py")]
     command += ["--binary", os.path.abspath(os.environ["LIVESHARD_BINARY"])]
     with tempfile.TemporaryFile("w+", errors="replace") as log:
+        start_time = time.monotonic()
         exit_status = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        print(f"{name} exited with {exit_status} after {time.monotonic() - start_time:.0f} s")
         log.seek(0)
         return ScriptResult(exit_status, log.read().strip().rpartition("\n")[2])
+
+
+def run_script_until_triggered(name: str, cpu_ids: list[int]) -> ScriptResult:
+    """Repeats a setup that missed the race that it needs. A verdict or a timeout is final."""
+    for _ in range(MAX_SETUP_ATTEMPT_COUNT):
+        result = run_script(name, cpu_ids)
+        if result.exit_status != SETUP_FAILED_STATUS:
+            break
+        warnings.warn(f"the setup of {name} failed: {result.last_line}", stacklevel=1)
+    return result
 
 
 @pytest.fixture(name="results", scope="module")
@@ -61,7 +76,7 @@ def run_selected_scripts(request: pytest.FixtureRequest) -> dict[str, ScriptResu
     def run_job(name: str) -> ScriptResult:
         cpu_set = free_cpu_sets.get()
         try:
-            return run_script(name, cpu_set)
+            return run_script_until_triggered(name, cpu_set)
         finally:
             free_cpu_sets.put(cpu_set)
 
@@ -82,14 +97,8 @@ EXPECTED_FAILURE = pytest.mark.xfail(raises=AssertionError, strict=False, reason
 def test_bug_is_absent(results: dict[str, ScriptResult], script_name: str) -> None:
     result = results[script_name]
     if not result.has_verdict():
-        pytest.skip(f"{script_name} could not run: {result}")
+        pytest.fail(f"{script_name} timed out or could not run: {result}")
     assert result.exit_status == BUG_ABSENT_STATUS, result.last_line
-
-
-def test_most_scripts_reach_a_verdict(results: dict[str, ScriptResult]) -> None:
-    """A script can miss the state that it waits for. If many do, their setup is broken."""
-    failures = {name: result for name, result in results.items() if not result.has_verdict()}
-    assert len(failures) <= len(results) // 4, failures
 
 
 def test_readme_describes_each_bug() -> None:

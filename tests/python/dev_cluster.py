@@ -1,14 +1,14 @@
 """Runs `liveshard dev` as a child process."""
 
 import contextlib
+import itertools
 import os
-import random
 import re
 import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import httpx
@@ -17,6 +17,7 @@ from qdrant_client import QdrantClient
 NODE_COUNT = 3
 PORTS_PER_NODE = 10
 PORT_COUNT = NODE_COUNT * PORTS_PER_NODE
+RANGES_PER_PROCESS = 10
 # The nodes of an archive contact the ports in their stored shard map, so no test may listen there.
 ARCHIVED_BASE_PORTS = (11_110, 11_230, 11_530)
 TIMEOUT_SECONDS = 120
@@ -38,17 +39,30 @@ def fetch_result(http: httpx.Client, path: str) -> dict | list:
 
 
 def list_base_ports() -> list[int]:
-    return [port for port in range(10_000, 11_970, PORT_COUNT) if port not in ARCHIVED_BASE_PORTS]
+    return [port for port in range(7_000, 11_970, PORT_COUNT) if port not in ARCHIVED_BASE_PORTS]
+
+
+def cycle_reserved_base_ports() -> Iterator[int]:
+    """Excludes other test processes from a block of ranges by holding its first UDP port."""
+    base_ports = list_base_ports()
+    with socket.socket(type=socket.SOCK_DGRAM) as lock:
+        for index in range(0, len(base_ports) - RANGES_PER_PROCESS + 1, RANGES_PER_PROCESS):
+            with contextlib.suppress(OSError):
+                lock.bind(("127.0.0.1", base_ports[index]))
+                yield from itertools.cycle(base_ports[index : index + RANGES_PER_PROCESS])
+
+
+RESERVED_BASE_PORTS = cycle_reserved_base_ports()
 
 
 def find_base_port() -> int:
     """Returns the start of a free port range below the ephemeral ports."""
-    for base_port in random.sample(list_base_ports(), 50):
+    for base_port in itertools.islice(RESERVED_BASE_PORTS, RANGES_PER_PROCESS):
         with contextlib.suppress(OSError):
             for port in range(base_port, base_port + PORT_COUNT):
                 socket.create_server(("127.0.0.1", port)).close()
             return base_port
-    raise RuntimeError("no free port range from 10000 to 12000")
+    raise RuntimeError(f"no range of {PORT_COUNT} ports from 7000 to 12000 is free")
 
 
 class DevCluster:

@@ -7,6 +7,7 @@
 
 mod history;
 mod interner;
+mod larger_bounds;
 mod replica;
 mod scenario;
 mod search;
@@ -163,72 +164,5 @@ fn removing_any_rule_of_the_map_violates_an_invariant() {
         });
         let violation = result.err().map(|counterexample| counterexample.violation);
         assert_eq!(violation, Some(expected), "without {rule:?}");
-    }
-}
-
-#[test]
-#[ignore = "takes about 3 minutes"]
-fn transfers_are_safe_within_larger_bounds() {
-    for scenario in [
-        Scenario {
-            may_abort: true,
-            candidates: "ABCD",
-            ..THREE_VOTER_MOVE
-        },
-        Scenario {
-            candidates: "ABCD",
-            ..LEADER_MOVE
-        },
-        Scenario {
-            transfers: &[("DE", "")],
-            ..THREE_VOTER_MOVE
-        },
-        Scenario {
-            max_term: 3,
-            ..THREE_VOTER_MOVE
-        },
-        Scenario {
-            max_term: 3,
-            ..TWO_VOTER_MOVE
-        },
-        Scenario {
-            restarting_replicas: "ABC",
-            ..TWO_VOTER_MOVE
-        },
-    ] {
-        check_scenario(scenario);
-    }
-}
-
-#[test]
-#[ignore = "takes about 2 minutes"]
-fn reads_are_safe_within_larger_bounds() {
-    for scenario in [
-        Scenario {
-            max_ticket: 2,
-            ..READ_AT_FORMER_LEADER
-        },
-        Scenario {
-            reader: "D",
-            answering_replicas: "AB",
-            ..READ_AT_FORMER_LEADER
-        },
-        Scenario {
-            max_term: 3,
-            may_write: |_, _| true,
-            reader: "A",
-            answering_replicas: "B",
-            max_ticket: 2,
-            ..SOLE_VOTER_MOVE
-        },
-        Scenario {
-            candidates: "BC",
-            may_write: |term, _| term == 2,
-            reader: "B",
-            answering_replicas: "AC",
-            ..TWO_VOTER_MOVE
-        },
-    ] {
-        check_scenario(scenario);
     }
 }
