@@ -43,12 +43,12 @@ def list_base_ports() -> list[int]:
 
 
 def cycle_reserved_base_ports() -> Iterator[int]:
-    """Excludes other test processes from a block of ranges by holding its first UDP port."""
+    """Excludes other test processes from a block of ranges by holding an unused UDP port."""
     base_ports = list_base_ports()
     with socket.socket(type=socket.SOCK_DGRAM) as lock:
         for index in range(0, len(base_ports) - RANGES_PER_PROCESS + 1, RANGES_PER_PROCESS):
             with contextlib.suppress(OSError):
-                lock.bind(("127.0.0.1", base_ports[index]))
+                lock.bind(("127.0.0.1", base_ports[index] + PORT_COUNT - 1))
                 yield from itertools.cycle(base_ports[index : index + RANGES_PER_PROCESS])
 
 
