@@ -144,6 +144,7 @@ fn salvage_drops_a_replaced_entry_after_a_purge_that_follows_the_damaged_batch()
             .await;
         wal.wait_until_durable(wal.purge_prefix(OTHER_GROUP, 1))
             .await;
+        wal.write_summary().await;
         remove_summary(&node).await;
         damage_entry(&node, 1).await;
         assert!(read_other_terms(&node).await.is_empty());
