@@ -41,4 +41,4 @@ an optimized build without the fix. `--overwrite` sends no preconditions.
 | A client deletes a point that is not copied yet, or exactly reverts a batch of an interrupted pass. | The target and the state file are the same as without that write. |
 
 Neither has a fix within Qdrant's API. The first needs a new request and log command with a condition on the point's version, which would
-also cover the values beyond the limits above. The second needs a write lock on the collection. Neither was built.
+also cover the values beyond the limits above. The second needs a write lock on the collection. The lock was built later, and replaced the preconditions: see `migration-lock.md`.

@@ -104,6 +104,7 @@ def test_migration(tmp_path: Path, cluster: SecureCluster) -> None:
         source.post("/collections/products/points/delete", json={"points": [7]}).raise_for_status()
         assert "1 extra" in page.run_command("liveshard migrate products --update")
         assert "are equal" in page.run_command("liveshard migrate products --verify")
+        assert "is unlocked" in page.run_command("liveshard migrate products --unlock")
     assert count_points(cluster.connect_http(1), "products") == POINT_COUNT - 1
     page.assert_all_commands_ran()
 

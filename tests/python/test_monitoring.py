@@ -116,6 +116,11 @@ def test_responses_match_the_openapi_document(http: httpx.Client) -> None:
     for path in ["/backups", "/restores", "/cluster/events", "/cluster/overview"]:
         assert check_request(f"GET {path}")["result"]
     check_request("DELETE /backups/{backup}", backup=backup)
+    lock = {"token": "00000000-0000-4000-8000-000000000001", "source": "qdrant"}
+    for method, body, expected_lock in [("PUT", lock, lock), ("DELETE", None, None)]:
+        check_request(method + " /collections/{name}/migration", body, name="source")
+        envelope = check_request("GET /collections/{name}/migration", name="source")
+        assert envelope["result"] == expected_lock
     plan = check_request("POST /cluster/operations?dry_run=true", {"drain": {"peer_ids": [1]}})
     assert plan["result"]["transfers"]
     check_request("POST /cluster/metadata/recover", status="default")

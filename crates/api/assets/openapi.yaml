@@ -109,6 +109,40 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Backup" }
         default: { $ref: "#/components/responses/Error" }
+  /collections/{name}/migration:
+    get:
+      operationId: getMigrationLock
+      summary: Show the lock of the migration pass that writes a collection.
+      parameters:
+        - $ref: "#/components/parameters/CollectionName"
+      responses:
+        "200": { $ref: "#/components/responses/MigrationLock" }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: acquireMigrationLock
+      summary: Refuse restores, and the point and index writes that lack the query parameter `migration_token`.
+      parameters:
+        - $ref: "#/components/parameters/CollectionName"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/MigrationLock" }
+      responses:
+        "200": { $ref: "#/components/responses/Success" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: releaseMigrationLock
+      summary: Accept the writes of all clients again.
+      parameters:
+        - $ref: "#/components/parameters/CollectionName"
+        - name: migration_token
+          in: query
+          description: If given, the request fails if the lock has another token.
+          schema: { type: string, format: uuid }
+      responses:
+        "200": { $ref: "#/components/responses/Success" }
+        default: { $ref: "#/components/responses/Error" }
   /backups:
     get:
       operationId: listBackups
@@ -242,6 +276,13 @@ components:
           schema:
             $ref: "#/components/schemas/Envelope"
             properties: { result: { const: true } }
+    MigrationLock:
+      description: The lock, or null
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Envelope"
+            properties: { result: { oneOf: [{ $ref: "#/components/schemas/MigrationLock" }, { type: "null" }] } }
     Overview:
       description: The cluster as the answering node sees it
       content:
@@ -307,6 +348,12 @@ components:
             properties: { result: { type: array, items: { $ref: "#/components/schemas/Restore" } } }
 
   schemas:
+    MigrationLock:
+      type: object
+      required: [token, source]
+      properties:
+        token: { type: string, format: uuid }
+        source: { type: string, description: A lock replaces only one of the same source. }
     Envelope:
       type: object
       required: [result, status, time]

@@ -20,7 +20,9 @@ pub struct NameBinding {
 /// The implementation validates each request completely, whichever protocol carried it. A write
 /// returns once it is durable on a majority, and every read is linearizable.
 #[async_trait]
-pub trait Service: OperatorService + SnapshotService + Send + Sync + 'static {
+pub trait Service:
+    MigrationService + OperatorService + SnapshotService + Send + Sync + 'static
+{
     /// Fails unless the node should receive requests. Clients without a key may read the reason.
     fn check_readiness(&self) -> Result<(), &'static str>;
 

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use liveshard_model::{
-    AliasOperation, Error, FieldSchema, JsonPath, MapVersion, Result, UpdateCollection,
+    AliasOperation, Error, FieldSchema, JsonPath, MapVersion, MigrationToken, Result,
+    UpdateCollection,
 };
-use liveshard_shard_map::{Collection, Command};
+use liveshard_shard_map::{Collection, Command, MigrationCommand};
 
 use crate::{
     context::Context, map_fences::fence_collection, rebind::rebind_names,
@@ -18,15 +19,12 @@ pub(crate) async fn update_collection(
     update: UpdateCollection,
 ) -> Result<()> {
     update.validate()?;
-    let collection_id = context.resolve_current_target(name).await?.collection.id;
-    context
-        .cluster
-        .submit_command(Command::UpdateCollection {
-            collection_id,
-            update,
-        })
-        .await
-        .map(drop)
+    let collection = context.resolve_current_target(name).await?.collection;
+    let command = Command::UpdateCollection {
+        collection_id: collection.id,
+        update,
+    };
+    context.cluster.submit_command(command).await.map(drop)
 }
 
 pub(crate) async fn set_payload_index(
@@ -34,6 +32,7 @@ pub(crate) async fn set_payload_index(
     name: &str,
     key: JsonPath,
     schema: Option<FieldSchema>,
+    token: Option<MigrationToken>,
 ) -> Result<()> {
     let collection = context.resolve_current_target(name).await?.collection;
     if let Some(schema) = &schema {
@@ -51,10 +50,18 @@ pub(crate) async fn set_payload_index(
     if let Some(message) = find_conflict() {
         return Err(Error::Unavailable(message));
     }
-    let command = Command::SetPayloadIndex {
-        collection_id,
-        key: key.clone(),
-        schema,
+    let key = key.clone();
+    let command = match token {
+        None => Command::SetPayloadIndex {
+            collection_id,
+            key,
+            schema,
+        },
+        Some(token) => {
+            context.cluster.load_map().check_migration_support()?;
+            let command = MigrationCommand::SetPayloadIndex { token, key, schema };
+            Command::Migration(collection_id, command)
+        }
     };
     commit_index_command(context, collection, command).await?;
     // A restore may have begun meanwhile.
@@ -79,10 +86,20 @@ pub(crate) async fn commit_index_command(
     };
     // Coordinators copy the schema into requests, so none may keep using an older map. A request
     // that changes nothing fences too, because it may be the retry of one that could not.
+    fence_change(context, collection, version, "index").await
+}
+
+/// Returns once no shard accepts a map below `version`, in which `subject` has changed.
+pub(crate) async fn fence_change(
+    context: &Context,
+    collection: Arc<Collection>,
+    version: MapVersion,
+    subject: &str,
+) -> Result<()> {
     match fence_collection(context, collection, version).await.first() {
         None => Ok(()),
         Some((_, error)) => Err(Error::UnknownOutcome(format!(
-            "The index changed, but some peers may not use it yet, so repeat the request. {error}"
+            "The {subject} changed, but some peers may not use it yet, so repeat the request. {error}"
         ))),
     }
 }

@@ -7,6 +7,7 @@ mod codebook;
 mod context;
 mod disk_watchdog;
 mod map_fences;
+mod migration;
 mod node;
 mod operator;
 mod read;

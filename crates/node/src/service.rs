@@ -9,6 +9,26 @@ use crate::{
     Node, catalog, node::Phase, read, readiness, status, target::require_collection, write,
 };
 
+impl Node {
+    pub(crate) async fn run_write(
+        &self,
+        name: &str,
+        request: WriteRequest,
+        token: Option<MigrationToken>,
+    ) -> Result<u64> {
+        let is_delayed = self.has_write_limit(name);
+        let name = name.to_owned();
+        let write = self.run_to_completion(|context| async move {
+            write::write_points(&context, &name, request, token).await
+        });
+        if is_delayed {
+            // The admission would take the intended latency for an overload, and refuse writes.
+            return write.await;
+        }
+        self.write_admission.run_request(write).await
+    }
+}
+
 #[async_trait]
 impl Service for Node {
     fn check_readiness(&self) -> Result<(), readiness::Reason> {
@@ -76,7 +96,7 @@ impl Service for Node {
     ) -> Result<()> {
         let name = name.to_owned();
         self.run_to_completion(|context| async move {
-            catalog::set_payload_index(&context, &name, key, schema).await
+            catalog::set_payload_index(&context, &name, key, schema, None).await
         })
         .await
     }
@@ -103,16 +123,7 @@ impl Service for Node {
     }
 
     async fn write_points(&self, name: &str, request: WriteRequest) -> Result<u64> {
-        let is_delayed = self.has_write_limit(name);
-        let name = name.to_owned();
-        let write = self.run_to_completion(|context| async move {
-            write::write_points(&context, &name, request).await
-        });
-        if is_delayed {
-            // The admission would take the intended latency for an overload, and refuse writes.
-            return write.await;
-        }
-        self.write_admission.run_request(write).await
+        self.run_write(name, request, None).await
     }
 
     async fn retrieve_points(

@@ -15,8 +15,8 @@ use liveshard_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CodebookInfo, JoinToken, NodeLocation, Replica, Shard, SnapshotCommand, TransferEvent,
-    TransferRequest, WorkingReplicas,
+    CodebookInfo, JoinToken, MigrationCommand, NodeLocation, Replica, Shard, SnapshotCommand,
+    TransferEvent, TransferRequest, WorkingReplicas,
 };
 
 /// A change of the shard map. Decisions that depend on liveness or on a heuristic are made before
@@ -155,6 +155,8 @@ pub enum Command {
     /// Raises the version and all ids as a recovery does, above those that the metadata group may have
     /// lost. Fails unless the map has this version. Requires cluster version 3.
     SkipVersions(MapVersion),
+    /// Requires cluster version 4.
+    Migration(CollectionId, MigrationCommand),
 }
 
 /// The variant order is part of the stored format: append new variants.

@@ -17,8 +17,8 @@ mod suspension;
 mod transfer;
 
 pub use apply::{
-    FenceRecord, WorkingReplicas, apply_command, check_size_limits, count_serialized_bytes,
-    create_recovered_map, spans_recovery,
+    FenceRecord, MigrationCommand, WorkingReplicas, apply_command, check_size_limits,
+    count_serialized_bytes, create_recovered_map, spans_recovery,
 };
 pub use collection::*;
 pub use command::*;

@@ -8,8 +8,9 @@ use std::{
 
 use imbl::{OrdMap, Vector};
 use liveshard_model::{
-    Alias, AliasOperation, ClusterId, ClusterVersion, CollectionId, Error, MapVersion, NameBinding,
-    NodeId, RecoveryHistory, ReplicaId, RestoreId, Result, ShardKey, SnapshotId, TransferId,
+    Alias, AliasOperation, ClusterId, ClusterVersion, CollectionId, Error, MapVersion,
+    MigrationLock, NameBinding, NodeId, RecoveryHistory, ReplicaId, RestoreId, Result, ShardKey,
+    SnapshotId, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +89,8 @@ pub struct MapAdditionsV3 {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct TaggedMapFields {
+    /// Not part of `CollectionConfig`, which snapshots copy.
+    pub(crate) migration_locks: OrdMap<CollectionId, MigrationLock>,
     pub recovery_history: RecoveryHistory,
 }
 

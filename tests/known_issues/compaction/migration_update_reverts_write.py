@@ -1,6 +1,7 @@
 """`migrate --update` replaces a point that a client changes between its check and its write.
 
 A proxy delays that write. In the control, the client writes before the pass, which then refuses.
+A write that the migration lock refuses is not acknowledged, and must not take effect.
 """
 
 from __future__ import annotations
@@ -23,10 +24,15 @@ def check_change(binary: str, is_control: bool, field: str, value: object) -> li
         node = cluster.nodes[0]
         node_url = f"http://127.0.0.1:{node.http_port}"
         written_points: list[object] = []
+        refusals: list[object] = []
 
         def write_as_client() -> None:
             point = build_point(1) | {field: value}
-            node.get_result("PUT", f"{TARGET}/points?wait=true", {"points": [point]})
+            status, response = node.send_request("PUT", f"{TARGET}/points", {"points": [point]})
+            if status == 400 and "--unlock" in str(response) and not is_control:
+                refusals.append(response)
+                return
+            require_condition(status == 200, "the client's write succeeds or meets the lock")
             written_points.append(node.get_result("GET", f"{TARGET}/points/1"))
 
         class Proxy(BaseHTTPRequestHandler):
@@ -39,7 +45,7 @@ def check_change(binary: str, is_control: bool, field: str, value: object) -> li
                 self.end_headers()
                 self.wfile.write(json.dumps(response).encode())
 
-            do_GET = do_POST = do_PUT = do_PATCH = forward_request
+            do_GET = do_POST = do_PUT = do_PATCH = do_DELETE = forward_request
 
         def run_migration(target_url: str, *flags: str) -> int:
             command = [binary, "migrate", "products", "--target-collection", "copy", *flags]
@@ -57,6 +63,10 @@ def check_change(binary: str, is_control: bool, field: str, value: object) -> li
         exit_status = run_migration(f"http://127.0.0.1:{PROXY_PORT}", "--update")
         proxy.shutdown()
         proxy.server_close()
+        if refusals and not written_points:
+            points = [node.get_result("GET", f"{path}/points/1") for path in (COLLECTION, TARGET)]
+            is_copied = exit_status == 0 and points[0] == points[1]
+            return [] if is_copied else [f"the refused {field} has disturbed the pass"]
         require_condition(bool(written_points), "the client has written")
         if node.get_result("GET", f"{TARGET}/points/1") != written_points[-1]:
             return [f"the client's {field} is reverted, and the pass exited with {exit_status}"]

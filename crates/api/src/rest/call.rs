@@ -8,7 +8,7 @@ use axum::{
     http::Uri,
 };
 use futures::TryStreamExt;
-use liveshard_model::{Error, Result, Service};
+use liveshard_model::{Error, MigrationToken, Result, Service};
 use liveshard_runtime::request_scope::reserve_memory;
 use serde::de::DeserializeOwned;
 use serde_path_to_error::Segment;
@@ -85,6 +85,10 @@ impl Call {
         (self.find_query_param(name)?)
             .map(|text| parse_param(name, &text))
             .transpose()
+    }
+
+    pub fn parse_migration_token(&self) -> Result<Option<MigrationToken>> {
+        self.parse_query_param("migration_token")
     }
 
     /// Parses a boolean query parameter that defaults to false.

@@ -1,6 +1,6 @@
 //! Handlers for collections, payload indexes and aliases.
 
-use liveshard_model::{Error, Result};
+use liveshard_model::{Error, FieldSchema, JsonPath, Result};
 use qdrant_client::qdrant as proto;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -85,16 +85,30 @@ pub async fn create_index(mut call: Call) -> Result<UpdateResult> {
         field_schema: Value,
     }
 
-    let status = parse_update_status(&call)?;
     let IndexBody {
         field_name,
         field_schema,
     } = call.parse_body().await?;
-    let request = proto::CreateFieldIndexCollection {
-        collection_name: call.get_collection_name().into(),
-        ..build_index_request(field_name, &field_schema)?
-    };
-    payload_indexes::create_index(&*call.service, request).await?;
+    let request = build_index_request(field_name, &field_schema)?;
+    let (key, schema) = payload_indexes::convert_index(request)?;
+    set_index(&call, key, Some(schema)).await
+}
+
+async fn set_index(
+    call: &Call,
+    key: JsonPath,
+    schema: Option<FieldSchema>,
+) -> Result<UpdateResult> {
+    let status = parse_update_status(call)?;
+    let (service, name) = (&call.service, call.get_collection_name());
+    match call.parse_migration_token()? {
+        None => service.set_payload_index(name, key, schema).await?,
+        Some(token) => {
+            service
+                .set_payload_index_with_token(name, key, schema, token)
+                .await?
+        }
+    }
     Ok(UpdateResult {
         operation_id: None,
         status,
@@ -122,15 +136,7 @@ pub fn build_index_request(
 }
 
 pub async fn delete_index(call: Call) -> Result<UpdateResult> {
-    let status = parse_update_status(&call)?;
-    let key = call.parse_path_param("field_name")?;
-    call.service
-        .set_payload_index(call.get_collection_name(), key, None)
-        .await?;
-    Ok(UpdateResult {
-        operation_id: None,
-        status,
-    })
+    set_index(&call, call.parse_path_param("field_name")?, None).await
 }
 
 pub async fn list_aliases(call: Call) -> Result<impl Serialize> {

@@ -9,6 +9,7 @@ pub mod dry_run;
 mod filters;
 mod formulas;
 mod geo_areas;
+mod migrations;
 mod monitoring;
 #[cfg(test)]
 mod openapi_tests;

@@ -36,10 +36,15 @@ pub fn parse_update_status(call: &Call) -> Result<&'static str> {
 
 async fn write_points(call: &Call, request: WriteRequest) -> Result<UpdateResult> {
     let status = parse_update_status(call)?;
-    let operation_id = call
-        .service
-        .write_points(call.get_collection_name(), request)
-        .await?;
+    let (service, name) = (&call.service, call.get_collection_name());
+    let operation_id = match call.parse_migration_token()? {
+        None => service.write_points(name, request).await?,
+        Some(token) => {
+            service
+                .write_points_with_token(name, request, token)
+                .await?
+        }
+    };
     Ok(UpdateResult {
         operation_id: Some(operation_id),
         status,

@@ -12,7 +12,7 @@ use liveshard_model::Service;
 use serde_json::{Value, json};
 
 use super::{
-    assets, backups, cluster, collections, monitoring, operator,
+    assets, backups, cluster, collections, migrations, monitoring, operator,
     points::{self, Operation::*, apply_operation},
     queries::{
         self, decode_discovery, decode_query, decode_recommendation, decode_search, run_batch,
@@ -81,6 +81,10 @@ pub fn build_router(server: Arc<Server>) -> Router<Arc<dyn Service>> {
         POST "/backups/{backup}/restore" => backups::restore_backup;
         GET "/restores" => backups::list_restores;
         DELETE "/restores/{id}" => backups::abort_restore;
+
+        GET "/collections/{name}/migration" => migrations::get_lock;
+        PUT "/collections/{name}/migration" => migrations::acquire_lock;
+        DELETE "/collections/{name}/migration" => migrations::release_lock;
 
         GET "/collections" => collections::list_collections;
         GET "/collections/{name}" => collections::get_collection;

@@ -33,6 +33,7 @@ pub(super) fn get_rest_access(method: &Method, route: &str) -> Access {
                 | "/aliases"
                 | "/cluster"
                 | "/exists"
+                | "/migration"
                 | "/points/{id}"
                 | "/shards/{id}/snapshots"
                 | "/shards/{id}/snapshots/{snapshot}"

@@ -1,4 +1,4 @@
-//! The snapshot and cluster-wide operations, which [`RecordingService`] rejects. The process tests
+//! The snapshot, migration and cluster-wide operations, which [`RecordingService`] rejects. The process tests
 //! of the `liveshard` crate cover their routes.
 
 use async_trait::async_trait;
@@ -22,6 +22,15 @@ reject_calls! {
     init_cluster() -> ();
     get_overview() -> ClusterOverview;
     run_operation(ClusterOperation, bool) -> TransferPlan;
+}
+
+reject_calls! {
+    MigrationService:
+    get_migration_lock(&str) -> Option<MigrationLock>;
+    acquire_migration_lock(&str, MigrationLock) -> ();
+    release_migration_lock(&str, Option<MigrationToken>) -> ();
+    write_points_with_token(&str, WriteRequest, MigrationToken) -> u64;
+    set_payload_index_with_token(&str, JsonPath, Option<FieldSchema>, MigrationToken) -> ();
 }
 
 reject_calls! {

@@ -98,12 +98,12 @@ async fn count_points(host: &Host, filter: Filter) -> u64 {
         .unwrap()
 }
 
-fn hold_map(host: &Host) -> Failpoint {
+pub fn hold_map(host: &Host) -> Failpoint {
     (host.machine.get_failpoints()).hold_failpoint("cluster.publish_map")
 }
 
 /// Releases `failpoint` after `request` has begun.
-async fn run_with_stale_map<T>(failpoint: Failpoint, request: impl Future<Output = T>) -> T {
+pub async fn run_with_stale_map<T>(failpoint: Failpoint, request: impl Future<Output = T>) -> T {
     let release_map = async move {
         sleep(Duration::from_millis(500)).await;
         drop(failpoint);

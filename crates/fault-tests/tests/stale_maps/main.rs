@@ -1,5 +1,6 @@
-//! Changes of indexes and names, beside coordinators that have not received them.
+//! Changes of collections and names, beside coordinators that have not received them.
 
 mod descriptions;
 mod forced_rebinds;
 mod index_changes;
+mod migration_locks;

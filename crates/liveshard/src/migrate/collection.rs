@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, num::NonZeroUsize, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use liveshard_model::{MigrationLock, MigrationToken};
 use liveshard_runtime::Backoff;
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -71,27 +72,16 @@ pub enum Consistency {
     All,
 }
 
-#[derive(Clone, Copy, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum UpdateMode {
-    Upsert,
-    /// Skips the points that exist.
-    InsertOnly,
-    /// Skips the points that do not exist.
-    UpdateOnly,
-}
-
 #[derive(Serialize)]
 struct UpsertRequest<'a> {
     points: &'a [Box<RawValue>],
-    update_mode: UpdateMode,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    update_filter: Option<&'a Value>,
 }
 
 pub struct RemoteCollection {
     client: RestClient,
     name: String,
+    /// Accompanies every update.
+    token: Option<MigrationToken>,
 }
 
 impl RemoteCollection {
@@ -99,7 +89,35 @@ impl RemoteCollection {
         Self {
             client,
             name: name.to_owned(),
+            token: None,
         }
+    }
+
+    /// Each process has its own token, so its lock also refuses the delayed writes of an
+    /// interrupted one.
+    pub fn with_new_token(mut self) -> Self {
+        self.token = Some(Uuid::from_u128(rand::random()));
+        self
+    }
+
+    pub async fn fetch_lock(&self) -> Result<Option<MigrationLock>> {
+        self.send_request(self.build_request(Method::GET, &["migration"], &[])?)
+            .await
+    }
+
+    /// Returns once no write without this collection's token can take effect.
+    pub async fn acquire_lock(&self, source: String) -> Result<()> {
+        let token = self.token.expect("the target has a token");
+        let request = self.build_request(Method::PUT, &["migration"], &[])?;
+        self.send_request::<Value>(request.json(&MigrationLock { token, source }))
+            .await
+            .map(drop)
+    }
+
+    /// Without a token, releases the lock of any pass.
+    pub async fn release_lock(&self) -> Result<()> {
+        (self.send_update(Method::DELETE, &["migration"], &()).await)
+            .context("cannot unlock the target")
     }
 
     pub fn get_client(&self) -> &RestClient {
@@ -211,18 +229,12 @@ impl RemoteCollection {
         Ok(page)
     }
 
-    /// `selector` has the key `points` or `filter`.
-    pub async fn delete_points(&self, selector: &Value) -> Result<()> {
-        self.send_update(Method::POST, &["points", "delete"], selector)
+    pub async fn delete_points(&self, ids: &[PointId]) -> Result<()> {
+        self.send_update(Method::POST, &["points", "delete"], &json!({"points": ids}))
             .await
     }
 
-    pub async fn upsert_points(
-        &self,
-        points: impl Iterator<Item = &Point>,
-        update_mode: UpdateMode,
-        update_filter: Option<&Value>,
-    ) -> Result<()> {
+    pub async fn upsert_points(&self, points: impl Iterator<Item = &Point>) -> Result<()> {
         let points: Vec<_> = points.map(to_raw_value).collect::<Result<_, _>>()?;
         let mut remaining_points = points.as_slice();
         while !remaining_points.is_empty() {
@@ -233,16 +245,8 @@ impl RemoteCollection {
             });
             let batch;
             (batch, remaining_points) = remaining_points.split_at(fitting_points.count().max(1));
-            self.send_update(
-                Method::PUT,
-                &["points"],
-                &UpsertRequest {
-                    points: batch,
-                    update_mode,
-                    update_filter,
-                },
-            )
-            .await?;
+            self.send_update(Method::PUT, &["points"], &UpsertRequest { points: batch })
+                .await?;
         }
         Ok(())
     }
@@ -253,7 +257,12 @@ impl RemoteCollection {
         subpath: &[&str],
         body: &impl Serialize,
     ) -> Result<()> {
-        let request = self.build_request(method, subpath, &[])?.json(body);
+        let query_pair = self
+            .token
+            .map(|token| ("migration_token", token.to_string()));
+        let request = self
+            .build_request(method, subpath, query_pair.as_slice())?
+            .json(body);
         self.send_request::<Value>(request).await.map(drop)
     }
 

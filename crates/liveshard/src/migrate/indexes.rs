@@ -35,9 +35,7 @@ impl Migration {
         state: &mut PassState,
     ) -> Result<()> {
         let target = &self.target;
-        // Another client may have changed an index while the points were compared.
         let target_info = target.fetch_info().await?;
-        self.check_index_changes(source_info, &target_info)?;
         let pass_id = state.pass_id;
         let record_indexes = |infos: &[&Value]| {
             let mut versions = Vec::from_iter(infos.iter().copied().map(collect_index_schemas));

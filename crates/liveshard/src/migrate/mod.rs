@@ -9,11 +9,11 @@ mod compatibility;
 mod digest;
 mod identity;
 mod indexes;
+mod lock;
 mod marker;
 mod pass;
 mod plan;
 mod points;
-mod precondition;
 mod schema;
 mod source;
 mod source_reader;
@@ -30,6 +30,7 @@ use reqwest::Url;
 use self::{
     collection::RemoteCollection,
     identity::check_target_server,
+    lock::check_lock_support,
     pass::{Migration, PassOptions, SOURCE_FAILURE},
     source::Source,
 };
@@ -42,6 +43,9 @@ use crate::{
 pub struct MigrateOptions {
     #[command(flatten)]
     pass: PassOptions,
+    /// Only release the lock of an abandoned pass, so that the target accepts other clients' writes again
+    #[arg(long, conflicts_with_all = ["update", "verify", "dry_run"])]
+    unlock: bool,
     #[command(flatten)]
     output: OutputOptions,
     #[command(flatten, next_help_heading = "Source")]
@@ -54,7 +58,8 @@ pub struct MigrateOptions {
 struct SourceOptions {
     /// REST address of the Qdrant to copy from
     #[arg(long, value_name = "URL", env = "LIVESHARD_SOURCE_URL")]
-    source_url: Url,
+    #[arg(required_unless_present = "unlock")]
+    source_url: Option<Url>,
     /// REST address of another peer of that Qdrant, to read its replicas. Repeat it for each peer
     #[arg(
         long,
@@ -75,26 +80,37 @@ struct SourceOptions {
 pub fn run_migration(options: MigrateOptions) -> Result<()> {
     let MigrateOptions {
         pass,
+        unlock,
         output,
         source,
         target,
     } = options;
+    let target_name = &(pass.target_collection.clone()).unwrap_or_else(|| pass.collection.clone());
+    if unlock {
+        return target.run_command(async |client| {
+            let target = RemoteCollection::new(client, target_name);
+            target.release_lock().await?;
+            output.print_result(&true, format!("{:?} is unlocked.", target.get_location()))
+        });
+    }
     let source_client = RestClient::new(
-        source.source_url,
+        source.source_url.expect("clap requires --source-url"),
         source.source_api_key,
         source.source_ca_cert,
     )?;
     target.run_command(async |target_client| {
-        let target_name = pass.target_collection.as_ref().unwrap_or(&pass.collection);
         let (is_verification, is_read_only) = (pass.verify, pass.is_read_only());
         let collection = RemoteCollection::new(source_client, &pass.collection);
-        let target = RemoteCollection::new(target_client, target_name);
+        let target = RemoteCollection::new(target_client, target_name).with_new_token();
         eprintln!(
             "Source: {:?}\nTarget: {:?}",
             collection.get_location(),
             target.get_location()
         );
         check_target_server(&target).await?;
+        if !is_read_only {
+            check_lock_support(&target).await?;
+        }
         let source =
             Source::inspect_collection(collection, source.source_peer_url, pass.batch_size)
                 .await

@@ -176,9 +176,13 @@ impl Migration {
                     creation_request,
                 )
                 .await?;
-            self.synchronize_indexes(&source_info, &mut state).await?;
             state.summary.record_staleness(staleness);
-            self.synchronize_points(&synchronizer, state, scope).await?
+            let writes = async {
+                self.synchronize_indexes(&source_info, &mut state).await?;
+                let summary = self.synchronize_points(&synchronizer, state, scope).await?;
+                target.release_lock().await.map(|()| summary)
+            };
+            writes.await.inspect_err(|_| self.report_remaining_lock())?
         };
         summary.source_point_count = source.count_points().await?;
         if let Some(target) = &synchronizer.target {

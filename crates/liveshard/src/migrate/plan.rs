@@ -22,8 +22,7 @@ pub struct Plan {
     /// The part of `summary` for the ranges without differences.
     pub equal_summary: Summary,
     pub target_digest: Digest,
-    /// Each with the digest of the target's points in it.
-    pub differing_ranges: Vec<(IdRange, Digest)>,
+    pub differing_ranges: Vec<IdRange>,
     first_upserted_id: Option<PointId>,
     last_target_id: Option<PointId>,
 }
@@ -73,7 +72,7 @@ impl Migration {
             plan.summary.add_point_counts(&summary);
             plan.target_digest += digest;
             match summary.has_differences() {
-                true => plan.differing_ranges.push((range, digest)),
+                true => plan.differing_ranges.push(range),
                 false => plan.equal_summary.add_point_counts(&summary),
             }
             progress.show_progress(plan.summary.count_compared_points(), point_count, "");

@@ -10,7 +10,6 @@ use super::{
     collection::{Point, PointId, RemoteCollection},
     comparison::are_points_equal,
     digest::{Digest, EMPTY_DIGEST, compute_digest},
-    precondition::Precondition,
     source_reader::{IdRange, SourceReader},
     summary::Summary,
 };
@@ -24,8 +23,6 @@ pub struct Difference {
     pub upserted_points: BTreeMap<PointId, Point>,
     /// The changed and the extra points of the target.
     pub replaced_digests: BTreeMap<PointId, Digest>,
-    /// Has the keys of `replaced_digests`, unless the pass is read-only.
-    pub preconditions: BTreeMap<PointId, Precondition>,
     /// Of all points that the target has in the range.
     pub target_digest: Digest,
     pub last_target_id: Option<PointId>,
@@ -118,11 +115,6 @@ impl Synchronizer {
                     None => summary.extra_point_count += 1,
                 }
                 difference.replaced_digests.insert(point.id, digest);
-                if !self.is_read_only {
-                    let replacement = difference.upserted_points.get(&point.id);
-                    let precondition = Precondition::from_point(point, replacement)?;
-                    difference.preconditions.insert(point.id, precondition);
-                }
             }
             offset = page.next_page_offset.filter(|&id| range.is_before_end(id));
             if offset.is_none() {

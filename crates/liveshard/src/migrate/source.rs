@@ -20,6 +20,8 @@ pub struct Source {
     pub peers: Vec<RemoteCollection>,
     pub is_liveshard: bool,
     pub allows_exact_counts: bool,
+    /// The parameter, if one is set, with which a peer can answer from another peer's replica.
+    fan_out_parameter: Option<&'static str>,
     /// For each peer without a URL, the highest number of replicas among its shards.
     unnamed_peers: BTreeMap<u64, usize>,
     batch_size: NonZeroUsize,
@@ -40,12 +42,16 @@ impl Source {
             is_liveshard: client.is_liveshard().await?,
             allows_exact_counts: strict_mode["enabled"] != true
                 || strict_mode["search_allow_exact"] != false,
+            fan_out_parameter: None,
             unnamed_peers: BTreeMap::new(),
             collection,
             batch_size,
         };
         if !source.is_liveshard {
             source.unnamed_peers = source.list_unnamed_peers().await?;
+            source.fan_out_parameter = ["read_fan_out_factor", "read_fan_out_delay_ms"]
+                .into_iter()
+                .find(|key| info["config"]["params"][key].as_u64() > Some(0));
         }
         Ok(source)
     }
@@ -63,6 +69,11 @@ impl Source {
 
     /// Returns the reason why some replica may have a point that no count includes.
     pub fn describe_uncounted_replicas(&self) -> Option<String> {
+        if let Some(key) = self.fan_out_parameter {
+            return Some(format!(
+                "the source has `{key}` set, so a peer may answer from another peer's replica. Set it to 0 in Qdrant"
+            ));
+        }
         // Qdrant returns the minimum and the upper median, which is the maximum of two counts.
         let remedy = self.describe_missing_urls(if self.allows_exact_counts { 3 } else { 2 })?;
         Some(format!(

@@ -1,25 +1,22 @@
 //! Writes the differences of a pass, and replaces only what `migrate` itself has written.
 //!
 //! The `Marker` and the state file together have the digest of the points that `migrate` has left
-//! in the target. An update or a resumed copy compares it with the target before its first write. Each
-//! range is checked again just before it is written, against that comparison, or else against an empty range.
+//! in the target. A pass locks the target, and compares it with that digest before its first write.
 
-use std::{collections::BTreeMap, iter, path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use serde_json::{Value, json};
+use serde_json::Value;
 use tokio::sync::Mutex;
 
 use super::{
-    collection::{Consistency, PointId, RemoteCollection, UpdateMode},
-    comparison::are_points_equal,
+    collection::{Consistency, PointId, RemoteCollection},
     compatibility::report_incompatible_points,
     digest::{Digest, EMPTY_DIGEST, compute_digest, predict_digest},
     marker::Marker,
     pass::Migration,
     points::{Difference, SOURCE_FAILURE, Synchronizer, TARGET_FAILURE},
-    precondition::split_into_chunks,
     schema::list_index_changes,
     source_reader::IdRange,
     state::{PassState, PendingWrite},
@@ -29,10 +26,10 @@ use crate::progress::{Progress, Unit};
 
 /// The ids that a pass may write.
 pub enum WriteScope {
-    /// All from `PassState::next_offset` on, with the digests of those that the target has.
-    RemainingIds(BTreeMap<PointId, Digest>),
+    /// All from `PassState::next_offset` on.
+    RemainingIds,
     /// `Plan::differing_ranges`.
-    Ranges(Vec<(IdRange, Digest)>),
+    Ranges(Vec<IdRange>),
 }
 
 /// What is known about the points that `migrate` has left in the target.
@@ -57,7 +54,7 @@ pub fn describe_foreign_writes(target: &RemoteCollection) -> String {
 }
 
 impl Migration {
-    /// Creates a missing target, or checks that the pass would revert no write of another client.
+    /// Creates the target if it is missing, locks it, and checks that the pass would revert no write of another client.
     pub async fn prepare_target(
         &self,
         synchronizer: &Arc<Synchronizer>,
@@ -70,34 +67,67 @@ impl Migration {
             target,
             options,
         } = self;
-        let mut state = PassState::new(
+        let state = PassState::new(
             source.collection.get_location(),
             target.get_location(),
             options.update,
         );
-        let saved_state = state.load_matching_state(&options.state_file)?;
-        let Some(target_info) = target_info else {
-            // Without the file, a repeated command would refuse the new target.
-            state.save_state(&options.state_file)?;
-            state
-                .to_marker(&Value::Null, true)
-                .add_to_request(&mut creation_request);
-            (target.create_collection(&creation_request).await)
-                .context("cannot create the target collection")?;
-            return Ok((state, WriteScope::RemainingIds(BTreeMap::new())));
-        };
+        if let Some(target_info) = target_info {
+            // A command that cannot run must not take the lock from a running pass.
+            self.load_valid_state(&state, Marker::from_info(target_info).as_ref())?;
+            let planning = self.plan_existing_target(synchronizer, source_info, state);
+            return self.lock_target(planning).await;
+        }
+        state.load_matching_state(&options.state_file)?;
+        // Without the file, a repeated command would refuse the new target.
+        state.save_state(&options.state_file)?;
+        state
+            .to_marker(&Value::Null, true)
+            .add_to_request(&mut creation_request);
+        (target.create_collection(&creation_request).await)
+            .context("cannot create the target collection")?;
+        self.lock_target(async {
+            self.check_index_changes(source_info, &target.fetch_info().await?)?;
+            self.check_target_digest(state.digest).await
+        })
+        .await?;
+        Ok((state, WriteScope::RemainingIds))
+    }
 
-        let marker = Marker::from_info(target_info);
-        let saved_state = saved_state.filter(|saved| match &marker {
+    /// Returns the state file if it belongs to the pass of `marker`. Fails if a pass without
+    /// `--update` has nothing to resume.
+    fn load_valid_state(
+        &self,
+        new_state: &PassState,
+        marker: Option<&Marker>,
+    ) -> Result<Option<PassState>> {
+        let saved_state = new_state.load_matching_state(&self.options.state_file)?;
+        let saved_state = saved_state.filter(|saved| match marker {
             Some(marker) => marker.pass_id.is_some() && marker.pass_id == saved.pass_id,
             None => saved.pass_id.is_none(),
         });
         // An update never resumes, because it would miss the changes before the saved position.
         ensure!(
-            options.update || saved_state.as_ref().is_some_and(|saved| !saved.is_update),
+            self.options.update || saved_state.as_ref().is_some_and(|saved| !saved.is_update),
             "{:?} exists. --verify compares it with the source; --update overwrites and deletes its points to make it equal",
-            target.get_location()
+            self.target.get_location()
         );
+        Ok(saved_state)
+    }
+
+    /// The target is locked.
+    async fn plan_existing_target(
+        &self,
+        synchronizer: &Arc<Synchronizer>,
+        source_info: &Value,
+        mut state: PassState,
+    ) -> Result<(PassState, WriteScope)> {
+        let Self {
+            target, options, ..
+        } = self;
+        let target_info = &target.fetch_info().await?;
+        let marker = Marker::from_info(target_info);
+        let saved_state = self.load_valid_state(&state, marker.as_ref())?;
         self.check_index_changes(source_info, target_info)?;
         state.digest = marker.as_ref().map_or(EMPTY_DIGEST, |marker| marker.digest);
         let expected_content = match (saved_state, marker) {
@@ -110,8 +140,8 @@ impl Migration {
                     saved
                         .resolve_pending_writes(target, options.batch_size)
                         .await?;
-                    let scope = self.plan_resumption(&saved).await?;
-                    return Ok((saved, scope));
+                    self.check_target_digest(saved.digest).await?;
+                    return Ok((saved, WriteScope::RemainingIds));
                 }
                 self.check_legacy_point_count(&saved).await?;
                 // This copy skips the equal ranges, so it has no position to resume from.
@@ -134,26 +164,21 @@ impl Migration {
             .plan_update(synchronizer, &mut state, changes_indexes, expected_content)
             .await?;
         state.save_state(&options.state_file)?;
-        let marker = state.to_marker(target_info, matches!(scope, WriteScope::RemainingIds(_)));
+        let marker = state.to_marker(target_info, matches!(scope, WriteScope::RemainingIds));
         marker.write_to_target(target).await?;
         Ok((state, scope))
     }
 
-    /// Reads the whole target, and fails unless it has `state.digest`.
-    async fn plan_resumption(&self, state: &PassState) -> Result<WriteScope> {
+    /// Reads the whole target, and fails unless it has `expected_digest`.
+    async fn check_target_digest(&self, expected_digest: Digest) -> Result<()> {
         let (mut offset, mut target_digest) = (None, EMPTY_DIGEST);
-        let mut remaining_digests = BTreeMap::new();
         loop {
             let page = self
                 .target
                 .scroll_points(offset, self.options.batch_size, true);
             let page = page.await.context(TARGET_FAILURE)?;
             for point in &page.points {
-                let digest = compute_digest(point)?;
-                target_digest += digest;
-                if Some(point.id) >= state.next_offset {
-                    remaining_digests.insert(point.id, digest);
-                }
+                target_digest += compute_digest(point)?;
             }
             offset = page.next_page_offset;
             if offset.is_none() {
@@ -161,10 +186,10 @@ impl Migration {
             }
         }
         ensure!(
-            target_digest == state.digest,
+            target_digest == expected_digest,
             describe_foreign_writes(&self.target)
         );
-        Ok(WriteScope::RemainingIds(remaining_digests))
+        Ok(())
     }
 
     /// `state` has format version 1, which does not record the batches in flight.
@@ -198,7 +223,7 @@ impl Migration {
             && state.digest == EMPTY_DIGEST
             && target.count_points(Consistency::One).await? == 0
         {
-            return Ok(WriteScope::RemainingIds(BTreeMap::new()));
+            return Ok(WriteScope::RemainingIds);
         }
         let plan = self.compare_points(synchronizer).await?;
         plan.summary.check_compatibility()?;
@@ -233,28 +258,20 @@ impl Migration {
             target: target.clone(),
             state: state.into(),
             state_path: options.state_file.clone(),
-            overwrites: options.overwrite,
         });
         let (mut progress, point_count) =
             (Progress::new(Unit::Points), source.count_points().await?);
         let ranges = match scope {
-            WriteScope::RemainingIds(digests) => {
-                let mut digests = digests.into_iter().peekable();
+            WriteScope::RemainingIds => {
                 let ranges = synchronizer.list_ranges(writer.state.lock().await.next_offset);
-                ranges
-                    .map_ok(move |(range, ids)| {
-                        let entries =
-                            iter::from_fn(|| digests.next_if(|&(id, _)| range.is_before_end(id)));
-                        (range, Some(ids), entries.map(|(_, digest)| digest).sum())
-                    })
-                    .boxed()
+                ranges.map_ok(|(range, ids)| (range, Some(ids))).boxed()
             }
-            WriteScope::Ranges(ranges) => stream::iter(ranges)
-                .map(|(range, digest)| Ok((range, None, digest)))
-                .boxed(),
+            WriteScope::Ranges(ranges) => {
+                stream::iter(ranges).map(|range| Ok((range, None))).boxed()
+            }
         };
-        let tasks = ranges.map_ok(|(range, ids, digest)| {
-            let task = tokio::spawn(writer.clone().synchronize_range(range, ids, digest));
+        let tasks = ranges.map_ok(|(range, ids)| {
+            let task = tokio::spawn(writer.clone().synchronize_range(range, ids));
             async move { Ok((range, task.await??)) }
         });
         let mut results = tasks.try_buffered(options.concurrency.get());
@@ -287,7 +304,6 @@ struct RangeWriter {
     target: Arc<RemoteCollection>,
     state: Mutex<PassState>,
     state_path: PathBuf,
-    overwrites: bool,
 }
 
 impl RangeWriter {
@@ -296,7 +312,6 @@ impl RangeWriter {
         self: Arc<Self>,
         range: IdRange,
         ids: Option<Vec<PointId>>,
-        expected_digest: Digest,
     ) -> Result<Summary> {
         let Synchronizer {
             source,
@@ -313,10 +328,6 @@ impl RangeWriter {
         };
         let difference = self.synchronizer.compare_range(range, &ids).await?;
         difference.summary.check_compatibility()?;
-        ensure!(
-            self.overwrites || difference.target_digest == expected_digest,
-            describe_foreign_writes(&self.target)
-        );
         if range.end_id.is_none() {
             let pass_id = self.state.lock().await.pass_id;
             Marker::update_in_target(&self.target, pass_id, |marker| {
@@ -355,85 +366,9 @@ impl RangeWriter {
             state.pending_writes.append(&mut writes);
             state.save_state(&self.state_path)?;
         }
-        if self.overwrites {
-            return (self.overwrite_points(difference, &deleted_ids).await).context(TARGET_FAILURE);
-        }
-        (self.write_unchanged_points(difference, &deleted_ids).await).context(TARGET_FAILURE)?;
-        self.check_replaced_points(difference).await
-    }
-
-    async fn overwrite_points(
-        &self,
-        difference: &Difference,
-        deleted_ids: &[PointId],
-    ) -> Result<()> {
         for ids in deleted_ids.chunks(self.synchronizer.batch_size.get()) {
-            self.target.delete_points(&json!({"points": ids})).await?;
+            (self.target.delete_points(ids).await).context(TARGET_FAILURE)?;
         }
-        let points = difference.upserted_points.values();
-        self.target
-            .upsert_points(points, UpdateMode::Upsert, None)
-            .await
-    }
-
-    /// Skips a point that another client has created or deleted since the comparison, or that fails
-    /// its precondition.
-    async fn write_unchanged_points(
-        &self,
-        difference: &Difference,
-        deleted_ids: &[PointId],
-    ) -> Result<()> {
-        let (target, preconditions) = (&self.target, &difference.preconditions);
-        for (ids, mut filter) in split_into_chunks(deleted_ids, |id| &preconditions[id]) {
-            // Avoids a scan of the collection.
-            filter["must"] = json!([{"has_id": ids}]);
-            target.delete_points(&json!({"filter": filter})).await?;
-        }
-        let (changed_points, missing_points): (Vec<_>, Vec<_>) =
-            (difference.upserted_points.values())
-                .partition(|point| preconditions.contains_key(&point.id));
-        target
-            .upsert_points(missing_points.into_iter(), UpdateMode::InsertOnly, None)
-            .await?;
-        for (points, filter) in
-            split_into_chunks(&changed_points, |point| &preconditions[&point.id])
-        {
-            target
-                .upsert_points(
-                    points.iter().copied(),
-                    UpdateMode::UpdateOnly,
-                    Some(&filter),
-                )
-                .await?;
-        }
-        Ok(())
-    }
-
-    /// Fails if the target has skipped a replacement or a deletion, which its response does not show.
-    async fn check_replaced_points(&self, difference: &Difference) -> Result<()> {
-        let Synchronizer {
-            schema, batch_size, ..
-        } = &*self.synchronizer;
-        let replaced_ids = Vec::from_iter(difference.replaced_digests.keys().copied());
-        for ids in replaced_ids.chunks(batch_size.get()) {
-            let points = self
-                .target
-                .retrieve_points(ids, &Value::Bool(true), Consistency::One);
-            let points = points.await.context(TARGET_FAILURE)?;
-            let expected_points = &difference.upserted_points;
-            let expected_count = ids
-                .iter()
-                .filter(|id| expected_points.contains_key(id))
-                .count();
-            let are_equal = points.iter().all(|point| {
-                (expected_points.get(&point.id))
-                    .is_some_and(|expected| are_points_equal(schema, expected, point))
-            });
-            ensure!(
-                are_equal && points.len() == expected_count,
-                describe_foreign_writes(&self.target)
-            );
-        }
-        Ok(())
+        (self.target.upsert_points(points.values()).await).context(TARGET_FAILURE)
     }
 }

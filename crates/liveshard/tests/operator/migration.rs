@@ -3,6 +3,7 @@
 mod foreign_writes;
 mod identities;
 mod incompatibilities;
+mod locks;
 mod mock_qdrant;
 mod source_peers;
 mod stale_sources;

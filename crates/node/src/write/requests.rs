@@ -6,7 +6,9 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use liveshard_model::{Error, MapVersion, PointChange, PointId, Result, ShardId, WriteRequest};
+use liveshard_model::{
+    Error, MapVersion, MigrationToken, PointChange, PointId, Result, ShardId, WriteRequest,
+};
 use liveshard_replica::ShardCommand;
 use liveshard_runtime::request_scope::get_reserved_bytes;
 use liveshard_storage::ShardWrite;
@@ -18,6 +20,7 @@ use super::{
 };
 use crate::{
     context::Context,
+    migration::check_token,
     read::release_memory_above,
     target::{Target, TargetError, TargetResult},
 };
@@ -27,6 +30,7 @@ pub(crate) async fn write_points(
     context: &Context,
     name: &str,
     request: WriteRequest,
+    token: Option<MigrationToken>,
 ) -> Result<u64> {
     context.cluster.require_node_majority().await?;
     let mut target = context.resolve_target(name).await?;
@@ -36,12 +40,17 @@ pub(crate) async fn write_points(
     // While no shard has applied a part, the request starts again in another collection or schema.
     let mut refused_work = None;
     let (mut work, mut minimum_version) = loop {
-        let plan = match refused_work.take() {
-            Some(mut work) => {
+        let plan = match (
+            check_token(context, name, &target, token).await,
+            refused_work.take(),
+        ) {
+            (Err(TargetError::Failed(error)), _) => return Err(error),
+            (Err(error), _) => Err(error),
+            (Ok(()), Some(mut work)) => {
                 update_plan(context, &target, &request, &mut work).await?;
                 Ok(work)
             }
-            None => plan_write(context, &target, &request).await,
+            (Ok(()), None) => plan_write(context, &target, &request).await,
         };
         let error = match plan {
             Ok(mut work) => match execute_work(context, &target, &mut work, &max_index).await? {
@@ -74,6 +83,9 @@ pub(crate) async fn write_points(
             ))));
         }
         target = next_target;
+        (context.cluster.load_map())
+            .check_migration_token(target.collection.id, token)
+            .map_err(mark_as_partial)?;
         (update_plan(context, &target, &request, &mut work).await).map_err(mark_as_partial)?;
         match execute_work(context, &target, &mut work, &max_index).await? {
             None => return Ok(max_index.load(Relaxed)),

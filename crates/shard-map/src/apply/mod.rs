@@ -3,6 +3,7 @@
 mod collections;
 mod fences;
 mod guards;
+mod migrations;
 mod names;
 mod nodes;
 mod operations;
@@ -19,6 +20,7 @@ use liveshard_model::{CollectionId, NodeId, Result, ShardKey};
 
 pub use fences::FenceRecord;
 pub use guards::WorkingReplicas;
+pub use migrations::MigrationCommand;
 pub use recovery::{create_recovered_map, spans_recovery};
 pub use size_limits::{check_size_limits, count_serialized_bytes};
 
@@ -92,7 +94,13 @@ fn dispatch_command(map: &mut ShardMap, command: &Command) -> Result<()> {
             collection_id,
             key,
             schema,
-        } => collections::set_payload_index(map, *collection_id, key, schema.as_ref()),
+        } => {
+            map.check_migration_token(*collection_id, None)?;
+            collections::set_payload_index(map, *collection_id, key, schema.as_ref())
+        }
+        Command::Migration(collection_id, command) => {
+            migrations::apply_migration_command(map, *collection_id, command)
+        }
         Command::SetCodebook {
             collection_id,
             vector_name,

@@ -7,7 +7,7 @@ use liveshard_model::{
 };
 use serde::Serialize;
 
-use crate::{Command, ShardMap, SnapshotCommand, apply_command};
+use crate::{Command, MigrationCommand, ShardMap, SnapshotCommand, apply_command};
 
 /// Fails if the result of `command` on `map` exceeds a limit. Only `Command::Guarded` enforces the
 /// limits among concurrent commands.
@@ -28,6 +28,13 @@ fn get_map_limit(command: &Command) -> Option<Limit> {
         | Command::SetPayloadIndex {
             schema: Some(_), ..
         }
+        | Command::Migration(
+            _,
+            MigrationCommand::AcquireLock(_)
+            | MigrationCommand::SetPayloadIndex {
+                schema: Some(_), ..
+            },
+        )
         | Command::UpdateAliases { .. }
         | Command::Snapshot(SnapshotCommand::PublishSnapshot { .. }) => {
             Some(limits::CATALOG_BYTE_COUNT)
@@ -49,6 +56,7 @@ pub(super) fn check_result(
         return Ok(());
     };
     if let Command::UpdateCollection { collection_id, .. }
+    | Command::Migration(collection_id, _)
     | Command::SetPayloadIndex { collection_id, .. } = command
     {
         check_config([previous_map, map].map(|map| &map.collections[collection_id].config))?;

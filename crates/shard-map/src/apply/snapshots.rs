@@ -136,6 +136,7 @@ fn begin_restore(
     if let FileLocation::Snapshot { id, .. } = contents.location {
         require_snapshot(map, id)?;
     }
+    map.check_migration_token(collection_id, None)?;
     let (id, collection) = (map.version, map.require_collection(collection_id)?);
     let scope = SnapshotScope {
         collection_name: collection.name.clone(),

@@ -7,14 +7,18 @@ use std::sync::{
 
 use axum::http::StatusCode;
 use serde_json::{Value, json};
-use tokio::{runtime::Handle, task::block_in_place};
 
-use super::{format_command, mock_qdrant::MockQdrant, run_pass, start_proxy};
-use crate::{API_KEY, Harness, create_client};
+use super::{
+    format_command,
+    locks::{UNLOCK_COMMAND, assert_lock_error, fetch_status},
+    mock_qdrant::MockQdrant,
+    run_pass, start_proxy,
+};
+use crate::Harness;
 
 const REFUSAL: &str = "has writes that this migration has not recorded";
 
-/// Copies 20 of 50 points, and returns the command without `flags`.
+/// Copies 20 of 50 points, unlocks the target, and returns the command without `flags`.
 pub async fn interrupt_copy(harness: &Harness, flags: &str) -> String {
     let mut scroll_count = 0;
     let command = MockQdrant::new(&[50])
@@ -30,6 +34,7 @@ pub async fn interrupt_copy(harness: &Harness, flags: &str) -> String {
             "cannot read points from the source",
         )
         .await;
+    harness.run_command(UNLOCK_COMMAND).await;
     command
 }
 
@@ -78,7 +83,7 @@ async fn delete_point(harness: &Harness, collection_name: &str, id: u64) {
     harness.fetch_result(&line, json!({"points": [id]})).await;
 }
 
-/// Copies all 100 points, fails before it ends the pass, and returns the command.
+/// Copies all 100 points, fails before it ends the pass, unlocks the target, and returns the command.
 /// `pending.json` is the state file as it was during the last upsert.
 async fn interrupt_copy_after_last_upsert(harness: &Harness) -> String {
     harness.create_products().await;
@@ -99,6 +104,7 @@ async fn interrupt_copy_after_last_upsert(harness: &Harness) -> String {
     let command = format!("{} --url {target_url}", format_command(&harness.get_url()));
     harness.assert_command_fails(&command, "500").await;
     harness.run_command(&format!("{command} --verify")).await;
+    harness.run_command(UNLOCK_COMMAND).await;
     command
 }
 
@@ -158,7 +164,7 @@ async fn update_reverts_a_foreign_write_only_with_overwrite() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn update_keeps_a_foreign_write_that_follows_its_comparison() {
+async fn foreign_write_that_follows_the_comparison_is_refused() {
     let harness = Harness::start_cluster(1).await;
     harness
         .run_command(&MockQdrant::new(&[5]).start_server().await)
@@ -178,13 +184,14 @@ async fn update_keeps_a_foreign_write_that_follows_its_comparison() {
         + " --update";
     let write_point = async {
         request_receiver.recv().await;
-        upsert_foreign_point(&harness, 2).await;
+        let body = json!({"points": [{"id": 2, "vector": [7, 7]}]});
+        let status = fetch_status(&harness.get_url(), "PUT /collections/copy/points", body).await;
         response_sender.send(()).unwrap();
+        assert_lock_error(status);
     };
-    tokio::join!(harness.assert_command_fails(&command, REFUSAL), write_point);
     assert_eq!(
-        read_target(&harness).await["points"][2]["vector"],
-        json!([7.0, 7.0])
+        tokio::join!(run_pass(&harness, &command), write_point).0,
+        [5, 1, 0, 0]
     );
 }
 
@@ -376,70 +383,6 @@ async fn partly_copied_indexes_are_not_taken_for_foreign_writes() {
     set_index(&harness, "products", "title", None).await;
     harness.run_command(&command).await;
     harness.run_command(&format!("{command} --verify")).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn copy_keeps_a_point_that_is_written_between_its_read_and_its_write() {
-    let harness = Harness::start_cluster(1).await;
-    harness.create_products().await;
-    let url = format!("{}/collections/copy/points", harness.get_url());
-    let write_before_upsert = move |body: &mut Value| {
-        if body.pointer("/points/0/id") == Some(&json!(30)) {
-            let request = (create_client().put(&url).bearer_auth(API_KEY))
-                .json(&json!({"points": [{"id": 35, "vector": [7, 7]}]}));
-            let response = block_in_place(|| Handle::current().block_on(request.send()));
-            assert_eq!(response.unwrap().status(), StatusCode::OK);
-        }
-        true
-    };
-    let target_url = start_proxy(harness.get_url(), write_before_upsert).await;
-    let command = format_command(&harness.get_url());
-    harness
-        .run_command(&format!("{command} --url {target_url}"))
-        .await;
-    assert_eq!(
-        run_pass(&harness, &format!("{command} --dry-run")).await,
-        [99, 0, 1, 0]
-    );
-    assert_refusal(&harness, &format!("{command} --update"), REFUSAL).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn update_keeps_a_payload_value_that_changes_between_its_read_and_its_write() {
-    for (line, change) in [
-        (
-            "PUT /collections/products/points",
-            json!({"points": [{"id": 35, "vector": [7, 7]}]}),
-        ),
-        (
-            "POST /collections/products/points/delete",
-            json!({"points": [35]}),
-        ),
-    ] {
-        let harness = Harness::start_cluster(1).await;
-        harness.create_products().await;
-        let command = format_command(&harness.get_url()) + " --update";
-        harness.run_command(&command).await;
-        harness.fetch_result(line, change).await;
-        let url = format!("{}/collections/copy/points/payload", harness.get_url());
-        let write_before_pass = move |body: &mut Value| {
-            if body["points"].is_array() || body["filter"].is_object() {
-                let request = (create_client().post(&url).bearer_auth(API_KEY))
-                    .json(&json!({"points": [35], "payload": {"price": 1}}));
-                let response = block_in_place(|| Handle::current().block_on(request.send()));
-                assert_eq!(response.unwrap().status(), StatusCode::OK);
-            }
-            true
-        };
-        let target_url = start_proxy(harness.get_url(), write_before_pass).await;
-        let command = format!("{command} --url {target_url}");
-        harness.assert_command_fails(&command, REFUSAL).await;
-        assert_eq!(
-            read_target(&harness).await["points"][35]["payload"],
-            json!({"price": 1})
-        );
-        assert_refusal(&harness, &command, REFUSAL).await;
-    }
 }
 
 #[tokio::test]

@@ -91,6 +91,8 @@ async fn source_with_shard_keys_is_copied_only_if_its_ids_are_unique() {
     for flag in ["--dry-run", "--update"] {
         assert_incompatibilities(&harness, &format!("{command} {flag}"), &expected).await;
     }
+    // The next source has another URL, so it cannot take the lock of the failed pass.
+    harness.run_command(super::locks::UNLOCK_COMMAND).await;
     let command = start_source(Vec::new()).await + " --state-file second.json";
     assert_eq!(
         run_pass(&harness, &format!("{command} --update")).await,

@@ -123,3 +123,23 @@ async fn each_integer_is_copied_from_the_replica_that_has_it() {
         json!({"first": integer, "second": [integer]})
     );
 }
+
+#[tokio::test]
+async fn verification_fails_while_the_source_has_a_read_fan_out() {
+    let harness = Harness::start_cluster(1).await;
+    for key in ["read_fan_out_factor", "read_fan_out_delay_ms"] {
+        let start_source = |value: u64| {
+            let mut source = MockQdrant::new(&[20, 20]);
+            source.info["config"]["params"][key] = value.into();
+            source.start_server()
+        };
+        let command = start_source(1).await;
+        harness.run_command(&format!("{command} --update")).await;
+        harness
+            .assert_command_fails(&format!("{command} --verify"), key)
+            .await;
+        harness
+            .run_command(&(start_source(0).await + " --verify"))
+            .await;
+    }
+}
