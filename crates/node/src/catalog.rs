@@ -9,8 +9,8 @@ use liveshard_model::{
 use liveshard_shard_map::{Collection, Command, MigrationCommand};
 
 use crate::{
-    context::Context, map_fences::fence_collection, rebind::rebind_names,
-    snapshot::find_restore_of_index,
+    context::Context, descriptions::wait_for_stored_update, map_fences::fence_collection,
+    rebind::rebind_names, snapshot::find_restore_of_index,
 };
 
 pub(crate) async fn update_collection(
@@ -24,7 +24,8 @@ pub(crate) async fn update_collection(
         collection_id: collection.id,
         update,
     };
-    context.cluster.submit_command(command).await.map(drop)
+    let version = context.cluster.submit_command(command).await?;
+    wait_for_stored_update(context, version).await
 }
 
 pub(crate) async fn set_payload_index(

@@ -5,6 +5,7 @@ mod admission;
 mod catalog;
 mod codebook;
 mod context;
+mod descriptions;
 mod disk_watchdog;
 mod map_fences;
 mod migration;

@@ -15,7 +15,7 @@ use crate::{context::Context, map_fences::fence_collection, status::collect_repo
 /// Returns the node's id once it cannot use an older map, even after a restart. Since cluster
 /// version 3.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ConfirmStoredMap(MapVersion);
+pub(crate) struct ConfirmStoredMap(pub MapVersion);
 
 impl Rpc for ConfirmStoredMap {
     const NAME: &'static str = "node.confirm_stored_map";

@@ -172,6 +172,7 @@ pub(crate) async fn start_components(
     read::register_handlers(&context);
     write::register_handlers(&context);
     context.register_handler(rebind::confirm_stored_map);
+    context.register_handler(crate::descriptions::compare_map);
     status::register_handlers(&context);
     codebook::start_tasks(&context);
     context

@@ -8,7 +8,7 @@ use liveshard_replica::ShardReplica;
 use liveshard_shard_map::{Collection, ShardMap};
 use tokio::time::timeout;
 
-use crate::{context::Context, read::check_map_version};
+use crate::{context::Context, descriptions::confirm_parameters, read::check_map_version};
 
 const MAP_DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this, a request that can do without the metadata group tries to.
@@ -181,7 +181,7 @@ impl Context {
         let reads = (target.collection.shards.iter())
             .map(|shard| check_map_version(self, &target, shard.key.shard_id).boxed());
         select_ok(reads).await.ok()?;
-        Some(target)
+        confirm_parameters(self, &target).await.then_some(target)
     }
 
     /// Looks up something that operators need even without a metadata quorum. Only the current map

@@ -5,6 +5,8 @@ use liveshard_model::*;
 use liveshard_simulator::run_simulation;
 use tokio::time::sleep;
 
+use crate::index_changes::hold_map;
+
 async fn describe_collection(host: &Host, name: &'static str) -> Vec<Result<()>> {
     let requests = host.run_request(async move |node| {
         Ok(vec![
@@ -109,5 +111,36 @@ fn collection_that_is_deleted_during_its_description_is_not_red() {
             matches!(results, (Err(Error::NotFound(_)), Ok(true))),
             "{results:?}"
         );
+    });
+}
+
+#[test]
+fn stale_node_describes_no_outdated_parameter() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        Workload::create_collection(&cluster, "products", 2, 3).await;
+        cluster.wait_for_convergence().await;
+        let (host, stale_host) = (cluster.get_host(0), cluster.get_host(2));
+        let failpoint = hold_map(&stale_host);
+        let update = UpdateCollection {
+            replication_factor: Some(5),
+            tuning_patch: Payload::default(),
+        };
+        let request =
+            host.run_request(async |node| node.update_collection("products", update).await);
+        request.await.unwrap();
+        let descriptions = stale_host.run_request(async |node| {
+            let (config, info) = tokio::try_join!(
+                node.get_collection_config("products"),
+                node.get_collection_info("products")
+            )?;
+            Ok([config, info.config].map(|config| config.replication_factor))
+        });
+        let release_map = async move {
+            // By then, the node has asked the shards to confirm its own map.
+            sleep(Duration::from_secs(3)).await;
+            drop(failpoint);
+        };
+        assert_eq!(tokio::join!(descriptions, release_map).0, Ok([5, 5]));
     });
 }

@@ -1,0 +1,137 @@
+//! Keeps the parameters in a description current without a metadata quorum.
+//!
+//! An update is acknowledged once a node majority has stored it, and such a description needs a node
+//! majority that knows no later one. See `journal/outdated-descriptions.md`.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use liveshard_model::{
+    ClusterVersion, CollectionConfig, CollectionId, Error, MapVersion, NodeId, Result,
+};
+use liveshard_runtime::Backoff;
+use liveshard_shard_map::{MetadataGroup, ShardMap};
+use liveshard_transport::{Rpc, TrafficClass};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{context::Context, rebind::ConfirmStoredMap, target::Target};
+
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(20);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The parts of a map that hold a collection's parameters, and that define the node majority.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct MapExcerpt {
+    config: Option<CollectionConfig>,
+    counted_node_ids: Vec<NodeId>,
+    majority_change_version: Option<MapVersion>,
+    metadata_group: MetadataGroup,
+}
+
+impl MapExcerpt {
+    fn from_map(map: &ShardMap, collection_id: CollectionId) -> Self {
+        let node_ids = map.nodes.keys().copied();
+        Self {
+            config: (map.collections.get(&collection_id))
+                .map(|collection| collection.config.clone()),
+            counted_node_ids: node_ids.filter(|&id| map.is_node_counted(id)).collect(),
+            majority_change_version: map.find_majority_change_version(),
+            metadata_group: MetadataGroup::clone(&map.metadata_group),
+        }
+    }
+}
+
+/// Since cluster version 4.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CompareMap {
+    collection_id: CollectionId,
+    version: MapVersion,
+}
+
+/// Has an excerpt if the responder's map is newer.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MapComparison(Option<MapExcerpt>);
+
+impl Rpc for CompareMap {
+    const NAME: &'static str = "node.compare_map";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    /// `None` if the responder may have lost a map that it had stored.
+    type Response = Option<MapComparison>;
+}
+
+pub(crate) async fn compare_map(
+    context: Arc<Context>,
+    request: CompareMap,
+) -> Option<MapComparison> {
+    if context.cluster.may_have_rolled_back_map() {
+        return None;
+    }
+    let map = context.cluster.load_map();
+    Some(MapComparison(
+        (map.version > request.version).then(|| MapExcerpt::from_map(&map, request.collection_id)),
+    ))
+}
+
+/// Returns once a node majority has stored the update of map version `version`.
+pub(crate) async fn wait_for_stored_update(context: &Context, version: MapVersion) -> Result<()> {
+    let (map, request) = (context.cluster.load_map(), &ConfirmStoredMap(version));
+    let confirm_storage = |node_id| async move {
+        let send_request = || context.transport.call(node_id, request);
+        let response = Backoff::for_foreground().retry_operation(send_request, |_| true);
+        response.await.is_ok()
+    };
+    match timeout(STORAGE_TIMEOUT, collect_majority(&map, confirm_storage)).await {
+        Ok(true) => Ok(()),
+        _ => Err(Error::UnknownOutcome(format!(
+            "The collection changed, but a majority of the peers has not stored map version {version} \
+             within {STORAGE_TIMEOUT:?}, so repeat the request"
+        ))),
+    }
+}
+
+/// Whether a node majority proves that `target` has every acknowledged update of its parameters.
+pub(crate) async fn confirm_parameters(context: &Context, target: &Target) -> bool {
+    let (map, collection_id) = (context.cluster.load_map(), target.collection.id);
+    if map.cluster_version < ClusterVersion::V4 {
+        return true;
+    }
+    let excerpt = &MapExcerpt::from_map(&map, collection_id);
+    let request = &CompareMap {
+        collection_id,
+        version: map.version,
+    };
+    let confirm_excerpt = |node_id| async move {
+        match context.transport.call(node_id, request).await {
+            Ok(Some(MapComparison(newer))) => newer.is_none_or(|newer| newer == *excerpt),
+            _ => false,
+        }
+    };
+    excerpt.config.as_ref() == Some(&target.collection.config)
+        && timeout(
+            CONFIRMATION_TIMEOUT,
+            collect_majority(&map, confirm_excerpt),
+        )
+        .await
+            == Ok(true)
+}
+
+/// Asks all nodes, and returns true once a node majority has confirmed.
+async fn collect_majority<F: Future<Output = bool>>(
+    map: &ShardMap,
+    request_confirmation: impl Fn(NodeId) -> F,
+) -> bool {
+    let mut responses = FuturesUnordered::new();
+    for &node_id in map.nodes.keys() {
+        let response = request_confirmation(node_id);
+        responses.push(async move { response.await.then_some(node_id) });
+    }
+    let mut confirmed_ids = BTreeSet::new();
+    while let Some(node_id) = responses.next().await {
+        confirmed_ids.extend(node_id);
+        if map.has_node_majority(|id| confirmed_ids.contains(&id)) {
+            return true;
+        }
+    }
+    false
+}
