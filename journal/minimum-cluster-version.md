@@ -45,3 +45,16 @@ run 0.2.0, and the procedure stops all of them.
 `removals/old_cluster_version_serves.py`, `removals/consecutive_removals_beside_old_release.py`, `test_formats.py`,
 `version_below_the_minimum_rises_before_any_other_change` and `member_below_the_minimum_version_is_refused`.
 One in four seeds of the random simulation starts at version 3, and rises to 4 under faults.
+
+Nine clusters of the real releases were upgraded once each, with debug builds and one writer running until the stop. All kept
+their 1,263 to 1,917 acknowledged points, and reached version 4.
+
+| Release | Stop | Result |
+| --- | --- | --- |
+| 0.1.0, 0.2.0 | SIGKILL, after a refused upgrade of one node | Ready after 1.5 s |
+| 0.1.0, 0.2.0 | SIGKILL or SIGTERM, beside a dead member | Ready at version 3 after 0.8 to 1.1 s. The member served nothing with its old release, and caught up with the new one. |
+| 0.1.0 | Reboot beside a dead member | Ready with `--assume-current-disk`, or after `remove --force` |
+| 0.2.0 | The same | Ready after an empty node joined at its address |
+
+**A wrong guess.** The script first required that a returning member of 0.3.0 at version 1 serves nothing. It served: the response
+to its probe gave it the map of version 3, which it supports. The script now requires that version instead.

@@ -71,8 +71,7 @@ impl Rpc for UploadFile {
     type Response = Result<()>;
 }
 
-/// Verifies an object that a backup shares, and uploads it again if it is damaged. Requires cluster
-/// version 3.
+/// Verifies an object that a backup shares, and uploads it again if it is damaged.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RepairSharedFile {
     pub upload: UploadFile,

@@ -225,10 +225,9 @@ impl Repository {
         )))
     }
 
-    /// Makes `reader_id` verify the object of `file` that `plan` shares, and repair it from `holder_id`.
+    /// Makes `holder_id` verify the object of `file` that `plan` shares, and repair it.
     pub async fn repair_shared_file(
         &self,
-        reader_id: NodeId,
         holder_id: NodeId,
         snapshot_id: SnapshotId,
         file: FileDescriptor,
@@ -243,7 +242,7 @@ impl Repository {
             },
             holder_id,
         };
-        self.call_uploader(reader_id, &request, &request.upload)
+        self.call_uploader(holder_id, &request, &request.upload)
             .await
     }
 

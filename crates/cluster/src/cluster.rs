@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, Result, ShardKey};
+use liveshard_model::{Error, MapVersion, NodeId, Result, ShardKey};
 use liveshard_replication::Replication;
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{Command, ShardMap, WorkingReplicas, check_size_limits};
@@ -88,9 +88,6 @@ impl Cluster {
         runtime
             .spawn_task(cluster.clone().verify_ignored_peers())
             .detach();
-        runtime
-            .spawn_task(cluster.clone().receive_legacy_removals())
-            .detach();
         cluster.register_log_damage_handler();
         cluster.register_recovery_handlers();
         cluster.register_configuration_handler();
@@ -161,7 +158,7 @@ impl Cluster {
         self.submit_with_guard(command, guard).await
     }
 
-    /// With a `guard`, submits a `Command::Guarded` if the cluster version has that command.
+    /// With a `guard`, submits a `Command::Guarded`.
     pub(crate) async fn submit_with_guard(
         &self,
         command: Command,
@@ -181,10 +178,8 @@ impl Cluster {
         }
         check_size_limits(&self.load_map(), &command)?;
         let command = match guard {
-            Some(guard) if self.membership.runtime.get_cluster_version() >= ClusterVersion::V3 => {
-                command.with_guard(guard)
-            }
-            _ => command,
+            Some(guard) => command.with_guard(guard),
+            None => command,
         };
         let outcome = self.client.submit_command(command).await?;
         let publication = self.wait_for_committed_version(outcome.version).await;

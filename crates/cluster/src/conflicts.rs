@@ -191,7 +191,7 @@ impl Cluster {
         }
     }
 
-    /// Returns `None` if the member is unreachable or runs release 0.1.0.
+    /// Returns `None` if the member is unreachable.
     async fn fetch_description(
         &self,
         cluster_id: ClusterId,

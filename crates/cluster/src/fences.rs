@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use liveshard_model::{ClusterVersion, Result, ShardKey};
+use liveshard_model::{Result, ShardKey};
 use liveshard_replication::Group;
 use liveshard_shard_map::{Command, ShardMap};
 use tokio::{
@@ -27,7 +27,7 @@ pub(crate) struct StopProgress {
 }
 
 fn records_fences(map: &ShardMap) -> bool {
-    map.cluster_version >= ClusterVersion::V2 && map.nodes.len() >= MIN_NODE_COUNT
+    map.nodes.len() >= MIN_NODE_COUNT
 }
 
 /// Whether the fence of a voter of `shard_key` needs the report of a member that is no voter.
@@ -122,24 +122,15 @@ impl Cluster {
         }
 
         let mut maps = store.subscribe_received_map();
-        if map.cluster_version < ClusterVersion::V2 {
-            // If the current map has cluster version 1 too, no process has created a fence.
-            let version = self.client.read_version().await?.version;
-            let current_map = wait_for_map(&mut maps, |map| map.version >= version).await;
-            if current_map.cluster_version >= ClusterVersion::V2 {
-                return Ok(());
-            }
-        } else {
-            tracing::debug!(?fences, "recording the fences of the local replicas");
-            let command = Command::SetFences {
-                node_id,
-                expected_version: record.version,
-                fences,
-            };
-            let outcome = self.client.submit_command(command).await?;
-            wait_for_map(&mut maps, |map| map.version >= outcome.version).await;
-            outcome.result?;
-        }
+        tracing::debug!(?fences, "recording the fences of the local replicas");
+        let command = Command::SetFences {
+            node_id,
+            expected_version: record.version,
+            fences,
+        };
+        let outcome = self.client.submit_command(command).await?;
+        wait_for_map(&mut maps, |map| map.version >= outcome.version).await;
+        outcome.result?;
         for (group, plan) in groups.iter().zip(plans) {
             group.confirm_fence(plan.fence);
         }

@@ -6,8 +6,7 @@
 //!
 //! The failpoint `cluster.publish_map` delays the publication of received map versions,
 //! `cluster.fetch_checkpoint` the install of a metadata replica, and `cluster.start_voter` its start.
-//! `cluster.submit_join` delays a join that is already being announced. With
-//! `cluster.announce_removal`, a node requests a forced removal only as release 0.1.0 does.
+//! `cluster.submit_join` delays a join that is already being announced.
 
 mod admission;
 mod cluster;
@@ -25,7 +24,6 @@ mod identity;
 mod inapplicable_commands;
 mod init;
 mod join;
-mod legacy_removals;
 mod liveness;
 mod log_damage;
 mod lost_nodes;

@@ -57,7 +57,7 @@ impl Cluster {
     /// Returns the nodes that report each kind of damage.
     pub(crate) async fn collect_log_damage(&self) -> BTreeMap<LogDamage, Vec<NodeId>> {
         let calls =
-            (self.membership.list_reachable_v3_nodes().into_iter()).map(|node_id| async move {
+            (self.membership.list_reachable_nodes().into_iter()).map(|node_id| async move {
                 let call = self.membership.transport.call(node_id, &FetchLogDamage);
                 Some((node_id, timeout(FETCH_TIMEOUT, call).await.ok()?.ok()?))
             });

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, Result};
+use liveshard_model::{Error, MapVersion, NodeId, Result};
 use liveshard_shard_map::{
     JoinNode, JoinToken, NodeState, ShardMap, WorkingReplicas, apply_command,
 };
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Cluster, cluster::poll_until, metadata::Checkpoint, removals::create_forced_removal};
 
-pub(crate) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a metadata replica may rely on one announcement.
 const ANNOUNCEMENT_LIFETIME: Duration = ANNOUNCEMENT_INTERVAL.saturating_mul(2);
 /// By this time after an announcement, a metadata replica has either relied on it or never will.
@@ -40,7 +40,7 @@ impl Rpc for AnnounceRemoval {
     type Response = ();
 }
 
-/// Replaces `AnnounceRemoval` for a join that the sender has checked. Requires cluster version 3.
+/// Replaces `AnnounceRemoval` for a join that the sender has checked.
 #[derive(Serialize, Deserialize)]
 struct AnnounceJoin {
     replaced_id: NodeId,
@@ -187,13 +187,8 @@ impl Cluster {
             is_forced: true,
             is_refused: apply_command(&self.load_map(), &command).is_err(),
         };
-        let failpoints = self.membership.runtime.get_failpoints();
-        let announcements = Vec::from_iter(
-            (!failpoints.is_held(format_args!("cluster.announce_removal"))).then_some(announcement),
-        );
-        let _legacy_request = self.client.replication.report_node_as_lost(node_id);
         let submission =
-            self.announce_during(announcements, self.submit_with_guard(command, guard));
+            self.announce_during(vec![announcement], self.submit_with_guard(command, guard));
         submission.await.map_err(|error| match error {
             // A metadata replica may have accepted an announcement.
             Error::Unavailable(cause) => {
@@ -212,7 +207,7 @@ impl Cluster {
         is_refused: bool,
         request: impl Future<Output = T>,
     ) -> T {
-        if is_refused || self.membership.runtime.get_cluster_version() < ClusterVersion::V3 {
+        if is_refused {
             let announcements = replaced_ids.iter().map(|&node_id| AnnounceRemoval {
                 node_id,
                 is_forced: false,
@@ -335,15 +330,14 @@ impl Cluster {
         map
     }
 
-    /// Whether the metadata replica waits for the witness of its stop, for a voter while its disk may
+    /// Whether the metadata replica waits for a voter while its disk may
     /// be old, for the verdicts of dead peers, or for the maps that replace its outdated log.
     fn needs_removal_evidence(&self) -> bool {
         let map = self.membership.store.load_received_map();
         (map.metadata_group.find_member(self.get_node_id()))
             .and_then(|member| self.client.replication.find_group(member.replica_id))
             .is_some_and(|group| {
-                group.find_awaited_witness().is_some()
-                    || (group.is_awaiting_voter() && !group.is_disk_current())
+                (group.is_awaiting_voter() && !group.is_disk_current())
                     || (self.client.replication.lacks_verdicts(&group)
                         && self.has_reachable_voter_majority())
                     || self.is_outdated_sole_voter()

@@ -17,7 +17,7 @@ use crate::{
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Answered once the receiver's disk has this map version or a newer one. Since cluster version 3.
+/// Answered once the receiver's disk has this map version or a newer one.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct WaitForDurableMap(pub MapVersion);
 

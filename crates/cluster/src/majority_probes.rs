@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use itertools::Itertools;
-use liveshard_model::{ClusterVersion, MapVersion, NodeId};
+use liveshard_model::{MapVersion, NodeId};
 use liveshard_transport::{Rpc, TrafficClass, Transport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,7 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 /// Rounds start 1 ms apart per this many probed peers, which bounds the rate of heartbeats.
 const PEER_COUNT_PER_MS: usize = 3;
 
-/// Asks whether the nodes are the node majority in the receiver's map. Since cluster version 3.
+/// Asks whether the nodes are the node majority in the receiver's map.
 #[derive(Serialize, Deserialize)]
 struct CheckMajority(BTreeSet<NodeId>);
 
@@ -128,9 +128,7 @@ async fn is_majority(
         return false;
     }
     match newest_response {
-        Some((version, node_id))
-            if version > map.version && map.cluster_version >= ClusterVersion::V3 =>
-        {
+        Some((version, node_id)) if version > map.version => {
             let request = CheckMajority(node_ids.clone());
             membership.transport.call(node_id, &request).await == Ok(true)
         }

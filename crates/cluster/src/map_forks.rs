@@ -14,7 +14,7 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::try_join_all, stream::FuturesUnordered};
-use liveshard_model::{ClusterVersion, MapVersion, NodeId, Result};
+use liveshard_model::{MapVersion, NodeId, Result};
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::spans_recovery;
 use liveshard_transport::{Rpc, TrafficClass, Transport};
@@ -44,7 +44,7 @@ impl Rpc for IgnoreMaps {
     type Response = ();
 }
 
-/// Returns `MapStore::ignored_peers`. Requires cluster version 3.
+/// Returns `MapStore::ignored_peers`.
 #[derive(Serialize, Deserialize)]
 struct ListIgnoredPeers;
 
@@ -94,8 +94,7 @@ impl Membership {
             let status = self.transport.get_peer_status(node_id);
             !status.is_reachable || status.gauges.map_version > map.version
         };
-        map.cluster_version >= ClusterVersion::V3
-            && (ignored_peers.values()).any(|&version| !spans_recovery(version, applied_version))
+        (ignored_peers.values()).any(|&version| !spans_recovery(version, applied_version))
             && map.nodes.keys().copied().any(may_have_lost_versions)
     }
 }
@@ -139,7 +138,7 @@ impl Cluster {
     /// Returns whether every reachable node whose release can do so ignores the maps of `node_id`.
     pub(crate) async fn ignore_maps_everywhere(&self, node_id: NodeId) -> bool {
         let (membership, request) = (&self.membership, IgnoreMaps(node_id));
-        let calls = (membership.list_reachable_v3_nodes().into_iter())
+        let calls = (membership.list_reachable_nodes().into_iter())
             .map(|recipient_id| membership.transport.call(recipient_id, &request));
         matches!(timeout(CALL_TIMEOUT, try_join_all(calls)).await, Ok(Ok(_)))
     }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use liveshard_model::{ClusterVersion, Error, NodeId, Result};
+use liveshard_model::{Error, NodeId, Result};
 use liveshard_runtime::{Runtime, retry_on_full_disk};
 use liveshard_shard_map::ShardMap;
 use liveshard_transport::Transport;
@@ -225,15 +225,9 @@ impl Membership {
         self.transport.get_peer_status(node_id).is_reachable
     }
 
-    /// The cluster version cannot rise without a quorum, so the peer's own release decides.
-    pub(crate) fn supports_v3(&self, node_id: NodeId) -> bool {
-        let status = self.transport.get_peer_status(node_id);
-        (status.protocol_version).is_none_or(|version| version >= ClusterVersion::V3)
-    }
-
-    pub(crate) fn list_reachable_v3_nodes(&self) -> Vec<NodeId> {
+    pub(crate) fn list_reachable_nodes(&self) -> Vec<NodeId> {
         (self.load_map().nodes.keys().copied())
-            .filter(|&node_id| self.is_reachable(node_id) && self.supports_v3(node_id))
+            .filter(|&node_id| self.is_reachable(node_id))
             .collect()
     }
 

@@ -1,12 +1,12 @@
 //! Reports of free disk space and replicas, for the admission of transfers and for shard health.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use futures::{FutureExt, future::join_all};
-use liveshard_model::{ClusterVersion, NodeId, ReplicaCondition, ShardKey, compute_reserve_bytes};
+use futures::future::join_all;
+use liveshard_model::{NodeId, ReplicaCondition, ShardKey, compute_reserve_bytes};
 use liveshard_runtime::Runtime;
 use liveshard_shard_map::Observations;
-use liveshard_transport::{Rpc, RpcError, TrafficClass, Transport};
+use liveshard_transport::{Rpc, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -20,68 +20,19 @@ pub struct ReplicaReport {
     pub condition: ReplicaCondition,
 }
 
-/// The report of cluster versions 1 and 2, in which a corrupt or full replica is not operational.
 #[derive(Serialize, Deserialize)]
-struct ReplicaReportV1 {
-    size_bytes: u64,
-    is_operational: bool,
-}
-
-impl From<ReplicaReport> for ReplicaReportV1 {
-    fn from(report: ReplicaReport) -> Self {
-        Self {
-            size_bytes: report.size_bytes,
-            // No replica catches up while its group has no leader, but it can vote.
-            is_operational: report.condition <= ReplicaCondition::CatchingUp,
-        }
-    }
-}
-
-impl From<ReplicaReportV1> for ReplicaReport {
-    fn from(report: ReplicaReportV1) -> Self {
-        Self {
-            size_bytes: report.size_bytes,
-            condition: match report.is_operational {
-                true => ReplicaCondition::Healthy,
-                false => ReplicaCondition::Recovering,
-            },
-        }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-struct NodeReport<R> {
+struct NodeReport {
     free_byte_count: u64,
-    replicas: BTreeMap<ShardKey, R>,
-}
-
-impl<R> NodeReport<R> {
-    fn convert_replicas<T: From<R>>(self) -> NodeReport<T> {
-        let replicas = (self.replicas.into_iter()).map(|(key, report)| (key, report.into()));
-        NodeReport {
-            free_byte_count: self.free_byte_count,
-            replicas: replicas.collect(),
-        }
-    }
+    replicas: BTreeMap<ShardKey, ReplicaReport>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct FetchReport;
 
 impl Rpc for FetchReport {
-    const NAME: &'static str = "cluster.fetch_report";
-    const CLASS: TrafficClass = TrafficClass::Replication;
-    type Response = NodeReport<ReplicaReportV1>;
-}
-
-/// Requires cluster version 3.
-#[derive(Serialize, Deserialize)]
-struct FetchReportV3;
-
-impl Rpc for FetchReportV3 {
     const NAME: &'static str = "cluster.fetch_report_v3";
     const CLASS: TrafficClass = TrafficClass::Replication;
-    type Response = NodeReport<ReplicaReport>;
+    type Response = NodeReport;
 }
 
 pub(crate) fn register_handler(
@@ -90,7 +41,7 @@ pub(crate) fn register_handler(
     describe_replicas: impl Fn() -> BTreeMap<ShardKey, ReplicaReport> + Send + Sync + 'static,
 ) {
     let disk = runtime.get_disk().clone();
-    let create_report = Arc::new(move || {
+    transport.register_handler(move |_, FetchReport| {
         let (disk, replicas) = (disk.clone(), describe_replicas());
         async move {
             NodeReport {
@@ -103,24 +54,6 @@ pub(crate) fn register_handler(
             }
         }
     });
-    let create_report_v3 = create_report.clone();
-    transport.register_handler(move |_, FetchReportV3| create_report_v3());
-    transport
-        .register_handler(move |_, FetchReport| create_report().map(NodeReport::convert_replicas));
-}
-
-async fn fetch_report(
-    membership: &Membership,
-    node_id: NodeId,
-) -> Result<NodeReport<ReplicaReport>, RpcError> {
-    let transport = &membership.transport;
-    if membership.runtime.get_cluster_version() >= ClusterVersion::V3 {
-        return transport.call(node_id, &FetchReportV3).await;
-    }
-    Ok(transport
-        .call(node_id, &FetchReport)
-        .await?
-        .convert_replicas())
 }
 
 /// Returns observations that hold the disk usage of those `node_ids` that answer in time. The size
@@ -138,7 +71,11 @@ pub(crate) async fn collect_reports(
         if is_disk_hung(node_id) {
             return Ok(None);
         }
-        let response = timeout(REPORT_TIMEOUT, fetch_report(membership, node_id)).await;
+        let response = timeout(
+            REPORT_TIMEOUT,
+            membership.transport.call(node_id, &FetchReport),
+        )
+        .await;
         response.map(Result::ok)
     });
     let reports = join_all(calls).await;

@@ -1,14 +1,10 @@
 //! `liveshard recover`: continues a group that has lost its majority.
 
-use anyhow::{Result, ensure};
-use liveshard_model::ClusterVersion;
+use anyhow::Result;
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::{
-    rest_client::{ClientOptions, RestClient},
-    terminal::OutputOptions,
-};
+use crate::{rest_client::ClientOptions, terminal::OutputOptions};
 
 #[derive(clap::Args)]
 pub struct RecoverOptions {
@@ -47,7 +43,6 @@ pub fn run_recovery(options: RecoverOptions) -> Result<()> {
             ..
         } = &options.group
         {
-            require_source_selection(&client).await?;
             query_pairs.push(("source_peer_id", peer_id.to_string()));
         }
         let path_segments: &[&str] = match &options.group {
@@ -79,42 +74,4 @@ pub fn run_recovery(options: RecoverOptions) -> Result<()> {
         let text = format!("{source}\nRemoved peers: {}", outcome["removed_peer_ids"]);
         options.output.print_result(&outcome, text)
     })
-}
-
-/// Fails for a node of an older release, which ignores the parameter `source_peer_id`.
-async fn require_source_selection(client: &RestClient) -> Result<()> {
-    let overview: Value = client.fetch_resource(&["cluster", "overview"]).await?;
-    // No entry exceeds the version of the answering node, and its own entry equals it.
-    let mut nodes = overview["nodes"].as_array().into_iter().flatten();
-    let min_version = Some(ClusterVersion::V3.0.into());
-    ensure!(
-        nodes.any(|node| node["supported_cluster_version"].as_u64() >= min_version),
-        "The node at {} runs an older release, which ignores --source-peer-id. Pass the --url of \
-         an upgraded node",
-        client.get_origin()
-    );
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use axum::{Router, routing::get};
-    use serde_json::json;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn source_selection_requires_support_for_cluster_version_3() {
-        for (version, is_supported) in [(None, false), (Some(2), false), (Some(3), true)] {
-            let body = json!({"result": {"nodes": [{"supported_cluster_version": version}]}});
-            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let url = format!("http://{}", listener.local_addr().unwrap());
-            let router = Router::new().route("/cluster/overview", get(body.to_string()));
-            let client = RestClient::new(url.parse().unwrap(), None, None).unwrap();
-            tokio::select! {
-                result = require_source_selection(&client) => assert_eq!(result.is_ok(), is_supported),
-                _ = axum::serve(listener, router).into_future() => unreachable!("the server does not end"),
-            }
-        }
-    }
 }

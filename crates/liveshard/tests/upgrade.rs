@@ -1,12 +1,14 @@
-//! A rolling upgrade of real processes from release 0.3.0, which `tools/build-previous-release` builds.
+//! Upgrades of real processes. `tools/build-previous-release` builds release 0.3.0.
 
 #![allow(clippy::disallowed_methods, reason = "never simulated")]
 
-use std::time::Duration;
+use std::{fs, process::Command, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use liveshard_model::ClusterVersion;
 use liveshard_process_faults::{UpgradeOptions, WorkloadOptions, run_upgrade};
+use liveshard_testkit::{ClusterOptions, LiveshardLauncher, LocalCluster, wait_until};
+use serde_json::{Value, json};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "requires LIVESHARD_PREVIOUS_BINARY"]
@@ -30,4 +32,61 @@ async fn no_request_fails_during_a_rolling_upgrade() -> Result<()> {
         .inspect(|report| println!("{report}"))
         .and_then(|report| report.check_violations().and(report.check_no_failures()))
         .with_context(|| format!("the logs are in {}", directory.keep().display()))
+}
+
+/// Release 0.1.0 was killed while it applied an entry that sets a payload of 30 kB on 100,000 points.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "requires root and the memory cgroup controller"]
+async fn entry_that_exhausted_the_memory_of_release_0_1_0_is_applied() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let launcher = Arc::new(LiveshardLauncher {
+        binary_path: env!("CARGO_BIN_EXE_liveshard").into(),
+        extra_arguments: Vec::new(),
+    });
+    let options = ClusterOptions {
+        has_memory_cgroups: true,
+        ..ClusterOptions::new(directory.path(), 1)
+    };
+    let mut cluster = LocalCluster::start_nodes(launcher, options).await?;
+    let node = &mut cluster.get_nodes_mut()[0];
+    node.get_memory_cgroup()
+        .context("the node has no cgroup")?
+        .limit_memory(2 << 30)?;
+    node.kill_process();
+    let data_directory = &node.get_config().data_directory;
+    fs::remove_dir_all(data_directory)?;
+    fs::create_dir(data_directory)?;
+    let archive_path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../tests/large_entry/0.1.0.tar.xz"
+    );
+    let mut command = Command::new("tar");
+    command
+        .args(["-xf", archive_path])
+        .current_dir(data_directory);
+    assert!(command.status()?.success());
+
+    node.start_process()?;
+    let client = reqwest::Client::builder().no_proxy().build()?;
+    let url = format!("{}/collections/products/points/99999", node.get_http_url());
+    let has_update = async || {
+        node.check_process()?;
+        let result = client.get(&url).send().await;
+        let Ok(response) = result.and_then(|response| response.error_for_status()) else {
+            return Ok(false);
+        };
+        let body: Value = response.json().await?;
+        assert_eq!(
+            body["result"]["payload"],
+            json!({"text": "x".repeat(30_000)})
+        );
+        Ok(true)
+    };
+    wait_until(
+        "a read",
+        Duration::from_mins(10),
+        Duration::from_secs(1),
+        has_update,
+    )
+    .await
 }

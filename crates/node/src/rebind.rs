@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use liveshard_cluster::MAJORITY_WINDOW;
-use liveshard_model::{ClusterVersion, Error, MapVersion, NodeId, Result, ShardKey};
+use liveshard_model::{Error, MapVersion, NodeId, Result, ShardKey};
 use liveshard_shard_map::{Command, Shard, ShardMap};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,7 @@ use tokio::time::sleep;
 
 use crate::{context::Context, map_fences::fence_collection, status::collect_reports};
 
-/// Returns the node's id once it cannot use an older map, even after a restart. Since cluster
-/// version 3.
+/// Returns the node's id once it cannot use an older map, even after a restart.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ConfirmStoredMap(pub MapVersion);
 
@@ -94,11 +93,6 @@ async fn find_skip_refusal<'a>(
     let map = context.cluster.load_map();
     let quorum_failure = (failures.iter())
         .find(|(key, _)| (map.get_shard(*key)).is_some_and(|shard| may_have_quorum(&map, shard)));
-    if map.cluster_version < ClusterVersion::V3 {
-        let remedy = "It may still serve the old name. Repair its failed peers, or stop them and \
-                      run `liveshard remove ID --force`";
-        return quorum_failure.map(|(_, error)| (remedy.into(), error));
-    }
     let node_ids = list_unconfirmed_nodes(context, &map).await;
     let (_, error) = quorum_failure.or(failures.first())?;
     (!node_ids.is_empty()).then(|| {

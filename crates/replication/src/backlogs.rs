@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Replication, outbox::RaftBatch};
 
-/// Overtakes the streams of the connection. Since cluster version 3.
+/// Overtakes the streams of the connection.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct BacklogProbe {
     /// Replicas of the receiver.

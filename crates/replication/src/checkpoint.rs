@@ -162,8 +162,8 @@ pub(crate) fn encode_hard_state(hard_state: HardState, fences: &StoredFences) ->
 /// Keeps the term and the vote. A fence asserts that the log has every earlier entry, which a
 /// salvaged one does not.
 pub fn remove_fences(encoded: Bytes) -> io::Result<Bytes> {
-    let (hard_state, fences) = decode_hard_state(Some(encoded))?;
-    Ok(encode_hard_state(hard_state, &fences.remove_evidence()))
+    let (hard_state, _) = decode_hard_state(Some(encoded))?;
+    Ok(encode_hard_state(hard_state, &StoredFences::default()))
 }
 
 fn decode_hard_state(encoded: Option<Bytes>) -> io::Result<(HardState, StoredFences)> {

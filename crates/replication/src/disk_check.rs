@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use liveshard_model::{ClusterVersion, NodeId, ReplicaId};
+use liveshard_model::{NodeId, ReplicaId};
 use liveshard_raft::{
     Absence, Body, Configuration, Evidence, Member, Message, Raft, list_waived_voters,
 };
@@ -65,7 +65,6 @@ impl Replication {
     pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
         let mut node_ids = BTreeSet::new();
         for group in self.list_groups() {
-            node_ids.extend(group.find_awaited_witness());
             let is_removed = |node_id| self.is_node_removed(group.0.member, node_id);
             if self.lacks_verdicts_without(&group, is_removed) {
                 let context = &self.0.context;
@@ -98,20 +97,6 @@ impl Replication {
         let is_sole_voter = group.0.driver.lock().raft.list_awaited_voters() == [group.0.member];
         group.is_awaiting_voter()
             && !(self.0.context.stamps).has_enough_verdicts(is_sole_voter, is_removed)
-    }
-
-    /// Until the returned guard is dropped, peers of release 0.1.0 do not wait for `node_id`.
-    pub fn report_node_as_lost(&self, node_id: NodeId) -> impl Drop + use<> {
-        let stamps = self.0.context.stamps.clone();
-        stamps.lost_node_ids.lock().insert(node_id);
-        scopeguard::guard(stamps, move |stamps| {
-            stamps.lost_node_ids.lock().remove(&node_id);
-        })
-    }
-
-    /// Returns the nodes that peers report as lost. Release 0.1.0 includes those of unchecked joins.
-    pub fn list_reported_lost_nodes(&self) -> BTreeSet<NodeId> {
-        self.0.context.stamps.list_reported_lost_nodes()
     }
 
     /// Replaces the waivers of `group`, so that none outlasts its evidence.
@@ -231,10 +216,7 @@ impl Replication {
         // The log of a retired replica is deleted, not empty.
         let is_log_complete = context.wal.list_groups().contains(&replica_id)
             || (self.0.map_evidence.get()).is_some_and(|map| map.is_replica_current(replica_id));
-        if context.runtime.get_cluster_version() >= ClusterVersion::V2
-            && is_log_complete
-            && let Ok((term, last_id)) = read_log_end(&context.wal, replica_id)
-        {
+        if is_log_complete && let Ok((term, last_id)) = read_log_end(&context.wal, replica_id) {
             let body = Body::StoredLog { nonce, last_id };
             (context.outbox).queue_message(replica_id, to, Message { term, body });
         }

@@ -100,7 +100,7 @@ impl Driver {
         state: &ReplicationState,
         checkpoint_index: Option<u64>,
     ) -> Self {
-        raft.set_recipients(fences.compute_recipients());
+        raft.set_recipients(fences.state.compute_recipients());
         Self {
             raft,
             fences,
@@ -429,7 +429,8 @@ impl Group {
                 || (raft
                     .get_catch_up_index()
                     .is_some_and(|index| log.get_applied_index() >= index)
-                    && (driver.fences.compute_recipients()).is_none_or(|ids| !ids.is_empty())),
+                    && (driver.fences.state.compute_recipients())
+                        .is_none_or(|ids| !ids.is_empty())),
             is_recovering: raft.is_recovering(),
             effective_configuration: raft.get_configuration().clone(),
             applied_configuration: applied_configuration.clone(),

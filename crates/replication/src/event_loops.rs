@@ -236,7 +236,6 @@ impl Replication {
             let is_audit = tick_number == TICKS_PER_AUDIT;
             self.record_intact_replicas(&groups);
             for group in &groups {
-                self.release_witnessed_stop(group);
                 self.refresh_waivers(group);
             }
             if warning_time.elapsed() >= WARNING_INTERVAL {

@@ -8,7 +8,7 @@ use liveshard_raft::{FencePlan, FenceState, LogId, MAX_FENCED_VOTER_COUNT};
 use liveshard_wal::WalSequence;
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, Replication, checkpoint::encode_hard_state, context::Context, driver::Driver};
+use crate::{Group, checkpoint::encode_hard_state, context::Context, driver::Driver};
 
 /// A shorter outage of a voter, such as a reconnection, causes no metadata command.
 const MIN_FENCED_DOWNTIME: Duration = Duration::from_secs(2);
@@ -17,25 +17,13 @@ const MIN_FENCED_DOWNTIME: Duration = Duration::from_secs(2);
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StoredFences {
     fences: Vec<Fence>,
-    /// The process id and the witness of an orderly stop of release 0.2.0. That release takes a copy
-    /// of the disk as current unless the witness has heard a later process.
-    witnessed_stop: Option<(u64, NodeId)>,
-}
-
-impl StoredFences {
-    /// Keeps only the wait for the witness. No witness confirms process id 0, which is never used.
-    pub fn remove_evidence(self) -> Self {
-        Self {
-            fences: Vec::new(),
-            witnessed_stop: self.witnessed_stop.map(|(_, witness_id)| (0, witness_id)),
-        }
-    }
+    /// Ignored. Release 0.2.0 stored an orderly stop here, and 0.3.0 decodes the field.
+    unused_stop: Option<(u64, NodeId)>,
 }
 
 #[derive(Default)]
 pub(crate) struct Fences {
     pub state: FenceState,
-    witnessed_stop: Option<(u64, NodeId)>,
     /// The WAL record that holds the newest fence.
     sequence: WalSequence,
 }
@@ -44,7 +32,6 @@ impl Fences {
     pub fn new(stored: StoredFences, may_lack_fence: bool) -> Self {
         Self {
             state: FenceState::new(stored.fences, may_lack_fence),
-            witnessed_stop: stored.witnessed_stop,
             ..Self::default()
         }
     }
@@ -52,14 +39,7 @@ impl Fences {
     pub fn to_stored(&self) -> StoredFences {
         StoredFences {
             fences: self.state.get_stored_fences().to_vec(),
-            witnessed_stop: self.witnessed_stop,
-        }
-    }
-
-    pub fn compute_recipients(&self) -> Option<BTreeSet<ReplicaId>> {
-        match self.witnessed_stop {
-            Some(_) => Some(BTreeSet::new()),
-            None => self.state.compute_recipients(),
+            unused_stop: None,
         }
     }
 }
@@ -70,25 +50,7 @@ impl Driver {
     }
 }
 
-impl Replication {
-    /// Ends the wait of `group` once its witness has heard this process, or is removed.
-    pub(crate) fn release_witnessed_stop(&self, group: &Group) {
-        if let Some(witness_id) = group.find_awaited_witness()
-            && (self.0.context.stamps.has_verdict(witness_id)
-                || self.is_node_removed(group.0.member, witness_id))
-        {
-            group.update_fences(|driver| driver.fences.witnessed_stop = None);
-        }
-    }
-}
-
 impl Group {
-    /// Returns the node that must hear this process before the replica can be part of a quorum.
-    pub fn find_awaited_witness(&self) -> Option<NodeId> {
-        let (_, witness_id) = self.0.driver.lock().fences.witnessed_stop?;
-        Some(witness_id)
-    }
-
     /// Whether [`Self::add_fence`] would add one.
     pub fn needs_fence(&self, is_stopping: bool) -> bool {
         (self.select_recipients(&self.0.driver.lock(), is_stopping)).is_some()
@@ -171,7 +133,7 @@ impl Group {
                 fences.sequence =
                     (self.0.context.wal).set_hard_state(self.0.member.replica_id, encoded);
             }
-            raft.set_recipients(fences.compute_recipients());
+            raft.set_recipients(fences.state.compute_recipients());
         });
     }
 }

@@ -330,16 +330,6 @@ impl Replication {
         (self.list_stored_groups().into_iter()).any(|id| stamps.is_replica_intact(id))
     }
 
-    /// Until the returned guard is dropped, peers of release 0.1.0 do not time out their wait for
-    /// the report of `replica_id` (G8).
-    pub fn mark_replica_as_opening(&self, replica_id: ReplicaId) -> impl Drop + use<> {
-        let stamps = self.0.context.stamps.clone();
-        stamps.opening_replica_ids.lock().insert(replica_id);
-        scopeguard::guard(stamps, move |stamps| {
-            stamps.opening_replica_ids.lock().remove(&replica_id);
-        })
-    }
-
     /// Makes the replicas up to `last_id` run the old-disk check even if the WAL has no state of them.
     pub fn set_last_earlier_replica_id(&self, last_id: ReplicaId) {
         *self.0.last_earlier_replica_id.lock() = last_id;

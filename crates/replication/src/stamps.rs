@@ -69,8 +69,8 @@ enum Rollback {
 #[derive(Serialize, Deserialize)]
 struct Announcement {
     stamp: Stamp,
-    /// The peers that are down. Only cluster version 1 needs this field.
-    awaited_nodes: BTreeSet<NodeId>,
+    /// Always empty. Release 0.3.0 decodes the field.
+    unused_node_ids: BTreeSet<NodeId>,
 }
 
 impl Message for Announcement {
@@ -78,16 +78,12 @@ impl Message for Announcement {
     const CLASS: TrafficClass = TrafficClass::Control;
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Verdict {
     process_id: u64,
     is_behind: bool,
-    /// Always `None`. Release 0.2.0 takes an id as proof of a current disk, which it is not.
-    last_other_process_id: Option<u64>,
-    /// The `awaited_nodes` whose removal the sender has requested.
-    lost_nodes: BTreeSet<NodeId>,
-    /// The replicas whose files the sender is reading, for recipients of release 0.1.0.
-    opening_replica_ids: BTreeSet<ReplicaId>,
+    /// Always empty. Release 0.3.0 decodes these fields.
+    unused_fields: (Option<u64>, BTreeSet<NodeId>, BTreeSet<ReplicaId>),
 }
 
 impl Message for Verdict {
@@ -102,7 +98,7 @@ struct StampFile {
     process_id: u64,
     is_behind: bool,
     peers: BTreeMap<NodeId, PeerRecord>,
-    /// Release 0.1.0 expects this field. Decoding ignores the content of its marks.
+    /// Release 0.3.0 decodes this field. Decoding ignores the content of the marks of 0.1.0.
     shutdown_mark: Option<()>,
 }
 
@@ -121,8 +117,8 @@ struct Delivery {
 
 #[derive(Default)]
 struct Verification {
-    /// The peers that have accepted this process's stamp, each with its latest verdict.
-    witnesses: BTreeMap<NodeId, Verdict>,
+    /// The peers that have accepted this process's stamp.
+    confirming_peers: BTreeSet<NodeId>,
     /// The latest announcement to each peer.
     deliveries: BTreeMap<NodeId, Delivery>,
     /// Whether a replica may have relied on the stamps instead of a voter's report.
@@ -138,9 +134,6 @@ pub(crate) struct Stamps {
     pub start_time: Instant,
     /// `None` if the machine has no usable shared memory.
     pub boot_record: Option<BootRecord>,
-    pub opening_replica_ids: Mutex<BTreeSet<ReplicaId>>,
-    /// The nodes whose forced removal this node is submitting.
-    pub lost_node_ids: Mutex<BTreeSet<NodeId>>,
     process_id: u64,
     start_sequence: WalSequence,
     /// The durable WAL sequence that the boot record has.
@@ -187,8 +180,6 @@ impl Stamps {
             options: options.clone(),
             start_time: Instant::now(),
             boot_record: boot_record.ok(),
-            opening_replica_ids: Mutex::default(),
-            lost_node_ids: Mutex::default(),
             process_id: file.process_id,
             start_sequence: wal.get_durable_sequence(),
             recorded_sequence: AtomicU64::default(),
@@ -246,7 +237,7 @@ impl Stamps {
     pub fn advance_rollback(&self, has_repaired_logs: impl FnOnce() -> bool) {
         if self.is_catching_up() && has_repaired_logs() {
             *self.rollback.lock() = Some(Rollback::Repaired);
-            self.verification.lock().witnesses.clear();
+            self.verification.lock().confirming_peers.clear();
         }
     }
 
@@ -273,9 +264,7 @@ impl Stamps {
         let verdict = Verdict {
             process_id: stamp.process_id,
             is_behind: true,
-            last_other_process_id: None,
-            lost_nodes: BTreeSet::new(),
-            opening_replica_ids: BTreeSet::new(),
+            ..Verdict::default()
         };
         self.transport.send_message(from, &verdict);
         false
@@ -287,9 +276,6 @@ impl Stamps {
         let stamp = self.get_own_stamp();
         let needs_verdicts = is_audit && has_recovering_replica();
         let mut recipients = self.transport.list_peers();
-        let awaited_nodes = (recipients.iter().copied())
-            .filter(|&id| needs_verdicts && self.transport.get_peer_status(id).is_down)
-            .collect();
         let mut verification = self.verification.lock();
         recipients.retain(|&node_id| {
             let delivery = Delivery {
@@ -307,7 +293,7 @@ impl Stamps {
             });
             let is_due = needs_verdicts
                 || (is_audit && !is_informed)
-                || !verification.witnesses.contains_key(&node_id);
+                || !verification.confirming_peers.contains(&node_id);
             if is_due {
                 verification.deliveries.insert(node_id, delivery);
             }
@@ -316,7 +302,7 @@ impl Stamps {
         drop(verification);
         let announcement = Announcement {
             stamp,
-            awaited_nodes,
+            unused_node_ids: BTreeSet::new(),
         };
         for node_id in recipients {
             self.transport.send_message(node_id, &announcement);
@@ -346,10 +332,8 @@ impl Stamps {
         }
         let verdict = Verdict {
             process_id: announcement.stamp.process_id,
-            last_other_process_id: None,
             is_behind: false,
-            lost_nodes: &announcement.awaited_nodes & &self.lost_node_ids.lock(),
-            opening_replica_ids: self.opening_replica_ids.lock().clone(),
+            ..Verdict::default()
         };
         self.transport.send_message(from, &verdict);
     }
@@ -360,7 +344,7 @@ impl Stamps {
         }
         let mut verification = self.verification.lock();
         if !verdict.is_behind {
-            verification.witnesses.insert(from, verdict);
+            verification.confirming_peers.insert(from);
             (verification.deliveries.entry(from)).and_modify(|last| last.is_accepted = true);
         } else if self.rollback.lock().is_none()
             && !std::mem::replace(&mut verification.is_rejected, true)
@@ -451,10 +435,10 @@ impl Stamps {
         is_sole_voter: bool,
         is_removed: impl Fn(NodeId) -> bool,
     ) -> bool {
-        let (witness_ids, mut silent_ids): (Vec<_>, Vec<_>) =
+        let (confirming_ids, mut silent_ids): (Vec<_>, Vec<_>) =
             (self.transport.list_peers().into_iter()).partition(|&id| self.has_verdict(id));
         silent_ids.retain(|&id| !(self.transport.get_peer_status(id).is_down && is_removed(id)));
-        silent_ids.len() <= witness_ids.len() + usize::from(is_sole_voter)
+        silent_ids.len() <= confirming_ids.len() + usize::from(is_sole_voter)
     }
 
     pub fn list_silent_peers(&self) -> Vec<NodeId> {
@@ -463,17 +447,9 @@ impl Stamps {
         peer_ids
     }
 
-    /// Returns the `lost_nodes` of the latest verdict of each reachable peer.
-    pub fn list_reported_lost_nodes(&self) -> BTreeSet<NodeId> {
-        (self.verification.lock().witnesses.iter())
-            .filter(|(id, _)| self.transport.get_peer_status(**id).is_reachable)
-            .flat_map(|(_, verdict)| verdict.lost_nodes.iter().copied())
-            .collect()
-    }
-
     /// Whether `node_id` has accepted the stamp of this process.
     pub fn has_verdict(&self, node_id: NodeId) -> bool {
-        self.verification.lock().witnesses.contains_key(&node_id)
+        self.verification.lock().confirming_peers.contains(&node_id)
     }
 
     pub fn is_replica_intact(&self, replica_id: ReplicaId) -> bool {

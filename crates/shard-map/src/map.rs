@@ -166,8 +166,7 @@ impl ShardMap {
         let collection_id = self.resolve_name(name)?.id;
         // Only an alias can return to a collection.
         let is_alias = self.aliases.contains_key(name);
-        let needs_map_version = is_alias
-            && (self.cluster_version < ClusterVersion::V3 || self.is_rebind_pending(collection_id));
+        let needs_map_version = is_alias && self.is_rebind_pending(collection_id);
         Some(NameBinding {
             collection_id,
             minimum_map_version: match is_alias {

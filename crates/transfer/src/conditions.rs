@@ -40,10 +40,7 @@ pub(crate) fn get_replica_condition(context: &Context, replica: &ShardReplica) -
     let status = group.get_status();
     let space_level = context.storage.get_space_level();
     let is_corrupt = !replica.get_store().list_suspect_files().is_empty();
-    if status.is_stopped
-        || group.is_awaiting_voter()
-        || group.find_awaited_witness().is_some()
-        || status.required_checkpoint_index.is_some()
+    if status.is_stopped || group.is_awaiting_voter() || status.required_checkpoint_index.is_some()
     {
         match is_corrupt {
             true => ReplicaCondition::RecoveringCorrupt,

@@ -5,7 +5,7 @@
 use std::{convert::Infallible, future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use liveshard_model::{ClusterVersion, NodeId, Result, ShardKey, TransferId};
+use liveshard_model::{NodeId, Result, ShardKey, TransferId};
 use liveshard_replica::ShardReplica;
 use liveshard_runtime::{Backoff, BulkClass};
 use liveshard_shard_map::{ShardMap, Transfer};
@@ -18,7 +18,7 @@ use crate::{context::Context, peer::call_peer};
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_secs(1));
 
-/// Whether the node has verified its replica since the drop began. Requires cluster version 3.
+/// Whether the node has verified its replica since the drop began.
 #[derive(Serialize, Deserialize)]
 struct IsReplicaVerified(TransferId);
 
@@ -94,9 +94,6 @@ async fn verify_files(store: &ReplicaStore) -> Result<()> {
 
 /// If the shard has a running drop, waits until a majority of the kept replicas is verified.
 pub(crate) async fn wait_for_verified_majority(context: &Context, shard_key: ShardKey) {
-    if context.runtime.get_cluster_version() < ClusterVersion::V3 {
-        return;
-    }
     let Some(transfer) = find_running_drop(&context.cluster.load_map(), shard_key).cloned() else {
         return;
     };

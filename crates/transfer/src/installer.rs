@@ -182,7 +182,7 @@ impl Installer {
         let initial_byte_count = self.staging.get_copied_byte_count();
         let activity = self.staging.get_activity().clone();
         let initial_received_bytes = activity.get_received_byte_count();
-        let peers = checkpoint.create_source(context.runtime.clone(), &node_ids);
+        let peers = checkpoint.create_source(&node_ids);
         let peers = Arc::new(peers.with_activity(activity.clone()));
         let download = async {
             let source =
@@ -197,7 +197,7 @@ impl Installer {
             let error = checkpoint.renew_until_obsolete(&node_ids).await;
             if self.staging.get_copied_byte_count() == initial_byte_count
                 && !context.runtime.get_bulk_io().has_transfer_backlog()
-                && !is_source_throttled(&context.runtime, &context.transport, source_id).await
+                && !is_source_throttled(&context.transport, source_id).await
             {
                 return error;
             }

@@ -166,11 +166,7 @@ impl Reconciler {
     ) -> Result<Arc<StoredCodebook>> {
         let transport = &self.0.transport;
         let file = fetch_codebook_descriptor(transport, source, hash).await?;
-        let source: Arc<dyn ChunkSource> = Arc::new(PeerSource::new(
-            self.0.runtime.clone(),
-            transport.clone(),
-            &[source],
-        ));
+        let source: Arc<dyn ChunkSource> = Arc::new(PeerSource::new(transport.clone(), &[source]));
         copy_codebook(&self.0, &self.0.peer_permits, &source, &file).await
     }
 }

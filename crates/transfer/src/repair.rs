@@ -3,7 +3,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use bytes::Bytes;
-use liveshard_model::{ClusterVersion, Result, ShardKey};
+use liveshard_model::{Result, ShardKey};
 use liveshard_runtime::{Backoff, BulkClass};
 use liveshard_storage::{RecordDescriptor, ReplicaStore, StoredFile};
 use tokio::sync::watch;
@@ -93,9 +93,6 @@ async fn fetch_record(
     shard_key: ShardKey,
     descriptor: RecordDescriptor,
 ) -> Option<Bytes> {
-    if context.runtime.get_cluster_version() < ClusterVersion::V3 {
-        return None;
-    }
     let (transport, request) = (&context.transport, ReadRecord(shard_key, descriptor));
     let node_ids = context.list_peer_ids(&context.cluster.load_map(), shard_key);
     for node_id in node_ids {

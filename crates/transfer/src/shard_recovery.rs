@@ -2,10 +2,7 @@
 
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
-use liveshard_model::{
-    ClusterVersion, Error, MapVersion, NodeId, RecoveryOutcome, Result, ShardKey,
-};
-use liveshard_replica::ShardReplica;
+use liveshard_model::{Error, MapVersion, NodeId, RecoveryOutcome, Result, ShardKey};
 use liveshard_replication::{LogId, LogSummary};
 use liveshard_shard_map::{Command, NodeState, RecoverySource, Replica, Shard, ShardMap};
 use liveshard_transport::{Rpc, TrafficClass};
@@ -14,7 +11,7 @@ use tokio::time::timeout;
 
 use crate::{
     context::Context,
-    peer::{PeerCheckpoint, Target, call_peer},
+    peer::{Target, call_peer},
     staging::Staging,
 };
 
@@ -59,8 +56,6 @@ struct Survivor {
     member: Replica,
     is_voter: bool,
     log: LogSummary,
-    /// Whether its node reports only the last id of `log`.
-    has_older_release: bool,
 }
 
 struct Plan {
@@ -239,31 +234,15 @@ async fn plan_recovery(
             map_version: map.version,
         };
         match call_peer(&context.transport, node_id, &request, INSPECTION_TIMEOUT).await?? {
-            ReplicaCondition::Running {
-                last_term,
-                last_index,
-                has_leader,
-            } => {
-                // The cluster version cannot rise beside a lost node, so the peer's release decides.
-                let version = context.transport.get_peer_status(node_id).protocol_version;
-                let has_older_release = version.is_some_and(|version| version < ClusterVersion::V3)
-                    || (context.runtime.get_failpoints())
-                        .is_held(format_args!("transfer.summarize_log.{node_id}"));
-                let log = if has_older_release {
-                    LogSummary::from_last_id(LogId {
-                        term: last_term,
-                        index: last_index,
-                    })
-                } else {
-                    let request = SummarizeLog(request.target);
-                    call_peer(&context.transport, node_id, &request, INSPECTION_TIMEOUT).await??
-                };
+            ReplicaCondition::Running { has_leader, .. } => {
+                let request = SummarizeLog(request.target);
+                let log =
+                    call_peer(&context.transport, node_id, &request, INSPECTION_TIMEOUT).await??;
                 let is_voter = shard.replicas.contains(&member);
                 survivors.push(Survivor {
                     member,
                     is_voter,
                     log,
-                    has_older_release,
                 });
                 is_leader_known |= has_leader;
             }
@@ -290,9 +269,6 @@ async fn plan_recovery(
         )));
     }
 
-    if source_node_id.is_none() && select_source(&survivors, None).is_err() {
-        fetch_missing_commit_ids(context, &shard, &mut survivors).await;
-    }
     let source = match select_source(&survivors, source_node_id)? {
         None => RecoverySource::Empty(select_founder(context, &map)),
         Some(best) => {
@@ -316,28 +292,6 @@ async fn plan_recovery(
     })
 }
 
-/// An older release reveals a committed id only in a checkpoint, which it leases only to members.
-async fn fetch_missing_commit_ids(context: &Context, shard: &Shard, survivors: &mut [Survivor]) {
-    let Some(Replica { replica_id, .. }) = shard.find_member(context.cluster.get_node_id()) else {
-        return;
-    };
-    let target = Target {
-        shard_key: shard.key,
-        replica_id,
-    };
-    for survivor in survivors
-        .iter_mut()
-        .filter(|survivor| survivor.has_older_release)
-    {
-        let node_id = survivor.member.node_id;
-        let lease = PeerCheckpoint::acquire_lease(context, node_id, target, 0).await;
-        match lease.and_then(|(_, manifest)| ShardReplica::get_applied_id(&manifest)) {
-            Ok(applied_id) => survivor.log.commit_id = applied_id,
-            Err(error) => tracing::warn!(%node_id, %error, "cannot read a survivor's commit id"),
-        }
-    }
-}
-
 /// Returns the survivor on `source_node_id`, or else the first that has the writes of all others.
 fn select_source(
     survivors: &[Survivor],
@@ -348,12 +302,6 @@ fn select_source(
         Some(node_id) => survivor.member.node_id == node_id,
         None => survivor.log.has_all_commands(&logs),
     });
-    let older_ids = Vec::from_iter(
-        (survivors
-            .iter()
-            .filter(|survivor| survivor.has_older_release))
-        .map(|survivor| survivor.member.node_id.0),
-    );
     match (source, source_node_id) {
         (None, Some(node_id)) => Err(Error::InvalidInput(format!(
             "The source peer {node_id} has no running replica of the shard"
@@ -368,19 +316,11 @@ fn select_source(
                     )
                 }));
             let descriptions = descriptions.join("; ");
-            Err(Error::InvalidInput(if older_ids.is_empty() {
-                format!(
-                    "The survivors have conflicting writes, and only the lost replicas knew which were \
+            Err(Error::InvalidInput(format!(
+                "The survivors have conflicting writes, and only the lost replicas knew which were \
                      acknowledged: {descriptions}. Usually they are those of the highest term. Select a \
                      survivor with --source-peer-id (REST: source_peer_id)"
-                )
-            } else {
-                format!(
-                    "Cannot compare the survivors' logs, because the peers {older_ids:?} run an older \
-                     release: {descriptions}. Upgrade those peers, or select a survivor with \
-                     --source-peer-id (REST: source_peer_id)"
-                )
-            }))
+            )))
         }
         _ => Ok(source),
     }

@@ -117,7 +117,6 @@ impl Supervisor {
             table,
             ..
         } = &*self.context;
-        let _opening = replication.mark_replica_as_opening(self.member.replica_id);
         runtime.pass_failpoint("transfer.open_replica").await;
         if replication
             .get_purged_index(self.member.replica_id)

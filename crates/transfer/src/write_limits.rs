@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use arc_swap::ArcSwap;
-use liveshard_model::{ClusterVersion, CollectionId, ShardKey};
+use liveshard_model::{CollectionId, ShardKey};
 use liveshard_runtime::RateLimiter;
 use liveshard_shard_map::{Replica, Shard, ShardMap, TransferCause};
 use liveshard_transport::{Message, TrafficClass};
@@ -35,7 +35,6 @@ pub(crate) struct WriteLimit {
     pub max_delay: Duration,
 }
 
-/// Requires cluster version 3.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct LimitWrites(ShardKey, WriteLimit);
 
@@ -169,7 +168,7 @@ async fn maintain_limits(context: Arc<Context>) {
                 _ => Instant::now(),
             };
             change_times.insert(member, (progress, change_time));
-            if change_time.elapsed() < IDLE_TIMEOUT && map.cluster_version >= ClusterVersion::V3 {
+            if change_time.elapsed() < IDLE_TIMEOUT {
                 if let Some(transfer_id) = move_id.filter(|_| activity.exceeds_move_limit()) {
                     let (runtime, context, key) = (&context.runtime, context.clone(), shard.key);
                     let abort = async move {

@@ -1,4 +1,4 @@
-//! Interleaves large frames with the other frames of a connection. Since cluster version 3.
+//! Interleaves large frames with the other frames of a connection.
 //!
 //! A frame of a stream is sent in fragments. It follows the earlier frames of its stream, and the
 //! earlier frames outside of streams. Any other frame may overtake it.

@@ -357,9 +357,7 @@ impl Cluster {
     ) -> Result<Vec<LogSummary>> {
         let mut logs = Vec::new();
         for &node_id in survivor_ids {
-            if let Some(replica) = map.metadata_group.find_member(node_id)
-                && self.membership.supports_v3(node_id)
-            {
+            if let Some(replica) = map.metadata_group.find_member(node_id) {
                 let request = SummarizeMetadataLog(replica);
                 logs.extend(self.call_survivor(node_id, &request).await?);
             }
@@ -372,9 +370,6 @@ impl Cluster {
         survivor: &Survivor,
         request: &InspectLogs,
     ) -> Result<(Survivor, Option<LoggedMap>)> {
-        if !self.membership.supports_v3(survivor.node_id) {
-            return Ok((survivor.clone(), None));
-        }
         self.call_survivor(survivor.node_id, request).await?
     }
 

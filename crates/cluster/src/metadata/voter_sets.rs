@@ -53,7 +53,7 @@ impl Cluster {
     }
 
     async fn fetch_later_configuration(&self, map: &ShardMap) -> Option<Arc<Configuration>> {
-        let calls = (self.membership.list_reachable_v3_nodes().into_iter()).map(async |node_id| {
+        let calls = (self.membership.list_reachable_nodes().into_iter()).map(async |node_id| {
             let request = FetchMetadataConfiguration(map.metadata_group.find_member(node_id)?);
             let call = self.membership.transport.call(node_id, &request);
             let configuration = timeout(FETCH_TIMEOUT, call).await.ok()?.ok()??;

@@ -29,8 +29,8 @@ impl Rpc for FetchAwaitedPeers {
 }
 
 impl Membership {
-    /// Needs no metadata quorum. Omits the nodes that do not answer, such as those of release 0.1.0
-    /// and those that have not opened their WAL.
+    /// Needs no metadata quorum. Omits the nodes that do not answer, such as those that
+    /// have not opened their WAL.
     pub(crate) async fn fetch_awaited_peers(&self) -> BTreeMap<NodeId, Vec<AwaitedPeer>> {
         let map = self.load_map();
         let calls = (map.nodes.keys().copied())

@@ -2,9 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use liveshard_model::{
-    ClusterOperation, ClusterVersion, Error, NodeId, Result, TransferId, TransferPlan,
-};
+use liveshard_model::{ClusterOperation, Error, NodeId, Result, TransferId, TransferPlan};
 use liveshard_shard_map::{Command, OperationCommand, Planner, TransferRequest, apply_command};
 
 use super::overview::{describe_problem, describe_request};
@@ -30,10 +28,8 @@ pub(super) fn plan_operation(
         OperationCommand::QueueRebalance { requests, .. } => build_plan(planner, &requests),
         OperationCommand::CancelTransfers(transfer_ids) => {
             let transfers = list_cancellable_transfers(planner, &transfer_ids)?;
-            if planner.map.cluster_version >= ClusterVersion::V3 {
-                let ids = transfers.iter().map(|&(id, _)| id).collect();
-                command = Command::Operation(OperationCommand::CancelUndecidedTransfers(ids));
-            }
+            let ids = transfers.iter().map(|&(id, _)| id).collect();
+            command = Command::Operation(OperationCommand::CancelUndecidedTransfers(ids));
             build_plan(planner, transfers.iter().map(|(_, request)| request))
         }
         _ => TransferPlan::default(),

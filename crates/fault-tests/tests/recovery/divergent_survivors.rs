@@ -125,7 +125,7 @@ fn conflicting_writes_require_an_explicit_source() {
 }
 
 #[test]
-fn missed_failover_is_no_conflict_with_a_survivor_of_an_older_release() {
+fn missed_failover_is_no_conflict_for_a_lagging_coordinator() {
     run_seeds(async |simulation| {
         let cluster = TestCluster::start(&simulation, 5).await;
         load_collection(&cluster, 5).await;
@@ -140,8 +140,6 @@ fn missed_failover_is_no_conflict_with_a_survivor_of_an_older_release() {
         lagging.restart_process();
         sleep(GUARANTEE_TIMEOUT).await;
         recover_metadata(lagging, true).await.unwrap();
-        let name = format!("transfer.summarize_log.{}", current.get_node_id());
-        let _older_release = lagging.machine.get_failpoints().hold_failpoint(&name);
         let outcome = recover_shard(lagging, true).await.unwrap();
         assert_eq!(outcome.source_node_id, Some(current.get_node_id()));
         assert_eq!(count_points(&cluster).await, STATIC_POINT_COUNT + 1);

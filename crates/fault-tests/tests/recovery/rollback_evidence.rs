@@ -3,7 +3,6 @@
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, REBUILD_DELAY};
 use liveshard_history::Write;
 use liveshard_model::{Fence, NodeId, OperatorService, Service};
-use liveshard_replication::remove_fences;
 use liveshard_runtime::FileFormat;
 use liveshard_wal::{Wal, WalOptions};
 use tokio::time::sleep;
@@ -198,40 +197,6 @@ async fn write_witnessed_stop(host: &Host, witness_id: NodeId) {
     host.machine.kill_process();
 }
 
-/// Salvages the WAL of the stopped `host`, as a start with a corrupt one does.
-async fn salvage_wal(host: &Host) {
-    let runtime = host.machine.restart_process();
-    let task = runtime.clone().spawn_task(async move {
-        Wal::request_salvage(&runtime).await.unwrap();
-        let wal = Wal::open_with(&runtime, WalOptions::default(), remove_fences);
-        wal.await.unwrap();
-    });
-    task.try_join().await.unwrap();
-    host.machine.kill_process();
-}
-
-#[test]
-fn salvage_keeps_the_witness_of_a_stop_without_its_process_id() {
-    run_seeds(async |simulation| {
-        let cluster = TestCluster::start(&simulation, 3).await;
-        load_collection(&cluster, 3).await;
-        let (host, witness_id) = (cluster.get_host(0), cluster.get_host(1).get_node_id());
-        host.shut_down_node().await.unwrap();
-        write_witnessed_stop(&host, witness_id).await;
-        salvage_wal(&host).await;
-
-        let runtime = host.machine.restart_process();
-        let wal = Wal::open(&runtime, WalOptions::default()).await.unwrap();
-        assert!(!wal.list_groups().is_empty());
-        for replica_id in wal.list_groups() {
-            let encoded = wal.get_group_state(replica_id).unwrap().hard_state.unwrap();
-            let (_, fences, stop): (HardState, Vec<Fence>, Option<(u64, NodeId)>) =
-                HARD_STATE_FORMAT.decode_value(&encoded).unwrap();
-            assert_eq!((fences.len(), stop), (0, Some((0, witness_id))));
-        }
-    });
-}
-
 #[test]
 fn replica_whose_hard_state_is_lost_repeats_no_term_of_its_log() {
     run_seeds(async |simulation| {
@@ -263,43 +228,29 @@ fn replica_whose_hard_state_is_lost_repeats_no_term_of_its_log() {
 }
 
 #[test]
-fn stop_of_release_0_2_0_waits_for_its_witness_or_for_its_removal() {
-    for is_witness_removed in [false, true] {
-        run_seeds(async |simulation| {
-            let cluster = TestCluster::start(&simulation, 3).await;
-            let (workload, network) =
-                (load_collection(&cluster, 3).await, simulation.get_network());
-            let [returning, upgraded, witness] = [0, 1, 2].map(|index| cluster.get_host(index));
-            let witness_id = witness.get_node_id();
-            sleep(GUARANTEE_TIMEOUT).await;
-            returning.machine.kill_process();
-            sleep(2 * REBUILD_DELAY).await;
-            upgraded.shut_down_node().await.unwrap();
-            write_witnessed_stop(&upgraded, witness_id).await;
+fn stop_of_release_0_2_0_is_no_evidence_of_a_current_disk() {
+    run_seeds(async |simulation| {
+        let cluster = TestCluster::start(&simulation, 3).await;
+        let (workload, network) = (load_collection(&cluster, 3).await, simulation.get_network());
+        let [dead, old, witness] = [0, 1, 2].map(|index| cluster.get_host(index));
+        sleep(GUARANTEE_TIMEOUT).await;
+        old.shut_down_node().await.unwrap();
+        write_witnessed_stop(&old, witness.get_node_id()).await;
+        let image = old.machine.get_disk().save_image();
 
-            network.isolate_nodes([&witness.machine]);
-            returning.restart_process();
-            for restart_host in [Host::restart_process, restart_with_assumed_disk] {
-                restart_host(&upgraded);
-                sleep(REBUILD_DELAY).await;
-                assert_write_fails(&workload, &returning).await;
-                assert_status_names_wait(&upgraded, &witness).await;
-                let overview = upgraded.run_request(async |node| node.get_overview().await);
-                let health = overview.await.unwrap().shards[0].health;
-                assert_eq!(health, liveshard_model::ShardHealth::Unavailable);
-            }
+        network.isolate_nodes([&witness.machine]);
+        restart_with_assumed_disk(&old);
+        sleep(2 * GUARANTEE_TIMEOUT).await;
+        write_key(&workload, &dead).await;
 
-            if is_witness_removed {
-                let removal = upgraded
-                    .run_request(async move |node| node.remove_node(witness_id, true).await);
-                removal.await.unwrap();
-                witness.machine.cut_power();
-            }
-            network.heal_partitions();
-            workload.finish_and_check().await;
-            assert!(upgraded.is_ready());
-        });
-    }
+        dead.machine.kill_process();
+        old.update_options(|options| options.replication.assumes_current_disk = false);
+        reboot_from_image(&old, &image);
+        network.heal_partitions();
+        assert_remains_unavailable(&workload, [&old, &witness]).await;
+        dead.restart_process();
+        workload.finish_and_check().await;
+    });
 }
 
 #[test]

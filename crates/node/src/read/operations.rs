@@ -221,7 +221,7 @@ impl ReadOperation for FindIds {
     }
 }
 
-/// Also returns the version of each match, and the log index of its view. Since cluster version 2.
+/// Also returns the version of each match, and the log index of its view.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FindVersions(pub FindIds);
 

@@ -51,7 +51,7 @@ pub(crate) enum ReadRefusal {
     /// The node could serve the shards that are not listed.
     Shards(Vec<(ShardId, ReplicaFailure)>),
     Node(ReplicaFailure),
-    /// Since cluster version 3. The coordinator must release the read's memory, and start it again.
+    /// The coordinator must release the read's memory, and start it again.
     MemoryTimeout,
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use liveshard_backup::{BackupPlan, BackupStore};
-use liveshard_model::{BackupInfo, ClusterVersion, Error, Result, ShardId, SnapshotId};
+use liveshard_model::{BackupInfo, Error, Result, ShardId, SnapshotId};
 use liveshard_runtime::{Backoff, Executor};
 use liveshard_shard_map::Collection;
 use liveshard_storage::{FileDescriptor, Manifest};
@@ -167,7 +167,7 @@ async fn finish_backup(
         lease, plan, files, ..
     } = backup;
     let name = plan.name.as_str();
-    if let Err(error) = store_files(context, failover, lease.id, &plan, files).await {
+    if let Err(error) = store_files(failover, lease.id, &plan, files).await {
         return Err(delete_failed_backup(context, name, error).await);
     }
     let completion = store_outcome(context, name, Outcome::Complete).await;
@@ -185,31 +185,25 @@ async fn finish_backup(
 
 /// Uploads the new `files` of `plan`, and verifies the shared ones.
 async fn store_files(
-    context: &Context,
     failover: &Failover,
     snapshot_id: SnapshotId,
     plan: &BackupPlan,
     files: Vec<(ShardId, FileDescriptor)>,
 ) -> Result<()> {
     let (repository, mut queues) = (&failover.repository, BTreeMap::<_, Vec<_>>::new());
-    let can_peers_verify = context.runtime.get_cluster_version() >= ClusterVersion::V3;
     for (shard_id, file) in files {
         let holder_id = plan.holder_ids[&shard_id];
-        let node_id = match plan.is_uploader(file.hash) || can_peers_verify {
-            true => holder_id,
-            false => context.cluster.get_node_id(),
-        };
-        queues.entry(node_id).or_default().push((holder_id, file));
+        queues.entry(holder_id).or_default().push(file);
     }
-    let queues = queues.into_iter().map(|(node_id, files)| {
-        let requests = stream::iter(files).map(move |(holder_id, file)| async move {
+    let queues = queues.into_iter().map(|(holder_id, files)| {
+        let requests = stream::iter(files).map(move |file| async move {
             if plan.is_uploader(file.hash) {
                 repository
                     .upload_file(holder_id, snapshot_id, file, &plan.name)
                     .await
             } else {
                 repository
-                    .repair_shared_file(node_id, holder_id, snapshot_id, file, plan)
+                    .repair_shared_file(holder_id, snapshot_id, file, plan)
                     .await
             }
         });

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use liveshard_backup::Repository;
-use liveshard_model::{ClusterVersion, ContentHash, Error, NodeId};
+use liveshard_model::{ContentHash, Error, NodeId};
 use liveshard_runtime::BulkClass;
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use crate::context::Context;
 const MAX_ATTEMPT_COUNT: u32 = 4;
 
 /// Makes the replicas of a node verify their copies of a file, which starts the repair of a corrupt
-/// one. Requires cluster version 3.
+/// one.
 #[derive(Serialize, Deserialize)]
 pub(super) struct VerifyReplicaFile(ContentHash);
 
@@ -58,11 +58,9 @@ impl Failover {
         let mut has_new_failure = false;
         for (node_id, hash) in self.repository.take_failures() {
             has_new_failure |= self.failed_node_ids.insert(node_id);
-            if context.runtime.get_cluster_version() >= ClusterVersion::V3 {
-                let (repository, request) = (context.repository.clone(), VerifyReplicaFile(hash));
-                let call = async move { repository.call_holder(node_id, &request).await };
-                context.runtime.spawn_task(call).detach();
-            }
+            let (repository, request) = (context.repository.clone(), VerifyReplicaFile(hash));
+            let call = async move { repository.call_holder(node_id, &request).await };
+            context.runtime.spawn_task(call).detach();
         }
         self.attempt_count += 1;
         let is_retried = has_new_failure && self.attempt_count < MAX_ATTEMPT_COUNT;

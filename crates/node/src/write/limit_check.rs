@@ -25,7 +25,7 @@ const MAX_CONCURRENT_SHARDS: usize = 16;
 /// A checked point is tested against every filter. With more filters, only the first step is checked.
 const MAX_FILTER_COUNT: usize = 100;
 
-/// Since cluster version 3. Addresses one shard.
+/// Addresses one shard.
 #[derive(Serialize, Deserialize)]
 pub(super) struct CheckLimits(pub ShardWrite);
 

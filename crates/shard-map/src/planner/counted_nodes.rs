@@ -3,15 +3,12 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use liveshard_model::{ClusterVersion, NodeId};
+use liveshard_model::NodeId;
 
 use crate::{Command, NodeState, OperationCommand, Planner};
 
 impl Planner<'_> {
     pub(super) fn plan_counted_nodes(&self) -> Vec<Command> {
-        if self.map.cluster_version < ClusterVersion::V3 {
-            return self.plan_counted_nodes_v1().collect();
-        }
         if self.map.additions_v3.majority_change.is_some() {
             return Vec::from_iter(self.plan_majority_change_end());
         }
@@ -106,22 +103,5 @@ impl Planner<'_> {
                 .unwrap_or(counted_ids);
         }
         counted_ids
-    }
-
-    /// In cluster versions 1 and 2, only a dead node without replicas does not count.
-    fn plan_counted_nodes_v1(&self) -> impl Iterator<Item = Command> {
-        let member_counts = self.map.count_node_members();
-        self.map.nodes.values().filter_map(move |node| {
-            let is_changed = if node.is_counted_in_majority {
-                self.is_unreachable_for(node.id, self.policy.rebuild_delay)
-                    && member_counts[&node.id] == 0
-            } else {
-                self.is_reachable(node.id)
-            };
-            is_changed.then_some(Command::SetNodeCounted {
-                node_id: node.id,
-                is_counted: !node.is_counted_in_majority,
-            })
-        })
     }
 }

@@ -211,15 +211,8 @@ impl Planner<'_> {
                     shard_key.shard_id
                 ))
             })?;
-        if self.map.cluster_version >= ClusterVersion::V3 {
-            return Ok(Command::Operation(
-                OperationCommand::CancelUndecidedTransfers([transfer_id].into()),
-            ));
-        }
-        Ok(Command::abort_transfer(
-            shard_key,
-            transfer_id,
-            "An operator aborted the transfer",
+        Ok(Command::Operation(
+            OperationCommand::CancelUndecidedTransfers([transfer_id].into()),
         ))
     }
 
@@ -313,18 +306,15 @@ impl Planner<'_> {
 
     pub(super) fn plan_blocked_transfers(&self) -> Option<Command> {
         let transfer_ids = &self.observations.blocked_transfer_ids;
-        (self.map.cluster_version >= ClusterVersion::V3
-            && *transfer_ids != self.map.additions_v3.blocked_transfer_ids)
-            .then(|| {
-                Command::Operation(OperationCommand::SetBlockedTransfers(transfer_ids.clone()))
-            })
+        (*transfer_ids != self.map.additions_v3.blocked_transfer_ids).then(|| {
+            Command::Operation(OperationCommand::SetBlockedTransfers(transfer_ids.clone()))
+        })
     }
 
     /// Whether the shard's rebuild would have to wait for the copy of `transfer`. A target that
     /// already accepts entries is about to finish.
     fn blocks_rebuild(&self, shard: &Shard, transfer: &Transfer) -> bool {
-        self.map.cluster_version >= ClusterVersion::V2
-            && transfer.cause != TransferCause::Rebuild
+        transfer.cause != TransferCause::Rebuild
             && self.requires_replacement(shard)
             && self.has_live_majority(&shard.list_node_ids())
             && transfer.added.is_some_and(|added| {

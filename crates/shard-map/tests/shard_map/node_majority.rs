@@ -72,7 +72,12 @@ fn a_tie_during_a_voter_change_requires_both_voter_majorities() {
 
 #[test]
 fn a_dead_node_counts_until_it_is_rebuilt_and_again_when_it_returns() {
-    for fixture in [create_version_2_fixture(6), Fixture::new(6, 1)] {
+    let mut upgraded = create_version_2_fixture(6);
+    upgraded.run_command(Command::RaiseClusterVersion {
+        version: ClusterVersion::MINIMUM,
+        last_node_id: NodeId(6),
+    });
+    for fixture in [upgraded, Fixture::new(6, 1)] {
         let mut fixture = fixture.with_collection(6, 3);
         let is_counted = |fixture: &Fixture| fixture.map.nodes[&NodeId(1)].is_counted_in_majority;
         fixture.set_downtime(NodeId(1), REBUILD_DELAY);
@@ -83,10 +88,7 @@ fn a_dead_node_counts_until_it_is_rebuilt_and_again_when_it_returns() {
         assert!(fixture.map.has_node_majority(|node_id| node_id.0 > 3));
         fixture.observations.unreachable_durations.clear();
         fixture.run_until_idle();
-        assert_eq!(
-            is_counted(&fixture),
-            fixture.map.cluster_version == ClusterVersion::V2
-        );
+        assert!(!is_counted(&fixture));
         fixture.create_collection("logs", 6, 3);
         fixture.run_until_idle();
         assert!(is_counted(&fixture));

@@ -100,14 +100,11 @@ fn rebuild_reuses_the_staged_files_of_a_drain_although_they_fill_the_disk() {
 }
 
 #[test]
-fn move_is_not_requeued_after_its_copy_or_in_cluster_version_1() {
-    let [mut copied, mut old] = [(); 2].map(|()| lose_node_during_move(3, 2));
-    copied.set_condition(4, ReplicaCondition::Healthy);
-    old.map.cluster_version = ClusterVersion::V1;
-    for mut fixture in [copied, old] {
-        fixture.run_controller();
-        assert_eq!(list_transfers(&fixture), [(Operator, 4, "running")]);
-    }
+fn move_is_not_requeued_after_its_copy() {
+    let mut fixture = lose_node_during_move(3, 2);
+    fixture.set_condition(4, ReplicaCondition::Healthy);
+    fixture.run_controller();
+    assert_eq!(list_transfers(&fixture), [(Operator, 4, "running")]);
 }
 
 #[test]

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use liveshard_model::{Error, NodeId, Result};
-use liveshard_runtime::Runtime;
 use liveshard_storage::Manifest;
 use liveshard_transport::Transport;
 use tokio::time::sleep;
@@ -55,8 +54,8 @@ impl PeerCheckpoint {
     }
 
     /// `node_ids` are the shard's replicas, including the one that granted the lease.
-    pub fn create_source(&self, runtime: Runtime, node_ids: &[NodeId]) -> PeerSource {
-        PeerSource::new(runtime, self.transport.clone(), node_ids).with_lease(self.lease_id)
+    pub fn create_source(&self, node_ids: &[NodeId]) -> PeerSource {
+        PeerSource::new(self.transport.clone(), node_ids).with_lease(self.lease_id)
     }
 
     /// Renews the lease until the leader, one of `node_ids`, has purged the entries that follow

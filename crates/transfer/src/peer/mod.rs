@@ -11,8 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub(crate) use checkpoint::PeerCheckpoint;
-use liveshard_model::{ClusterVersion, ContentHash, Error, NodeId, ReplicaId, Result, ShardKey};
-use liveshard_runtime::Runtime;
+use liveshard_model::{ContentHash, Error, NodeId, ReplicaId, Result, ShardKey};
 use liveshard_storage::{FileDescriptor, RecordDescriptor};
 use liveshard_transport::{Rpc, TrafficClass, Transport};
 use serde::{Deserialize, Serialize};
@@ -85,7 +84,7 @@ impl Rpc for ReadChunk {
     type Response = Result<Bytes>;
 }
 
-/// Returns a vector or a payload, if the node has an intact copy. Requires cluster version 3.
+/// Returns a vector or a payload, if the node has an intact copy.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadRecord(pub ShardKey, pub RecordDescriptor);
 
@@ -95,7 +94,7 @@ impl Rpc for ReadRecord {
     type Response = Option<Bytes>;
 }
 
-/// Returns `BulkIo::has_transfer_backlog`. Requires cluster version 3.
+/// Returns `BulkIo::has_transfer_backlog`.
 #[derive(Serialize, Deserialize)]
 struct HasTransferBacklog;
 
@@ -106,13 +105,8 @@ impl Rpc for HasTransferBacklog {
 }
 
 /// Whether `node_id` confirms that its rate limit delays the reads of chunks.
-pub(crate) async fn is_source_throttled(
-    runtime: &Runtime,
-    transport: &Transport,
-    node_id: NodeId,
-) -> bool {
-    runtime.get_cluster_version() >= ClusterVersion::V3
-        && call_peer(transport, node_id, &HasTransferBacklog, LEASE_TIMEOUT / 4).await == Ok(true)
+pub(crate) async fn is_source_throttled(transport: &Transport, node_id: NodeId) -> bool {
+    call_peer(transport, node_id, &HasTransferBacklog, LEASE_TIMEOUT / 4).await == Ok(true)
 }
 
 #[derive(Serialize, Deserialize)]

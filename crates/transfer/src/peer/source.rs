@@ -13,7 +13,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use liveshard_model::{ContentHash, Error, NodeId, Result};
-use liveshard_runtime::{Backoff, Runtime};
+use liveshard_runtime::Backoff;
 use liveshard_storage::FileDescriptor;
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
@@ -33,7 +33,6 @@ const RETRY_TIMEOUT: Duration = Duration::from_millis(600);
 /// Sends each read to the peer with the fewest pending reads, so a busy disk receives fewer.
 /// Files are named by content, so any peer that has the name has the same bytes.
 pub(crate) struct PeerSource {
-    runtime: Runtime,
     transport: Transport,
     activity: Arc<InstallActivity>,
     lease_id: Option<LeaseId>,
@@ -52,7 +51,7 @@ struct Peer {
 }
 
 impl PeerSource {
-    pub fn new(runtime: Runtime, transport: Transport, node_ids: &[NodeId]) -> Self {
+    pub fn new(transport: Transport, node_ids: &[NodeId]) -> Self {
         let peers = node_ids.iter().map(|&node_id| Peer {
             node_id,
             pending_read_count: AtomicUsize::new(0),
@@ -61,7 +60,6 @@ impl PeerSource {
             failures: Mutex::default(),
         });
         Self {
-            runtime,
             transport,
             activity: Arc::default(),
             lease_id: None,
@@ -72,8 +70,7 @@ impl PeerSource {
     /// Reads from the latest checkpoints of the target's shard, without a lease.
     pub(crate) fn from_replicas(context: &Context, target: Target, node_ids: &[NodeId]) -> Self {
         let nonce = context.runtime.generate_random_u64();
-        Self::new(context.runtime.clone(), context.transport.clone(), node_ids)
-            .with_lease(LeaseId { target, nonce })
+        Self::new(context.transport.clone(), node_ids).with_lease(LeaseId { target, nonce })
     }
 
     pub(super) fn with_lease(self, lease_id: LeaseId) -> Self {
@@ -121,7 +118,7 @@ impl PeerSource {
                 if deadline > Instant::now() {
                     continue;
                 }
-                if !is_source_throttled(&self.runtime, &self.transport, peer.node_id).await {
+                if !is_source_throttled(&self.transport, peer.node_id).await {
                     peer.has_timed_out.store(true, Relaxed);
                     return Err(Error::Unavailable(format!(
                         "no response for {IDLE_TIMEOUT:?}"

@@ -84,11 +84,7 @@ fn read_file_from_peers(behaviors: &[Behavior]) -> (Result<()>, Vec<usize>) {
         })
         .await;
 
-        let source: Arc<dyn ChunkSource> = Arc::new(PeerSource::new(
-            runtime.clone(),
-            receiver.clone(),
-            &node_ids,
-        ));
+        let source: Arc<dyn ChunkSource> = Arc::new(PeerSource::new(receiver.clone(), &node_ids));
         let chunks = stream_chunks(&runtime, &source, &file.descriptor, 0);
         let result = chunks.try_collect::<Vec<_>>().await;
         let result = result.map(|chunks| assert_eq!(chunks.concat(), file.content));

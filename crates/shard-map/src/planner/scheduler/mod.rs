@@ -6,7 +6,7 @@ mod queue;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use liveshard_model::{ClusterVersion, NodeId, ShardKey, TransferId};
+use liveshard_model::{NodeId, ShardKey, TransferId};
 
 use crate::{Command, NodeState, Planner, Shard, TransferCause, TransferRequest};
 
@@ -136,7 +136,7 @@ impl<'a> Scheduler<'a> {
     }
 
     /// Returns the running drop of `shard` if it keeps a lost replica whose rebuild could start.
-    /// From cluster version 3, a drop lasts as long as the verification of the kept replicas.
+    /// A drop lasts as long as the verification of the kept replicas.
     fn find_blocking_drop(&mut self, shard: &Shard) -> Option<TransferId> {
         let planner = self.planner;
         let transfer = (shard.transfer.as_ref())
@@ -144,9 +144,8 @@ impl<'a> Scheduler<'a> {
         let dropped_id = transfer.removed?.node_id;
         find_node(shard, |id| id != dropped_id && planner.requires_rebuild(id))?;
         let rebuild = self.plan_rebuild(shard)?;
-        (planner.map.cluster_version >= ClusterVersion::V3
-            // The drop of one lost replica gains nothing from yielding to that of another.
-            && (rebuild.added_node_id.is_some() || !planner.requires_rebuild(dropped_id))
+        // The drop of one lost replica gains nothing from yielding to that of another.
+        ((rebuild.added_node_id.is_some() || !planner.requires_rebuild(dropped_id))
             // `plan_aborts` has the command for a drop with another reason.
             && (planner.find_abort_reason(shard, &transfer.to_request())).is_none())
         .then_some(transfer.id)
