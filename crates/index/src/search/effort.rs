@@ -12,6 +12,9 @@ use crate::space::{Query, Space, subtract_vectors};
 /// The coordinates of a difference of two vectors are closer to Gaussian than those of one vector.
 const DIFFERENCE_DEVIATION_FACTOR: f32 = 0.6;
 
+/// A sparse query has at least this many coordinates per nonzero one.
+const MIN_SPARSITY_RATIO: usize = 16;
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Effort {
     /// Probing stops when the second half of the scanned entries contributed at most this fraction
@@ -26,6 +29,9 @@ pub struct Effort {
     /// See `Query::compute_min_deviation`.
     #[serde(skip)]
     pub min_deviation: f32,
+    /// Whether the search scans all codes instead of probing lists.
+    #[serde(skip)]
+    pub requires_scan: bool,
 }
 
 impl Effort {
@@ -40,6 +46,7 @@ impl Effort {
                 Distance::Cosine | Distance::Dot | Distance::Euclid => 0.0,
             },
             min_deviation: 0.0,
+            requires_scan: false,
         }
     }
 
@@ -82,9 +89,20 @@ impl Effort {
         Self {
             late_fraction: self.late_fraction / factor.min(1.0),
             confidence: self.confidence * (1.0 + 0.2 * factor.log2()).max(0.25),
+            requires_scan: self.requires_scan && percent >= 100,
             ..self
         }
     }
+}
+
+/// Whether `vector` has few nonzero coordinates, and most points lack one of them. Its neighbors then
+/// lie in the lists of their other coordinates. See `journal/recall-of-sparse-queries.md`.
+pub fn is_sparse_query(space: &Space, vector: &[f32]) -> bool {
+    let nonzero_count = vector.iter().filter(|&&value| value != 0.0).count();
+    // The center is a median, so this excludes dense vectors that are padded with zeros.
+    let is_rare = |(&value, &median): (&f32, &f32)| value != 0.0 && median == 0.0;
+    nonzero_count * MIN_SPARSITY_RATIO <= vector.len()
+        && vector.iter().zip(&space.center).any(is_rare)
 }
 
 /// `Effort::metric_deviation` for differences whose coordinates are drawn from `coordinates`. To

@@ -152,7 +152,11 @@ pub fn try_find_candidates(
     filter: Option<LazyFilter>,
     max_cost_ns: u64,
 ) -> Result<Vec<(Candidate, Option<ScoreEstimate>)>, AbandonReason> {
-    let effort = codebook.effort.raise_to_minimum(codebook.space.params);
+    // Calibration omits this rule, because its effort must suffice for the queries that probe.
+    let effort = Effort {
+        requires_scan: effort::is_sparse_query(&codebook.space, request.query),
+        ..codebook.effort.raise_to_minimum(codebook.space.params)
+    };
     search_postings(
         codebook,
         effort,

@@ -102,7 +102,7 @@ impl<'a, 'b> Prober<'a, 'b> {
         let scan_ns = self.estimate_scan_ns();
         // Each multiple of the default effort adds one budget that needs no reason to be spent.
         let scan_factor = scan_ns / (row_share * FULL_SCAN_BUDGET_NS);
-        if scan_factor > effort_factor - 1.0 {
+        if scan_factor > effort_factor - 1.0 && !self.scanner.pool.effort.requires_scan {
             if !self.probe_until_converged()? {
                 return Ok(false);
             }

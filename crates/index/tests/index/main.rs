@@ -10,6 +10,7 @@ mod replicas;
 mod scenario;
 mod search;
 mod sharded_index;
+mod sparse_queries;
 
 use dataset::{Dataset, Distribution, generate_vectors};
 use liveshard_index::{Codebook, EncodedVector, InlineRunner, train_codebook};

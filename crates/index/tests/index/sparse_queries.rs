@@ -1,0 +1,85 @@
+//! Queries with few nonzero coordinates, on TF-IDF vectors.
+
+use liveshard_index::{get_row_as_id, try_find_candidates};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Zipf;
+
+use super::dataset::to_unit_vector;
+use super::fixture::{Fixture, create_request};
+use super::*;
+
+/// Returns unit TF-IDF vectors of `term_count` terms, drawn from a Zipf distribution with `exponent`.
+fn generate_term_vectors(
+    count: usize,
+    dimension: usize,
+    term_count: usize,
+    exponent: f32,
+) -> Vec<Vec<f32>> {
+    let random = &mut ChaCha8Rng::seed_from_u64(count as u64);
+    let ranks = Zipf::new(dimension as f32, exponent).unwrap();
+    let generate_vector = |_| {
+        let mut vector = vec![0.0; dimension];
+        for rank in random.sample_iter(ranks).take(term_count) {
+            vector[dimension.min(rank as usize) - 1] += (rank * (dimension as f32).ln()).ln();
+        }
+        to_unit_vector(vector)
+    };
+    (0..count).map(generate_vector).collect()
+}
+
+#[test]
+fn queries_of_few_terms_keep_their_recall() {
+    for (distance, vector_count, dimension, term_count) in [
+        (Distance::Cosine, 20_000, 512, 6),
+        (Distance::Dot, 20_000, 1024, 6),
+        (Distance::Euclid, 40_000, 384, 10),
+    ] {
+        let vectors = generate_term_vectors(vector_count, dimension, term_count, 1.0);
+        let mut fixture = Fixture::new(Dataset::new(distance, vectors, 0), vector_count);
+        for (term_count, exponent) in [(1, 0.0), (2, 0.0), (6, 0.0), (4, 1.0)] {
+            fixture.dataset.queries =
+                generate_term_vectors(QUERY_COUNT, dimension, term_count, exponent);
+            fixture.assert_default_recall(&fixture.all_ids, 10);
+        }
+    }
+}
+
+#[test]
+fn dense_queries_with_zero_padding_do_not_scan() {
+    const VECTOR_COUNT: usize = 60_000;
+    let mut vectors = generate_vectors(Distribution::Uniform, VECTOR_COUNT + QUERY_COUNT, 8, 7);
+    vectors
+        .iter_mut()
+        .for_each(|vector| vector.resize(128, 0.0));
+    let fixture = Fixture::new(
+        Dataset::new(Distance::Euclid, vectors, QUERY_COUNT),
+        VECTOR_COUNT,
+    );
+    let row_sets = fixture.index.to_row_sets(&fixture.all_ids);
+    let shards = fixture.index.list_postings(&row_sets);
+    // Less than half the estimated cost of a scan.
+    let max_cost_ns = 4 * VECTOR_COUNT as u64;
+    let is_cheap = |query: &[f32]| {
+        let request = create_request(query, 10);
+        try_find_candidates(
+            &fixture.codebook,
+            &request,
+            &shards,
+            &get_row_as_id,
+            None,
+            max_cost_ns,
+        )
+        .is_ok()
+    };
+    let cheap_count = fixture
+        .dataset
+        .queries
+        .iter()
+        .filter(|query| is_cheap(query))
+        .count();
+    assert!(
+        cheap_count >= 95,
+        "{cheap_count} of {QUERY_COUNT} searches probe"
+    );
+}
