@@ -38,6 +38,7 @@ pub const DIMENSION: Limit = Limit::new("the vector size", 1, 65_536);
 /// Keeps every dot product and squared distance finite in `f32`. Cosine vectors are exempt.
 pub const MAX_VECTOR_NORM: f64 = 1e18;
 pub const SHARD_COUNT: Limit = Limit::new("shard_number", 1, 4_096);
+pub const DEFAULT_REPLICATION_FACTOR: u32 = 3;
 pub const REPLICATION_FACTOR: Limit = Limit::new("replication_factor", 1, 64);
 pub const PAYLOAD_INDEX_COUNT: Limit = Limit::new("the number of payload indexes", 0, 256);
 /// Every node holds the tuning parameters in its shard map.

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Transfer, transfer::chain_members};
 
-pub const DEFAULT_REPLICATION_FACTOR: u32 = 3;
 pub const MAX_REPLICATION_FACTOR: u32 = 128;
 pub const MAX_SHARD_COUNT: u32 = 4096;
 

@@ -147,7 +147,8 @@ impl JsonEnum for Option<i32> {
 }
 
 /// Implements `JsonForm` for structs, as objects of the listed fields; other keys are ignored.
-/// `field as "key"` renames a field, and `field in NAMES` marks an enumeration.
+/// `field as "key"` renames a field, `field | "key"` also reads it from another key, and
+/// `field in NAMES` marks an enumeration.
 macro_rules! map_messages {
     (@key $field:ident) => { stringify!($field) };
     (@key $field:ident $key:literal) => { $key };
@@ -157,7 +158,7 @@ macro_rules! map_messages {
     (@read $value:expr, $path:expr, $names:ident) => {
         JsonEnum::from_json_name($value, $path, $names)
     };
-    ($($message:ty { $($field:ident $(as $key:literal)? $(in $names:ident)?),* $(,)? })*) => {$(
+    ($($message:ty { $($field:ident $(as $key:literal)? $(| $alias:literal)? $(in $names:ident)?),* $(,)? })*) => {$(
         impl JsonForm for $message {
             fn to_json(&self) -> Option<serde_json::Value> {
                 Some($crate::admin::json_form::build_object([$((
@@ -172,6 +173,7 @@ macro_rules! map_messages {
                 Ok(Self {
                     $($field: {
                         let key = map_messages!(@key $field $($key)?);
+                        $(let key = if value[key].is_null() { $alias } else { key };)?
                         map_messages!(@read &value[key], &format!("{path}.{key}") $(, $names)?)?
                     },)*
                     ..Self::default()

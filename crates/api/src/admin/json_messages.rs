@@ -35,13 +35,14 @@ map_messages! {
     proto::CreateCollection {
         vectors_config as "vectors", sparse_vectors_config as "sparse_vectors", shard_number,
         sharding_method in SHARDING_METHOD, replication_factor, write_consistency_factor,
-        on_disk_payload, payload, id_tracker, hnsw_config, wal_config, optimizers_config,
-        quantization_config, strict_mode_config, rescoring_strategy in RESCORING_STRATEGY,
+        on_disk_payload, payload, id_tracker, hnsw_config, wal_config,
+        optimizers_config | "optimizer_config", quantization_config | "quantization",
+        strict_mode_config, rescoring_strategy in RESCORING_STRATEGY,
     }
     proto::UpdateCollection {
         vectors_config as "vectors", sparse_vectors_config as "sparse_vectors", params, hnsw_config,
-        optimizers_config, quantization_config, strict_mode_config,
-        rescoring_strategy in RESCORING_STRATEGY,
+        optimizers_config | "optimizer_config", quantization_config | "quantization",
+        strict_mode_config, rescoring_strategy in RESCORING_STRATEGY,
     }
     proto::CollectionInfo {
         status in COLLECTION_STATUS, optimizer_status, indexed_vectors_count, points_count,
@@ -61,18 +62,21 @@ map_messages! {
         on_disk_payload, payload, id_tracker,
     }
     proto::VectorParams {
-        size, distance in DISTANCE, hnsw_config, quantization_config, on_disk, memory in MEMORY,
-        datatype in DATATYPE, multivector_config,
+        size, distance in DISTANCE, hnsw_config, quantization_config | "quantization", on_disk,
+        memory in MEMORY, datatype in DATATYPE, multivector_config,
     }
-    proto::VectorParamsDiff { hnsw_config, quantization_config, on_disk, memory in MEMORY }
+    proto::VectorParamsDiff {
+        hnsw_config, quantization_config | "quantization", on_disk, memory in MEMORY,
+    }
     proto::HnswConfigDiff {
-        m, ef_construct, full_scan_threshold, max_indexing_threads, on_disk, payload_m,
-        inline_storage, memory in MEMORY, indexing_algorithm in INDEXING_ALGORITHM,
-        indexing_effort in INDEXING_EFFORT,
+        m, ef_construct, full_scan_threshold | "full_scan_threshold_kb", max_indexing_threads,
+        on_disk, payload_m, inline_storage, memory in MEMORY,
+        indexing_algorithm in INDEXING_ALGORITHM, indexing_effort in INDEXING_EFFORT,
     }
     proto::OptimizersConfigDiff {
-        deleted_threshold, vacuum_min_vector_number, default_segment_number, max_segment_size,
-        memmap_threshold, indexing_threshold, flush_interval_sec, max_optimization_threads,
+        deleted_threshold, vacuum_min_vector_number, default_segment_number,
+        max_segment_size | "max_segment_size_kb", memmap_threshold | "memmap_threshold_kb",
+        indexing_threshold | "indexing_threshold_kb", flush_interval_sec, max_optimization_threads,
         prevent_unoptimized,
     }
     proto::WalConfigDiff { wal_capacity_mb, wal_segments_ahead, wal_retain_closed }

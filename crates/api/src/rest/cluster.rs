@@ -20,6 +20,10 @@ const UNSUPPORTED_OPERATIONS: &[(&str, &str)] = &[
     ("restart_transfer", "`restart_transfer`"),
     ("start_resharding", "resharding"),
     ("abort_resharding", "resharding"),
+    ("finish_migrating_points", "resharding"),
+    ("commit_read_hash_ring", "resharding"),
+    ("commit_write_hash_ring", "resharding"),
+    ("finish_resharding", "resharding"),
 ];
 
 pub async fn get_cluster(call: Call) -> Result<Value> {

@@ -126,6 +126,56 @@ async fn updates_merge_tuning_and_replace_quantization() {
 }
 
 #[tokio::test]
+async fn undocumented_aliases_of_parameters_are_read() {
+    let harness = Harness::new().await;
+    let quantization = json!({"binary": {}});
+    let mut body = json!({
+        "vectors": {"a": {"size": 4, "distance": "Dot", "quantization": quantization}},
+        "quantization": quantization, "hnsw_config": {"full_scan_threshold_kb": 11},
+    });
+    for (route, size) in [("PUT C", 12), ("PATCH C", 13)] {
+        let keys = ["max_segment_size", "memmap_threshold", "indexing_threshold"];
+        body["optimizer_config"] = keys.iter().map(|key| (format!("{key}_kb"), size)).collect();
+        harness.fetch_result(route, &body).await;
+        let config = &harness.fetch_result("GET C", "").await["config"];
+        assert_eq!(
+            keys.map(|key| config["optimizer_config"][key].clone()),
+            [size; 3]
+        );
+        assert_eq!(config["hnsw_config"]["full_scan_threshold"], 11);
+        assert_eq!(config["quantization_config"], quantization);
+        assert_eq!(
+            config["params"]["vectors"]["a"]["quantization_config"],
+            quantization
+        );
+    }
+}
+
+#[tokio::test]
+async fn write_consistency_above_a_majority_is_refused() {
+    let harness = Harness::new().await;
+    let unsupported = json!({"write_consistency_factor": 3});
+    harness
+        .assert_rejection("PUT C", &unsupported, "at most 2")
+        .await;
+    let creation = json!({"replication_factor": 5, "write_consistency_factor": 3});
+    harness.fetch_result("PUT C", creation).await;
+    for (params, expected_text) in [
+        (json!({"write_consistency_factor": 4}), "at most 3"),
+        (json!({"replication_factor": 3}), "at most 2"),
+    ] {
+        let (status, envelope) = harness
+            .send_request("PATCH C", json!({"params": params}))
+            .await;
+        assert_eq!(status, 400);
+        assert!(envelope.to_string().contains(expected_text), "{envelope}");
+    }
+    harness
+        .fetch_result("PATCH C", json!({"params": {"replication_factor": 2}}))
+        .await;
+}
+
+#[tokio::test]
 async fn tuning_that_cannot_be_returned_is_not_stored() {
     let mut harness = Harness::new().await;
     let request = proto::CreateCollectionBuilder::new("c")

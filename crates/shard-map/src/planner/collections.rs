@@ -1,10 +1,12 @@
 //! Planning of new collections.
 
 use itertools::Itertools;
-use liveshard_model::{CollectionConfig, CreateCollection, Error, NodeId, Result};
+use liveshard_model::{
+    CollectionConfig, CreateCollection, Error, NodeId, Result, limits::DEFAULT_REPLICATION_FACTOR,
+};
 
 use crate::{
-    Command, DEFAULT_REPLICATION_FACTOR, NodeState, Planner,
+    Command, NodeState, Planner,
     apply::check_config,
     placement::{Candidate, place_replicas},
 };
