@@ -201,10 +201,10 @@ pub enum OperationCommand {
     /// Like `CancelTransfers`, but fails unless every transfer is queued or running. Requires cluster
     /// version 3.
     CancelUndecidedTransfers(BTreeSet<TransferId>),
-    /// Queues and starts an operator's request in one step, so that no other transfer precedes it.
-    /// Fails with `Error::Unavailable` if the shard has a queued or running transfer, or if its
+    /// Like `Command::QueueTransfer`, but no other drop of a working replica can precede it. Fails
+    /// with `Error::Unavailable` if the shard has a transfer or exceeds its replica count, or if its
     /// replicas are not `expected_replicas`. Requires cluster version 4.
-    StartExclusiveTransfer {
+    QueueExclusiveTransfer {
         request: TransferRequest,
         expected_replicas: Vec<Replica>,
     },

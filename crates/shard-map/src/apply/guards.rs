@@ -80,7 +80,7 @@ fn check_restore_conflict(command: &Command, map: &ShardMap) -> Result<()> {
         });
         match command {
             Command::QueueTransfer(request)
-            | Command::Operation(OperationCommand::StartExclusiveTransfer { request, .. })
+            | Command::Operation(OperationCommand::QueueExclusiveTransfer { request, .. })
                 if request.cause == TransferCause::Operator
                     && shard_keys.clone().contains(&request.shard_key) =>
             {

@@ -6,7 +6,7 @@ use super::{
     edit_node, edit_shard,
     nodes::set_draining,
     remove_entries,
-    transfers::{advance_transfer, requeue_transfer, start_exclusive_transfer},
+    transfers::{advance_transfer, queue_exclusive_transfer, requeue_transfer},
 };
 use crate::{
     OperationCommand, ShardMap, TransferCause, TransferEvent, TransferRequest, map::allocate_id,
@@ -46,11 +46,11 @@ pub fn apply_operation(map: &mut ShardMap, command: &OperationCommand) -> Result
             requests,
             clears_pins,
         } => queue_rebalance(map, requests, *clears_pins)?,
-        OperationCommand::StartExclusiveTransfer {
+        OperationCommand::QueueExclusiveTransfer {
             request,
             expected_replicas,
         } => {
-            start_exclusive_transfer(map, request, expected_replicas)?;
+            queue_exclusive_transfer(map, request, expected_replicas)?;
         }
         OperationCommand::RequeueTransfer {
             shard_key,

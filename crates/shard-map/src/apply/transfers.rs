@@ -66,13 +66,18 @@ pub fn queue_transfer(map: &mut ShardMap, request: &TransferRequest) -> Result<(
     Ok(())
 }
 
-pub fn start_exclusive_transfer(
+pub fn queue_exclusive_transfer(
     map: &mut ShardMap,
     request: &TransferRequest,
     expected_replicas: &[Replica],
 ) -> Result<()> {
-    let shard = map.require_shard(request.shard_key)?.clone();
+    let shard = map.require_shard(request.shard_key)?;
+    let config = &map.require_collection(shard.key.collection_id)?.config;
+    let target_count = shard
+        .replica_count_override
+        .unwrap_or(config.replication_factor);
     if shard.replicas != expected_replicas
+        || shard.replicas.len() > target_count as usize
         || shard.transfer.is_some()
         || map.iter_undecided_transfers(shard.key).next().is_some()
     {
@@ -81,9 +86,7 @@ pub fn start_exclusive_transfer(
             shard.key.shard_id
         )));
     }
-    queue_transfer(map, request)?;
-    let queued_id = TransferId(map.last_ids.transfer);
-    start_transfer(map, request, &shard.list_node_ids(), Some(queued_id))
+    queue_transfer(map, request)
 }
 
 pub fn start_transfer(

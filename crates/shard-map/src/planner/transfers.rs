@@ -66,7 +66,7 @@ impl Planner<'_> {
             self.check_active_count(shard, &request, min_active_count as usize)?;
             if self.map.cluster_version >= ClusterVersion::V4 {
                 return Ok(Command::Operation(
-                    OperationCommand::StartExclusiveTransfer {
+                    OperationCommand::QueueExclusiveTransfer {
                         request,
                         expected_replicas: shard.replicas.clone(),
                     },
