@@ -70,7 +70,7 @@ pub(crate) async fn set_payload_index(
 }
 
 /// Returns once no new request can use the previous payload schema.
-pub(crate) async fn commit_index_command(
+async fn commit_index_command(
     context: &Context,
     collection: Arc<Collection>,
     command: Command,

@@ -4,14 +4,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use liveshard_backup::{ArchiveReader, SnapshotIndex};
 use liveshard_model::{
-    ClusterVersion, CollectionId, Error, MapVersion, NodeId, PayloadSchema, ReplicaCondition,
-    RestoreId, RestoreInput, RestoreOptions, Result, ShardId, ShardKey, SnapshotScope,
-    validate_name,
+    ClusterVersion, CollectionId, Error, NodeId, PayloadSchema, ReplicaCondition, RestoreId,
+    RestoreInput, RestoreOptions, Result, ShardId, ShardKey, SnapshotScope, validate_name,
 };
 use liveshard_replica::ShardReplica;
-use liveshard_shard_map::{
-    Collection, Command, Shard, SnapshotCommand, SnapshotContents, get_metadata,
-};
+use liveshard_shard_map::{Collection, Command, Shard, SnapshotCommand, SnapshotContents};
 use liveshard_storage::Manifest;
 use tokio::time::timeout;
 
@@ -19,9 +16,7 @@ use super::{
     catalog::resolve_scope,
     lease::SnapshotLease,
     location::{ResolvedInput, resolve_input},
-    restore_config::{
-        add_config_after_completion, check_indexes, has_atomic_config, select_restored_indexes,
-    },
+    restore_config::{check_indexes, select_restored_indexes},
     restore_driver::wait_for_seals,
     restore_progress::wait_for_restore,
     seeding::seed_local_replica,
@@ -91,7 +86,6 @@ pub(super) async fn restore_snapshot(
         destination => destination,
     };
     context.runtime.pass_failpoint("restore.begin").await;
-    let mut config_task = None;
     let id = match destination {
         Destination::LiveShard(shard_key) => {
             seed_local_replica(context, shard_key, contents, lease, options.is_asynchronous)
@@ -111,21 +105,7 @@ pub(super) async fn restore_snapshot(
             .cloned();
             let collection = current.ok_or_else(create_deletion_error)?;
             check_indexes(&context, &scope, &collection, &required_indexes).await?;
-            let metadata = match scope.shard_id {
-                Some(_) => Default::default(),
-                None => get_metadata(&SnapshotIndex::from_bytes(&contents.index)?.config),
-            };
-            let id = begin_restore(&context, collection.id, scope.shard_id, contents).await?;
-            if !has_atomic_config(&context.cluster.load_map(), id) {
-                config_task = Some(context.runtime.spawn_task(add_config_after_completion(
-                    context.clone(),
-                    id,
-                    collection.id,
-                    required_indexes,
-                    metadata,
-                )));
-            }
-            id
+            begin_restore(&context, collection.id, scope.shard_id, contents).await?
         }
         Destination::NewCollection(command) => {
             begin_restore_into_new_collection(&context, *command, contents).await?
@@ -133,14 +113,8 @@ pub(super) async fn restore_snapshot(
     };
     drop(lease);
     if options.is_asynchronous {
-        if let Some(task) = config_task {
-            task.detach();
-        }
         wait_for_seals(&context, id).await?;
     } else {
-        if let Some(task) = config_task {
-            task.await?;
-        }
         wait_for_restore(&context, id).await?;
     }
     Ok(Some(id))
@@ -168,16 +142,6 @@ async fn plan_destination(
         context.cluster.read_linearizable_map().await?,
         &scope.collection_name,
     );
-    // A codebook does not record the cluster version for whose search it was calibrated.
-    if context.runtime.get_cluster_version() < ClusterVersion::V2
-        && index.cluster_id != map.cluster_id
-        && !index.codebooks.is_empty()
-    {
-        return Err(Error::InvalidInput(format!(
-            "Cannot restore into {scope}: in cluster version 1, nodes of release 0.1.0 could miss \
-             neighbors with the vector index of another cluster. Finish the upgrade first"
-        )));
-    }
     if scope.shard_id.is_none() && map.resolve_name(name).is_none() {
         validate_name(name)?;
         let mut request = index.to_create_request();
@@ -407,39 +371,21 @@ async fn begin_restore_into_new_collection(
     creation: Command,
     contents: SnapshotContents,
 ) -> Result<RestoreId> {
-    match creation {
-        Command::CreateCollection {
-            name,
-            config,
-            placement,
-        } if context.runtime.get_cluster_version() >= ClusterVersion::V3 => {
-            let command = SnapshotCommand::BeginRestoreIntoNewCollection {
-                name,
-                config,
-                placement,
-                contents,
-            };
-            context.cluster.submit_command(command.into()).await
-        }
-        creation => {
-            let version = context.cluster.submit_command(creation).await?;
-            begin_restore(
-                context,
-                find_created_collection(context, version)?,
-                None,
-                contents,
-            )
-            .await
-        }
-    }
-}
-
-fn find_created_collection(context: &Context, version: MapVersion) -> Result<CollectionId> {
-    let map = context.cluster.load_map();
-    let collection =
-        (map.collections.values()).find(|collection| collection.created_version == version);
-    let collection_id = collection.map(|collection| collection.id);
-    collection_id.ok_or_else(create_deletion_error)
+    let Command::CreateCollection {
+        name,
+        config,
+        placement,
+    } = creation
+    else {
+        unreachable!("plan_collection returns a CreateCollection, got {creation:?}");
+    };
+    let command = SnapshotCommand::BeginRestoreIntoNewCollection {
+        name,
+        config,
+        placement,
+        contents,
+    };
+    context.cluster.submit_command(command.into()).await
 }
 
 fn create_deletion_error() -> Error {

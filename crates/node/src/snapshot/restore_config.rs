@@ -1,21 +1,15 @@
 //! Combines the payload indexes and the metadata of a snapshot with those of an existing target.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use liveshard_backup::SnapshotIndex;
 use liveshard_model::{
-    ClusterVersion, CollectionId, Error, FieldType, JsonObject, JsonPath, Payload, PayloadSchema,
-    RestoreId, Result, SnapshotScope,
+    CollectionId, Error, FieldType, JsonPath, Payload, PayloadSchema, RestoreId, Result,
+    SnapshotScope,
 };
-use liveshard_runtime::Backoff;
-use liveshard_shard_map::{
-    Collection, Command, Restore, ShardMap, SnapshotCommand, get_metadata, plan_metadata_addition,
-};
+use liveshard_shard_map::{Collection, Restore, ShardMap, SnapshotCommand, get_metadata};
 
-use super::restore_progress::wait_for_decision;
-use crate::{catalog::commit_index_command, context::Context, status::read_statistics};
-
-const CONFIG_BACKOFF: Backoff = Backoff::for_background().with_timeout(Duration::from_secs(60));
+use crate::{context::Context, status::read_statistics};
 
 /// Returns the command that completes `restore`, and adds the configuration of `index` with it.
 pub(super) fn build_completion(
@@ -24,17 +18,6 @@ pub(super) fn build_completion(
     index: SnapshotIndex,
 ) -> SnapshotCommand {
     let (id, is_shard_restore) = (restore.id, restore.scope.shard_id.is_some());
-    if !has_atomic_config(map, id) {
-        return SnapshotCommand::CompleteRestore {
-            id,
-            // This command fences only the groups that it replaces.
-            payload_schema: match is_shard_restore {
-                true => PayloadSchema::new(),
-                false => index.config.payload_schema,
-            },
-            codebooks: index.codebooks,
-        };
-    }
     // A collection that the restore created has had the metadata from its creation.
     let is_new_collection = (map.collections.get(&restore.collection_id))
         .is_some_and(|collection| collection.created_version == id);
@@ -49,12 +32,6 @@ pub(super) fn build_completion(
     }
 }
 
-/// Whether restore `id` began in cluster version 3 or later, so that every driver completes it with
-/// `CompleteRestoreWithConfig`.
-pub(super) fn has_atomic_config(map: &ShardMap, id: RestoreId) -> bool {
-    map.continues_point_versions(id)
-}
-
 /// A shard snapshot of the target itself changes no index.
 pub(super) fn select_restored_indexes(
     map: &ShardMap,
@@ -67,57 +44,6 @@ pub(super) fn select_restored_indexes(
         true => PayloadSchema::new(),
         false => index.config.payload_schema.clone(),
     }
-}
-
-/// Without `has_atomic_config`, the request adds the missing entries of `payload_schema` and
-/// `metadata` once restore `id` is complete. Its driver may run an earlier release.
-pub(super) async fn add_config_after_completion(
-    context: Arc<Context>,
-    id: RestoreId,
-    collection_id: CollectionId,
-    payload_schema: PayloadSchema,
-    metadata: JsonObject,
-) -> Result<()> {
-    wait_for_decision(&context, id).await?;
-    let find_collection = || {
-        context
-            .cluster
-            .load_map()
-            .collections
-            .get(&collection_id)
-            .cloned()
-    };
-    let add_config = || async {
-        for (key, schema) in &payload_schema {
-            if let Some(collection) = find_collection()
-                && !collection.config.payload_schema.contains_key(key)
-            {
-                let command = Command::SetPayloadIndex {
-                    collection_id,
-                    key: key.clone(),
-                    schema: Some(schema.clone()),
-                };
-                commit_index_command(&context, collection, command).await?;
-            }
-        }
-        if let Some(collection) = find_collection()
-            && let Some(update) = plan_metadata_addition(&collection.config, metadata.clone())
-        {
-            let command = Command::UpdateCollection {
-                collection_id,
-                update,
-            };
-            context.cluster.submit_command(command).await?;
-        }
-        Ok::<_, Error>(())
-    };
-    let result = CONFIG_BACKOFF.retry_operation(add_config, |_| true).await;
-    result.map_err(|error| {
-        tracing::warn!(restore_id = %id, %error, "cannot add the configuration of a snapshot");
-        Error::UnknownOutcome(format!(
-            "Restore {id} is complete, but its target may lack payload indexes or metadata of the snapshot. {error}"
-        ))
-    })
 }
 
 /// Returns the running restore whose completion adds an index of `key` if there is none.
@@ -163,14 +89,6 @@ pub(super) async fn check_indexes(
         && let Some((key, schema)) = (missing_indexes.iter())
             .find(|(_, schema)| matches!(schema.field_type, FieldType::Text(_) | FieldType::Uuid))
     {
-        if context.runtime.get_cluster_version() < ClusterVersion::V3 {
-            return Err(Error::InvalidInput(format!(
-                "Cannot restore into {scope}: below cluster version 3, a shard cannot gain the \
-                 snapshot's payload index of `{key}`, {:?}, together with its points. Create that \
-                 index first, or finish the upgrade",
-                schema.field_type
-            )));
-        }
         let statistics = (read_statistics(context, collection).await)
             .map_err(|error| Error::Unavailable(format!("Cannot restore into {scope}: {error}")))?;
         // A concurrent restore of another shard adds the index together with its points.
