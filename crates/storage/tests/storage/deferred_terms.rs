@@ -108,15 +108,20 @@ fn start_defers_the_stored_terms_that_do_not_fit() {
     });
 }
 
+async fn reopen_with_deferred_rows(node: SimulatedNode) -> TestReplica {
+    let mut replica = create_replica(node).await;
+    create_index(&replica).await;
+    replica.node.set_available_memory_bytes(0);
+    replica.apply_write(create_update(0, TERM_COUNT)).await;
+    replica.take_final_checkpoint().await;
+    reopen_store(&mut replica, MEMORY_BYTES).await;
+    replica
+}
+
 #[test]
 fn deferred_rows_are_indexed_after_a_restart() {
     run_simulation(1, async |simulation| {
-        let mut replica = create_replica(simulation.add_node("a")).await;
-        create_index(&replica).await;
-        replica.node.set_available_memory_bytes(0);
-        replica.apply_write(create_update(0, TERM_COUNT)).await;
-        replica.take_final_checkpoint().await;
-        reopen_store(&mut replica, MEMORY_BYTES).await;
+        let replica = reopen_with_deferred_rows(simulation.add_node("a")).await;
         check_deferral(&replica);
         check_conversion(&replica).await;
     });
@@ -125,12 +130,7 @@ fn deferred_rows_are_indexed_after_a_restart() {
 #[test]
 fn conversion_keeps_concurrent_writes() {
     run_simulation(1, async |simulation| {
-        let mut replica = create_replica(simulation.add_node("a")).await;
-        create_index(&replica).await;
-        replica.node.set_available_memory_bytes(0);
-        replica.apply_write(create_update(0, TERM_COUNT)).await;
-        replica.take_final_checkpoint().await;
-        reopen_store(&mut replica, MEMORY_BYTES).await;
+        let mut replica = reopen_with_deferred_rows(simulation.add_node("a")).await;
         let failpoint = (replica.node.get_failpoints()).hold_failpoint("storage.convert_fields");
         failpoint.wait_for_hits(1).await;
         check_deferral(&replica);
