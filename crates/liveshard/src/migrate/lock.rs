@@ -1,15 +1,26 @@
 //! The lock with which the target refuses the writes of other clients. See `journal/migration-lock.md`.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use liveshard_model::{ClusterOverview, ClusterVersion, MigrationLock};
+use liveshard_runtime::Backoff;
 
 use super::{collection::RemoteCollection, pass::Migration};
 
+/// The cluster version rises only some time after the last upgraded node has become ready.
+const UPGRADE_BACKOFF: Backoff = Backoff::for_foreground().with_timeout(Duration::from_secs(10));
+
 /// Fails unless the cluster of `target` has migration locks.
 pub async fn check_lock_support(target: &RemoteCollection) -> Result<()> {
-    let client = target.get_client();
-    let overview: ClusterOverview = client.fetch_resource(&["cluster", "overview"]).await?;
-    let version = overview.cluster_version;
+    let (client, mut backoff) = (target.get_client(), UPGRADE_BACKOFF);
+    let version = loop {
+        let overview: ClusterOverview = client.fetch_resource(&["cluster", "overview"]).await?;
+        if overview.cluster_version >= ClusterVersion::V4 || backoff.is_expired() {
+            break overview.cluster_version;
+        }
+        backoff.wait_for_retry().await;
+    };
     ensure!(
         version >= ClusterVersion::V4,
         "the target has cluster version {version}, but a pass needs version {} to lock its collection. \
