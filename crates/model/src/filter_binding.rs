@@ -8,6 +8,13 @@ use crate::{
     Predicate, Range, extend_nested_prefix,
 };
 
+impl FieldType {
+    /// Whether [`Filter::bind_predicates`] applies an index of this type, so that it changes matches.
+    pub fn changes_matches(self) -> bool {
+        matches!(self, Self::Text(_) | Self::Uuid | Self::Datetime)
+    }
+}
+
 impl Filter {
     /// Applies the text, uuid and datetime indexes of `schema` to the predicates on their fields.
     pub fn bind_predicates(&mut self, schema: &PayloadSchema) {

@@ -61,16 +61,21 @@ fn restore_refuses_a_target_with_a_conflicting_index() {
 
 #[test]
 fn shard_restore_does_not_change_the_matches_of_other_shards() {
-    run_simulation(3, async |simulation| {
-        let (fixture, host, snapshot) = create_indexed_snapshot(&simulation).await;
-        let target = fixture.cluster.get_collection(TARGET);
-        let key = (0..).find(|&key| target.route_point(PointId::Integer(key)).key.shard_id.0 == 1);
-        upsert_points(&host, TARGET, key).await.unwrap();
-        let result = restore_shards(&host, &snapshot, Some(0)).await;
-        assert_invalid_input(result, "payload index of `tenant`");
-        set_index(&host, TARGET, FieldType::Uuid).await;
-        restore_shards(&host, &snapshot, Some(0)).await.unwrap();
-    });
+    for field_type in [FieldType::Uuid, FieldType::Datetime] {
+        run_simulation(3, async move |simulation| {
+            let (fixture, host, _) = create_indexed_snapshot(&simulation).await;
+            set_index(&host, SOURCE, field_type).await;
+            let snapshot = Snapshot::create(host.clone(), None).await.unwrap();
+            let target = fixture.cluster.get_collection(TARGET);
+            let key =
+                (0..).find(|&key| target.route_point(PointId::Integer(key)).key.shard_id.0 == 1);
+            upsert_points(&host, TARGET, key).await.unwrap();
+            let result = restore_shards(&host, &snapshot, Some(0)).await;
+            assert_invalid_input(result, "payload index of `tenant`");
+            set_index(&host, TARGET, field_type).await;
+            restore_shards(&host, &snapshot, Some(0)).await.unwrap();
+        });
+    }
 }
 
 #[test]

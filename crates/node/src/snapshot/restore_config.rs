@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use liveshard_backup::SnapshotIndex;
 use liveshard_model::{
-    CollectionId, Error, FieldType, JsonPath, Payload, PayloadSchema, RestoreId, Result,
-    SnapshotScope,
+    CollectionId, Error, JsonPath, Payload, PayloadSchema, RestoreId, Result, SnapshotScope,
 };
 use liveshard_shard_map::{Collection, Restore, ShardMap, SnapshotCommand, get_metadata};
 
@@ -86,8 +85,8 @@ pub(super) async fn check_indexes(
         }
     }
     if scope.shard_id.is_some()
-        && let Some((key, schema)) = (missing_indexes.iter())
-            .find(|(_, schema)| matches!(schema.field_type, FieldType::Text(_) | FieldType::Uuid))
+        && let Some((key, schema)) =
+            (missing_indexes.iter()).find(|(_, schema)| schema.field_type.changes_matches())
     {
         let statistics = (read_statistics(context, collection).await)
             .map_err(|error| Error::Unavailable(format!("Cannot restore into {scope}: {error}")))?;
