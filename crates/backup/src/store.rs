@@ -88,6 +88,11 @@ impl BackupStore {
         Ok(object.into_stream().map_err(convert_error).boxed())
     }
 
+    /// Includes incomplete backups, and reads no plan.
+    pub async fn list_backup_names(&self) -> Result<BTreeSet<String>> {
+        self.list_names(PLANS_PREFIX).await
+    }
+
     /// Omits a backup whose plan cannot be decoded.
     pub async fn list_backups(&self) -> Result<Vec<BackupInfo>> {
         let mut backups = Vec::new();

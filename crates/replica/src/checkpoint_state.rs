@@ -3,17 +3,18 @@
 use std::io;
 
 use bytes::Bytes;
-use liveshard_model::MapVersion;
+use liveshard_model::{MapVersion, Tagged};
 use liveshard_runtime::FileFormat;
 use liveshard_storage::Manifest;
 use serde::{Deserialize, Serialize};
 
-use crate::restore_state::RestoreState;
+use crate::{restore_state::RestoreState, snapshot_hashes::SnapshotHashes};
 
-/// Version 2 appends the version offset, and is written only if there is one.
+/// Version 2 appends the version offset. Version 3 appends it as an `Option`, and the tagged fields.
+/// A state is written in the lowest version that can hold it.
 const FORMAT: FileFormat = FileFormat {
     magic: *b"LSSHARDS",
-    version: 2,
+    version: 3,
 };
 
 #[derive(Default, Serialize, Deserialize)]
@@ -26,22 +27,39 @@ pub(crate) struct CheckpointState {
     /// points while `replication_state` is `None`. Since cluster version 3.
     #[serde(skip)]
     pub version_offset: Option<u64>,
+    #[serde(skip)]
+    pub tagged_fields: TaggedShardFields,
+}
+
+/// The fields of cluster version 4 and later, which are encoded by name.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct TaggedShardFields {
+    pub snapshot_hashes: SnapshotHashes,
 }
 
 impl CheckpointState {
     pub fn from_manifest(manifest: &Manifest) -> io::Result<Self> {
         FORMAT.decode_by_version(manifest.get_replication_state(), |version, body| {
             let (mut state, suffix) = postcard::take_from_bytes::<Self>(body)?;
-            if version >= 2 {
-                state.version_offset = Some(postcard::from_bytes(suffix)?);
+            match version {
+                1 => {}
+                2 => state.version_offset = Some(postcard::from_bytes(suffix)?),
+                _ => {
+                    (state.version_offset, Tagged(state.tagged_fields)) =
+                        postcard::from_bytes(suffix)?
+                }
             }
             Ok(state)
         })
     }
 
     pub fn to_bytes(&self) -> Bytes {
+        if self.tagged_fields != TaggedShardFields::default() {
+            return FORMAT.encode_value(&(self, self.version_offset, Tagged(&self.tagged_fields)));
+        }
         match self.version_offset {
-            Some(offset) => FORMAT.encode_value(&(self, offset)),
+            Some(offset) => FORMAT.with_version(2).encode_value(&(self, offset)),
             None => FORMAT.with_version(1).encode_value(self),
         }
     }

@@ -1,9 +1,11 @@
 //! The entries of a shard's log.
 
 use bytes::Bytes;
-use liveshard_model::{Error, MapVersion, PointId, RestoreId};
+use liveshard_model::{Error, MapVersion, PointId, RestoreId, Tagged};
 use liveshard_storage::ShardWrite;
 use serde::{Deserialize, Serialize};
+
+use crate::SnapshotHashChange;
 
 /// The variant order is part of the stored format: append new variants.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +26,8 @@ pub enum ShardCommand {
         map_version: MapVersion,
         write: ShardWrite,
     },
+    /// Since cluster version 4. It is no write, so it does not prevent a `Seal`.
+    ChangeSnapshotHashes(Tagged<SnapshotHashChange>),
 }
 
 impl ShardCommand {

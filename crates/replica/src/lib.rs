@@ -8,9 +8,11 @@ mod input_check;
 mod restore_state;
 mod shard_replica;
 mod shard_table;
+mod snapshot_hashes;
 mod state_machine;
 
 pub use command::{ShardCommand, ShardResponse};
 pub use growth::estimate_rewritten_bytes;
 pub use shard_replica::{ShardReplica, to_member};
 pub use shard_table::ShardTable;
+pub use snapshot_hashes::SnapshotHashChange;

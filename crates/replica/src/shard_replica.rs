@@ -1,6 +1,7 @@
 //! One replica that runs on this node.
 
 use std::{
+    collections::BTreeSet,
     path::Path,
     sync::{
         Arc,
@@ -9,10 +10,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use liveshard_model::{Error, MapVersion, RestoreId, Result, ShardKey, VectorSchema};
+use liveshard_model::{ContentHash, Error, MapVersion, RestoreId, Result, ShardKey, VectorSchema};
 use liveshard_replication::{
-    Group, InitialState, LogId, Member, ProposeError, Replication, RequestId,
-    get_checkpoint_log_id, list_checkpoint_members,
+    Group, InitialState, LogId, Member, ProposeError, Replication, RequestId, get_checkpoint_log_id,
 };
 use liveshard_runtime::Pool;
 use liveshard_shard_map::{Collection, Replica, Shard};
@@ -91,42 +91,6 @@ impl ShardReplica {
         }
     }
 
-    /// Whether `manifest` is a checkpoint of a group that `shard` had before a recovery or a restore
-    /// replaced it. Replica ids only rise, so all its members are then older than the founders.
-    pub fn is_from_replaced_group(manifest: &Manifest, shard: &Shard) -> Result<bool> {
-        let Some(state) = CheckpointState::from_manifest(manifest)?.replication_state else {
-            // Only the founder of a restored group starts with points.
-            return Ok(manifest.get_point_count() > 0 && shard.restored_version.is_none());
-        };
-        let members = list_checkpoint_members(&state)?;
-        Ok((shard.founding_replicas.iter()).all(|founder| {
-            members
-                .iter()
-                .all(|member| member.replica_id < founder.replica_id)
-        }))
-    }
-
-    /// Whether `shard` still has a majority of the members in the checkpoint `manifest`. Otherwise, a
-    /// recovery may have continued from a survivor that lacked writes of that checkpoint.
-    pub fn retains_checkpoint_majority(manifest: &Manifest, shard: &Shard) -> Result<bool> {
-        let Some(state) = CheckpointState::from_manifest(manifest)?.replication_state else {
-            return Ok(true);
-        };
-        let members = list_checkpoint_members(&state)?;
-        let retained_count = (shard.replicas.iter())
-            .filter(|&&replica| members.contains(&to_member(replica)))
-            .count();
-        Ok(2 * retained_count > members.len())
-    }
-
-    /// Whether the checkpoint `manifest` has one member, so that its writes were on only one disk.
-    pub fn is_from_only_replica(manifest: &Manifest) -> Result<bool> {
-        match CheckpointState::from_manifest(manifest)?.replication_state {
-            Some(state) => Ok(list_checkpoint_members(&state)?.len() == 1),
-            None => Ok(false),
-        }
-    }
-
     /// Starts the Raft group of `replica` from the checkpoint of `store`.
     pub async fn start(
         replication: &Replication,
@@ -162,6 +126,7 @@ impl ShardReplica {
             minimum_map_version: minimum_version.0.into(),
             restore_state: checkpoint_state.restore_state.into(),
             version_offset,
+            snapshot_hashes: checkpoint_state.tagged_fields.snapshot_hashes.into(),
         });
         let group = replication
             .start_group(
@@ -211,6 +176,38 @@ impl ShardReplica {
             RestoreState::Sealed(id) => Some(id),
             _ => None,
         }
+    }
+
+    /// Whether the log has recorded a snapshot with `manifest_hash`, and so has all its writes.
+    pub fn has_snapshot_hash(&self, manifest_hash: ContentHash) -> bool {
+        (self.state.snapshot_hashes.lock().iter()).any(|&(_, hash)| hash == manifest_hash)
+    }
+
+    /// Returns the snapshots and backups whose hashes are recorded.
+    pub fn list_snapshot_names(&self) -> BTreeSet<String> {
+        let hashes = self.state.snapshot_hashes.lock();
+        hashes.iter().map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Whether the files or the log prove that this replica has all writes of the checkpoint `manifest`.
+    pub async fn is_descendant_of(&self, manifest: &Manifest) -> Result<bool> {
+        let checkpoint = self.get_store().get_checkpoint();
+        if checkpoint.get_manifest().has_same_points(manifest) {
+            return Ok(true);
+        }
+        let own_state =
+            CheckpointState::from_manifest(checkpoint.get_manifest())?.replication_state;
+        drop(checkpoint);
+        let has_last_request = match CheckpointState::from_manifest(manifest)?.replication_state {
+            Some(state) => {
+                self.group
+                    .has_last_request(own_state.as_deref(), &state)
+                    .await?
+            }
+            None => None,
+        };
+        // A group without requests has points only if it was restored.
+        Ok(has_last_request.unwrap_or(manifest.get_point_count() == 0))
     }
 
     /// Proposes a serialized `ShardCommand`, and returns its point version and its response.

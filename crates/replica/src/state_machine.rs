@@ -11,13 +11,16 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use liveshard_model::{Error, MapVersion};
+use liveshard_model::{Error, MapVersion, Tagged};
 use liveshard_replication::StateMachine;
 use liveshard_storage::{ReplicaStore, ShardWrite, WriteOutcome};
 use parking_lot::Mutex;
 
 use crate::{
-    ShardCommand, ShardResponse, checkpoint_state::CheckpointState, restore_state::RestoreState,
+    ShardCommand, ShardResponse,
+    checkpoint_state::{CheckpointState, TaggedShardFields},
+    restore_state::RestoreState,
+    snapshot_hashes::SnapshotHashes,
 };
 
 /// Vectors take less, and filters more.
@@ -29,6 +32,7 @@ pub(crate) struct ShardState {
     pub minimum_map_version: AtomicU64,
     pub restore_state: Mutex<RestoreState>,
     pub version_offset: Option<u64>,
+    pub snapshot_hashes: Mutex<SnapshotHashes>,
 }
 
 impl ShardState {
@@ -107,6 +111,10 @@ impl StateMachine for ShardStateMachine {
                     "The shard has been written".into(),
                 )),
             },
+            ShardCommand::ChangeSnapshotHashes(Tagged(change)) => {
+                change.apply_to_hashes(&mut self.0.snapshot_hashes.lock());
+                ShardResponse::Applied
+            }
             ShardCommand::Unseal(id) => {
                 self.0.restore_state.lock().unseal_shard(id);
                 ShardResponse::Applied
@@ -147,6 +155,9 @@ impl StateMachine for ShardStateMachine {
             restore_state: *self.0.restore_state.lock(),
             replication_state: Some(replication_state),
             version_offset: self.0.version_offset,
+            tagged_fields: TaggedShardFields {
+                snapshot_hashes: self.0.snapshot_hashes.lock().clone(),
+            },
         };
         let checkpoint = self.0.store.start_checkpoint(index, state.to_bytes());
         checkpoint

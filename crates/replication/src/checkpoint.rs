@@ -63,12 +63,6 @@ pub(crate) struct ReplicationState {
     pub deduplication: DeduplicationTable,
 }
 
-/// Returns the members of the group that wrote the `replication_state` of a checkpoint.
-pub fn list_checkpoint_members(replication_state: &[u8]) -> io::Result<Vec<Member>> {
-    let state: ReplicationState = REPLICATION_STATE_FORMAT.decode_value(replication_state)?;
-    Ok(state.configuration.configuration.list_members().collect())
-}
-
 /// Returns the last entry that the checkpoint with `replication_state` covers.
 pub fn get_checkpoint_log_id(replication_state: &[u8]) -> io::Result<LogId> {
     let state: ReplicationState = REPLICATION_STATE_FORMAT.decode_value(replication_state)?;

@@ -26,6 +26,26 @@ pub struct RequestId {
     low_watermark: u64,
 }
 
+/// A request with the index at which a group applied it. It sorts by that index.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct AppliedRequest {
+    pub index: u64,
+    node_id: NodeId,
+    process_id: u64,
+    sequence: u64,
+}
+
+impl RequestId {
+    pub(crate) fn to_applied_request(self, index: u64) -> AppliedRequest {
+        AppliedRequest {
+            index,
+            node_id: self.node_id,
+            process_id: self.process_id,
+            sequence: self.sequence,
+        }
+    }
+}
+
 /// The outcome of a command. A duplicate gets the outcome of the first application.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Applied {
@@ -106,6 +126,18 @@ struct Session {
 }
 
 impl DeduplicationTable {
+    /// Returns the requests whose responses are retained. They include the last applied one.
+    pub fn iter_requests(&self) -> impl Iterator<Item = AppliedRequest> {
+        self.0.iter().flat_map(|(&node_id, session)| {
+            (session.responses.iter()).map(move |(&sequence, applied)| AppliedRequest {
+                index: applied.index,
+                node_id,
+                process_id: session.process_id,
+                sequence,
+            })
+        })
+    }
+
     /// Returns the outcome of a request that must not be applied.
     pub fn find_outcome(&self, id: RequestId) -> Option<Result<Applied, ProposeError>> {
         let session = self

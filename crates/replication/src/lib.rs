@@ -5,6 +5,7 @@
 //! WAL writes and messages. The only task per group is its apply loop. Read barriers use a separate
 //! node-wide table, and touch neither.
 
+mod ancestry;
 mod applier;
 mod backlogs;
 mod barrier;
@@ -33,7 +34,7 @@ mod stored_log;
 mod truncation;
 mod unapplied_commands;
 
-pub use checkpoint::{InitialState, get_checkpoint_log_id, list_checkpoint_members, remove_fences};
+pub use checkpoint::{InitialState, get_checkpoint_log_id, remove_fences};
 pub use context::ReplicationOptions;
 pub use deduplication::{Applied, RequestId, RequestLease};
 pub use disk_check::MapEvidence;

@@ -13,9 +13,8 @@ use liveshard_model::{
     ContentHash, NodeId, RecoveryOutcome, ReplicaId, Result, ShardKey, TransferId, TransferProgress,
 };
 use liveshard_replica::ShardTable;
-use liveshard_replication::{LogId, Replication};
+use liveshard_replication::Replication;
 use liveshard_runtime::{Executor, Runtime, Task};
-use liveshard_shard_map::Shard;
 use liveshard_storage::{StorageContext, StoredCodebook};
 use liveshard_transport::Transport;
 use parking_lot::Mutex;
@@ -105,17 +104,6 @@ impl Reconciler {
         accepts_data_loss: bool,
     ) -> Result<RecoveryOutcome> {
         shard_recovery::recover_shard(&self.0, shard_key, source_node_id, accepts_data_loss).await
-    }
-
-    /// Whether the log of a replica of `shard` has committed the index of `id`. With `is_term_required`,
-    /// the term must match too, so the result is false once all logs have purged that term.
-    pub async fn has_committed_entry(
-        &self,
-        shard: &Shard,
-        id: LogId,
-        is_term_required: bool,
-    ) -> Result<bool> {
-        shard_recovery::has_committed_entry(&self.0, shard, id, is_term_required).await
     }
 
     /// Returns all running replicas, including learners. Drop the guard before any `.await`.

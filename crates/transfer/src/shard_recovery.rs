@@ -112,38 +112,6 @@ async fn inspect_replica(
     })
 }
 
-pub(crate) async fn has_committed_entry(
-    context: &Context,
-    shard: &Shard,
-    id: LogId,
-    is_term_required: bool,
-) -> Result<bool> {
-    let mut result = Ok(false);
-    for replica in &shard.replicas {
-        let request = SummarizeLog(Target {
-            shard_key: shard.key,
-            replica_id: replica.replica_id,
-        });
-        let call = call_peer(
-            &context.transport,
-            replica.node_id,
-            &request,
-            INSPECTION_TIMEOUT,
-        );
-        match call.await.flatten() {
-            Ok(log)
-                if id.index <= log.commit_id.index
-                    && !(is_term_required && log.is_excluded(id)) =>
-            {
-                return Ok(true);
-            }
-            Ok(_) => {}
-            Err(error) => result = Err(error),
-        }
-    }
-    result
-}
-
 pub(crate) async fn recover_shard(
     context: &Context,
     shard_key: ShardKey,

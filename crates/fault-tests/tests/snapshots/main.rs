@@ -4,6 +4,7 @@ mod backups;
 mod disk_space;
 mod faulty_store;
 mod fixture;
+mod history;
 mod holders;
 mod invalid_content;
 mod replica_faults;

@@ -190,7 +190,7 @@ async fn start_single_node(simulation: &Simulation) -> (Fixture, Host) {
     (fixture, host)
 }
 
-async fn restore_first_shard(host: &Host, backup: &BackupInfo) -> Result<Option<RestoreId>> {
+pub async fn restore_first_shard(host: &Host, backup: &BackupInfo) -> Result<Option<RestoreId>> {
     let (scope, name) = (create_scope(SOURCE, Some(0)), backup.name.clone());
     let input = RestoreInput::Backup { name };
     restore_scope(host, scope, input, RestoreOptions::default()).await
@@ -221,9 +221,7 @@ fn only_replica_on_an_old_disk_refuses_only_the_restore_of_a_later_backup() {
     }
 }
 
-/// A known issue; see `journal/restore-after-survivor-recovery.md`.
 #[test]
-#[should_panic(expected = "got Ok(None)")]
 fn only_replica_that_reuses_the_log_id_of_its_backup_refuses_the_restore() {
     run_simulation(3, async |simulation| {
         let (_fixture, host) = start_single_node(&simulation).await;

@@ -5,13 +5,14 @@ use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 use futures::{StreamExt, TryStreamExt, stream};
 use liveshard_backup::{SnapshotIndex, SnapshotReader};
 use liveshard_model::{Error, NodeId, Result, ShardId, ShardKey, SnapshotId, SpaceLevel};
+use liveshard_replica::ShardReplica;
 use liveshard_shard_map::{Collection, FileLocation, ShardMap, SnapshotContents};
 use liveshard_storage::{FileDescriptor, Manifest};
 use liveshard_transport::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
-use super::{failover::Failover, lease::SnapshotLease};
+use super::{failover::Failover, history::record_snapshot_hash, lease::SnapshotLease};
 use crate::{context::Context, retry::ShardBackoff};
 
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -185,15 +186,19 @@ async fn capture_shard(
     }
 }
 
-pub(super) async fn link_checkpoint(
-    context: Arc<Context>,
-    request: LinkCheckpoint,
-) -> Result<FileDescriptor> {
-    let create_error = || Error::Unavailable("the replica is not open or has not caught up".into());
-    let replica = context.get_local_replica(request.shard_key);
+fn create_replica_error() -> Error {
+    Error::Unavailable("the replica is not open or has not caught up".into())
+}
+
+/// Returns the local replica once it has applied every entry that was committed before the call.
+pub(super) async fn wait_for_current_replica(
+    context: &Context,
+    shard_key: ShardKey,
+) -> Result<Arc<ShardReplica>> {
+    let replica = context.get_local_replica(shard_key);
     let replica = replica
         .filter(|replica| replica.has_caught_up())
-        .ok_or_else(create_error)?;
+        .ok_or_else(create_replica_error)?;
     let (group, deadline) = (replica.get_group(), Instant::now() + BARRIER_TIMEOUT);
     for outcome in context
         .replication
@@ -203,14 +208,26 @@ pub(super) async fn link_checkpoint(
         outcome.map_err(|error| Error::Unavailable(error.to_string()))?;
     }
     if context.may_be_replaced(&replica).await {
-        return Err(create_error());
+        return Err(create_replica_error());
     }
+    Ok(replica)
+}
+
+pub(super) async fn link_checkpoint(
+    context: Arc<Context>,
+    request: LinkCheckpoint,
+) -> Result<FileDescriptor> {
+    let LinkCheckpoint {
+        snapshot_id,
+        shard_key,
+    } = request;
+    let replica = wait_for_current_replica(&context, shard_key).await?;
     {
-        let mut creation = pin!(group.create_checkpoint());
+        let mut creation = pin!(replica.get_group().create_checkpoint());
         loop {
             match timeout(FULL_DISK_TIMEOUT, &mut creation).await {
                 Ok(Some(_)) => break,
-                Ok(None) => return Err(create_error()),
+                Ok(None) => return Err(create_replica_error()),
                 Err(_) if context.storage.get_space_level() == SpaceLevel::Exhausted => {
                     return Err(Error::DiskFull(
                         "the disk has too little space for a checkpoint".into(),
@@ -221,13 +238,17 @@ pub(super) async fn link_checkpoint(
         }
     }
     let checkpoint = replica.get_store().get_checkpoint();
+    let source = Arc::downgrade(&replica);
     drop(replica);
     context
         .runtime
         .pass_failpoint("snapshot.link_checkpoint")
         .await;
-    context
+    let file = context
         .repository
-        .link_checkpoint(request.snapshot_id, &checkpoint)
-        .await
+        .link_checkpoint(snapshot_id, &checkpoint)
+        .await?;
+    drop(checkpoint);
+    record_snapshot_hash(&context, shard_key, source, snapshot_id, file.hash).await?;
+    Ok(file)
 }

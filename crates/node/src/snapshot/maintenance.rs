@@ -9,7 +9,8 @@ use liveshard_shard_map::{ShardMap, Snapshot, SnapshotCommand};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    majority_timer::MajorityTimer, restore_driver::drive_restore, restore_progress::is_silent,
+    history::run_hash_pruning, majority_timer::MajorityTimer, restore_driver::drive_restore,
+    restore_progress::is_silent,
 };
 use crate::context::Context;
 
@@ -22,6 +23,9 @@ pub(super) fn start_tasks(context: &Arc<Context>) {
     let (runtime, majority) = (&context.runtime, MajorityTimer::start(context));
     runtime
         .spawn_task(drive_restores(context.clone(), majority.clone()))
+        .detach();
+    runtime
+        .spawn_task(run_hash_pruning(context.clone()))
         .detach();
     runtime.spawn_task(unseal_shards(context.clone())).detach();
     runtime

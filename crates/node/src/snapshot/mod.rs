@@ -4,6 +4,7 @@ mod backup;
 mod capture;
 mod catalog;
 mod failover;
+mod history;
 mod lease;
 mod location;
 mod maintenance;
@@ -28,6 +29,7 @@ use crate::context::Context;
 pub(crate) fn start_tasks(context: &Arc<Context>) {
     context.register_handler(capture::link_checkpoint);
     context.register_handler(failover::verify_replica_file);
+    context.register_handler(history::prove_history);
     context.register_handler(restore_progress::report_replicas);
     context.register_handler(validation::validate_shard);
     maintenance::start_tasks(context);

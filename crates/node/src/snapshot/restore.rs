@@ -1,19 +1,17 @@
 //! Validates a restore request and begins it. From then on, `restore_driver` needs only the map.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_backup::{ArchiveReader, SnapshotIndex};
 use liveshard_model::{
-    ClusterVersion, CollectionId, Error, NodeId, PayloadSchema, ReplicaCondition, RestoreId,
-    RestoreInput, RestoreOptions, Result, ShardId, ShardKey, SnapshotScope, validate_name,
+    CollectionId, Error, NodeId, PayloadSchema, ReplicaCondition, RestoreId, RestoreInput,
+    RestoreOptions, Result, ShardId, ShardKey, SnapshotScope, validate_name,
 };
-use liveshard_replica::ShardReplica;
 use liveshard_shard_map::{Collection, Command, Shard, SnapshotCommand, SnapshotContents};
-use liveshard_storage::Manifest;
-use tokio::time::timeout;
 
 use super::{
     catalog::resolve_scope,
+    history::is_history_proven,
     lease::SnapshotLease,
     location::{ResolvedInput, resolve_input},
     restore_config::{check_indexes, select_restored_indexes},
@@ -28,8 +26,6 @@ use crate::{
     read::{CollectStatistics, read_shards},
     target::Target,
 };
-
-const MANIFEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 enum Destination {
     /// The command is submitted only after the input has proved valid.
@@ -212,24 +208,7 @@ async fn plan_own_shard(
     count_target_points(context, scope, &collection, &[key.shard_id]).await?;
     let shard = &collection.shards[key.shard_id.0 as usize];
     check_intact_replica(context, scope, shard).await?;
-    let read_manifest = async {
-        let reader = context.repository.open_contents(contents).await?;
-        reader.read_manifest(key.shard_id).await
-    };
-    let manifest = timeout(MANIFEST_TIMEOUT, read_manifest)
-        .await
-        .map_err(|_| {
-            Error::Unavailable(format!(
-                "Cannot read the snapshot of {scope} within {MANIFEST_TIMEOUT:?}"
-            ))
-        })
-        .flatten();
-    let manifest = match manifest {
-        // The transfer abandons an unreadable seed, and copies from the other replicas.
-        Err(_) if is_unrecovered(shard) => return Ok(Destination::LiveShard(key)),
-        result => result?,
-    };
-    if has_snapshot_writes(context, shard, &manifest).await? {
+    if is_history_proven(context, shard, contents).await? {
         return Ok(Destination::LiveShard(key));
     }
     (check_emptiness(context, scope, &collection, &[key.shard_id]).await).map_err(|error| match error {
@@ -243,39 +222,6 @@ async fn plan_own_shard(
         collection,
         required_indexes: PayloadSchema::new(),
     })
-}
-
-/// A recovery creates a group with one founder, or keeps at most two replicas.
-fn is_unrecovered(shard: &Shard) -> bool {
-    shard.founding_replicas.len() > 2
-        && shard.restored_version.is_none()
-        && (shard.founding_replicas.iter()).all(|founder| shard.replicas.contains(founder))
-}
-
-/// Whether `shard` is known to have committed all writes of the checkpoint `manifest`.
-async fn has_snapshot_writes(
-    context: &Context,
-    shard: &Shard,
-    manifest: &Manifest,
-) -> Result<bool> {
-    if !is_unrecovered(shard)
-        && (ShardReplica::is_from_replaced_group(manifest, shard)?
-            || !ShardReplica::retains_checkpoint_majority(manifest, shard)?)
-    {
-        return Ok(false);
-    }
-    // Earlier releases cannot report their logs.
-    if context.runtime.get_cluster_version() < ClusterVersion::V3 {
-        return Ok(true);
-    }
-    // Replicas keep their ids if all of them lose writes. One old disk suffices for an only replica,
-    // so its log must also show the term.
-    let applied_id = ShardReplica::get_applied_id(manifest)?;
-    let is_term_required = ShardReplica::is_from_only_replica(manifest)?;
-    (context
-        .reconciler
-        .has_committed_entry(shard, applied_id, is_term_required))
-    .await
 }
 
 /// Fails if `shard` has a corrupt replica and no intact one, because a seed repairs no existing replica.
