@@ -35,3 +35,5 @@ unless the shard still has all of at least three founders.
 **Remaining.** An only replica on an old disk can elect the snapshot's term again. Once it has logged as many entries in that term, the ids
 are equal, and the restore gets 200. Telling the two apart needs a random id for each term in the log and the checkpoint.
 `only_replica_that_reuses_the_log_id_of_its_backup_refuses_the_restore` is an expected failure.
+
+**Superseded** by `snapshot-hashes.md`.

@@ -16,3 +16,5 @@ leaves a replacement possible.
 **Test.** `shard_that_was_recreated_empty_takes_the_contents_of_its_backup`, which failed before the fix.
 
 **Cost.** Seeding a shard that was restored, or founded with one replica, fails if the snapshot's manifest is unreadable.
+
+**Superseded** by `snapshot-hashes.md`.

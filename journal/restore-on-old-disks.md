@@ -18,3 +18,5 @@ A first version required the manifest, and failed `stalled_seed_is_abandoned`. I
 **Remaining.** Old disks that have since accepted as many entries as they lost are not detected, nor are old disks beside an unreadable manifest.
 Each election adds an entry too, so one more restart can suffice: `removals/restore_on_old_disks_after_election.py`.
 Not tried: comparing the term whenever a log still has it.
+
+**Superseded** by `snapshot-hashes.md`.
