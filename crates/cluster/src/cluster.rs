@@ -68,7 +68,7 @@ impl Cluster {
             .spawn_task(run_majority_probes(membership.clone()))
             .detach();
         runtime
-            .spawn_task(cluster.clone().free_space_for_rebuilds())
+            .spawn_task(cluster.clone().reclaim_outdated_files())
             .detach();
         runtime
             .spawn_task(cluster.clone().search_for_forgotten_members())

@@ -54,8 +54,6 @@ pub(crate) struct MapStore {
     /// Changes only under the lock of `history`.
     is_frozen: AtomicBool,
     received: watch::Sender<Arc<ShardMap>>,
-    /// See `Cluster::load_map_before_skip`.
-    map_before_gap: Mutex<Option<Arc<ShardMap>>>,
     published: ArcSwap<ShardMap>,
     publications: watch::Sender<Arc<ShardMap>>,
     cache_progress: watch::Sender<CacheProgress>,
@@ -77,14 +75,6 @@ struct CacheProgress {
 }
 
 impl Cluster {
-    /// Returns the last map that this process had before a `Command::SkipVersions` that precedes `map`,
-    /// unless a metadata recovery may lie between the two.
-    pub fn load_map_before_skip(&self, map: &ShardMap) -> Option<Arc<ShardMap>> {
-        let earlier_map = self.membership.store.map_before_gap.lock().clone()?;
-        (map.has_recovery_after(earlier_map.version) && !map.is_recovered_from(&earlier_map))
-            .then_some(earlier_map)
-    }
-
     /// Waits until every later process of this node starts from the published `version` or a newer
     /// one. Fails only while the disk is full.
     pub async fn wait_for_durable_map(&self, version: MapVersion) -> io::Result<()> {
@@ -132,7 +122,6 @@ impl MapStore {
             history: Mutex::default(),
             is_frozen: AtomicBool::new(false),
             received: watch::Sender::new(map.clone()),
-            map_before_gap: Mutex::default(),
             published: ArcSwap::new(map.clone()),
             publications: watch::Sender::new(map),
             cache_progress: watch::Sender::default(),
@@ -159,9 +148,6 @@ impl MapStore {
                         .descends_from(&map.tagged_fields.recovery_history) =>
             {
                 history.clear();
-                if snapshot.has_recovery_after(known_version) {
-                    *self.map_before_gap.lock() = Some(map);
-                }
                 map = snapshot;
             }
             MapUpdate::Commands {

@@ -203,7 +203,6 @@ impl Membership {
             self.conflicts.clone(),
         ));
         let responder = discovery.clone();
-        let join_map = self.join_map.clone();
         let maintain_map = async move {
             tokio::join!(
                 store.publish_maps(&runtime, |map| {
@@ -214,7 +213,6 @@ impl Membership {
                 store.persist_maps(&runtime),
                 distribution::fetch_missed_versions(&runtime, &transport, &store),
                 discovery.clone().probe_peers(runtime.clone()),
-                outdated_data::reclaim_files(&runtime, &store, join_map),
             )
         };
         self.runtime.spawn_task(maintain_map).detach();

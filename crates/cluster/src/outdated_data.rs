@@ -2,27 +2,32 @@
 //!
 //! They are never served again. They may be the only copy of a shard that cannot be rebuilt, so
 //! they are kept until the predecessor's replicas are rebuilt, or until a rebuild needs their space.
-//! If one of its shards may have been recovered instead, they move to `orphaned/`, which only an operator deletes.
+//! Those without a proof of redundancy move to `orphaned/` instead.
 
-use std::{collections::BTreeSet, io, path::Path, sync::Arc, time::Duration};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use itertools::Itertools;
 use liveshard_model::{NodeId, ReplicaId};
 use liveshard_runtime::{Backoff, Runtime};
-use liveshard_shard_map::{Planner, Replica, Shard, ShardMap};
-use tokio::time::sleep;
+use liveshard_shard_map::{Planner, Replica, ShardMap};
+use tokio::time::timeout;
 
 use crate::{
-    Cluster,
-    map_store::{MapStore, read_cached_map, wait_for_map},
+    Cluster, ORIGINS_DIRECTORY, ORPHAN_DIRECTORY, OriginFiles,
+    map_store::{MapStore, read_cached_map},
+    move_durably,
 };
 
 const DIRECTORY: &str = "outdated";
-const ORPHAN_DIRECTORY: &str = "orphaned";
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The entries of the data directory that belong to one incarnation.
-const INCARNATION_PATHS: [&str; 9] = [
+const INCARNATION_PATHS: [&str; 10] = [
     "metadata",
+    ORIGINS_DIRECTORY,
     "replicas",
     "shard-map",
     "staging",
@@ -47,165 +52,127 @@ pub(crate) async fn quarantine_files(runtime: &Runtime, predecessor_id: NodeId) 
     disk.sync_directory(Path::new("")).await
 }
 
-/// Deletes the quarantined files once no shard has a replica on a removed node, unless they may be
-/// the last copy of a shard.
-pub(crate) async fn reclaim_files(runtime: &Runtime, store: &MapStore, join_map: Arc<ShardMap>) {
-    let directory = Path::new(DIRECTORY);
-    // `release_files` retries after a disk error, and ignores a missing path.
-    if runtime.get_disk().has_path(directory).await.unwrap_or(true) {
-        wait_for_map(&mut store.subscribe_map(), |map| {
+impl Cluster {
+    /// Releases the quarantined files once no shard has a replica on a removed node. Deletes the
+    /// redundant ones earlier if they block a rebuild.
+    pub(crate) async fn reclaim_outdated_files(self) {
+        let (membership, node_id) = (&self.membership, self.get_node_id());
+        let files = OutdatedFiles {
+            runtime: &membership.runtime,
+            store: &membership.store,
+            join_map: &membership.join_map,
+            is_reachable: &|id| self.is_node_reachable(id),
+        };
+        let is_rebuilt = |map: &ShardMap| {
             (map.iter_shards().flat_map(|shard| shard.iter_members()))
                 .all(|member| !map.is_node_removed(member.node_id))
-        })
-        .await;
-        (runtime.spawn_task(release_files(runtime.clone(), join_map, store.load_map()))).detach();
-    }
-}
-
-/// Deletes or preserves the quarantined files, and retries after a disk error.
-async fn release_files(runtime: Runtime, join_map: Arc<ShardMap>, map: Arc<ShardMap>) {
-    let attempt_release = || async {
-        if may_hold_last_copy(&runtime, &join_map, &map).await? {
-            return preserve_files(&runtime, &map).await;
-        }
-        runtime.get_reclaimer().enqueue_removal(DIRECTORY.into());
-        Ok(())
-    };
-    let log_error = |error: &io::Error| {
-        tracing::warn!(%error, "cannot inspect or move {DIRECTORY}/");
-        true
-    };
-    let _ = (Backoff::for_background().retry_operation(attempt_release, log_error)).await;
-}
-
-/// Whether `map` may lack a shard, or one of its shards a write, that the files of a predecessor hold.
-async fn may_hold_last_copy(
-    runtime: &Runtime,
-    join_map: &ShardMap,
-    map: &ShardMap,
-) -> io::Result<bool> {
-    let (disk, directory) = (runtime.get_disk(), Path::new(DIRECTORY));
-    if !disk.has_path(directory).await? {
-        return Ok(false);
-    }
-    for entry in disk.list_directory(directory).await? {
-        let predecessor_id = entry.name.parse().ok().map(NodeId);
-        let old_map =
-            read_complete_map(runtime, &directory.join(&entry.name), predecessor_id).await?;
-        let may_lack_writes = |shard: &Arc<Shard>| {
-            let joined_shard = (join_map.get_shard(shard.key))
-                .and_then(|shard| Some((shard, shard.find_replica(predecessor_id?)?)));
-            let earlier_shard = match (predecessor_id, &old_map) {
-                (Some(id), Some(old_map)) => {
-                    let Some((old_shard, member)) = (old_map.get_shard(shard.key))
-                        .and_then(|shard| Some((shard, shard.find_member(id)?)))
-                    else {
-                        return false;
-                    };
-                    // No recovery before the join has excluded a replica that still voted then.
-                    match joined_shard {
-                        Some((joined_shard, voter)) if voter == member => Some(joined_shard),
-                        _ => Some(old_shard),
-                    }
-                }
-                _ => joined_shard.map(|(joined_shard, _)| joined_shard),
-            };
-            !retains_all_majorities(shard, earlier_shard.map(Arc::as_ref))
         };
-        let may_lack_shard = match (predecessor_id, &old_map) {
-            (Some(id), Some(old_map)) => {
-                map.is_recovered_from(old_map)
-                    && (old_map.iter_node_members(id))
-                        .any(|(_, shard, _)| map.get_shard(shard.key).is_none())
+        let disk = membership.runtime.get_disk();
+        while disk.has_path(Path::new(DIRECTORY)).await.unwrap_or(true) {
+            if timeout(SPACE_CHECK_INTERVAL, self.wait_for_map(is_rebuilt))
+                .await
+                .is_ok()
+            {
+                return files.release_files().await;
             }
-            _ => map.is_recovered(),
-        };
-        if may_lack_shard || map.iter_shards().any(may_lack_writes) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-/// Returns the map in `directory` if it is readable and assigns all replicas there to `node_id`. A start
-/// with a corrupt WAL can store a map from before their creation, or from after their exclusion.
-async fn read_complete_map(
-    runtime: &Runtime,
-    directory: &Path,
-    node_id: Option<NodeId>,
-) -> io::Result<Option<Arc<ShardMap>>> {
-    let (disk, replica_directory) = (runtime.get_disk(), directory.join("replicas"));
-    let entries = match disk.has_path(&replica_directory).await? {
-        true => disk.list_directory(&replica_directory).await?,
-        false => Vec::new(),
-    };
-    let mut replica_ids = entries.iter().filter_map(|entry| entry.name.parse().ok());
-    let map = read_cached_map(runtime, directory).await.ok().flatten();
-    Ok(map.filter(|map| {
-        let members = node_id.into_iter().flat_map(|id| map.iter_node_members(id));
-        let member_ids = BTreeSet::from_iter(members.map(|(_, _, member)| member.replica_id));
-        replica_ids.all(|id| member_ids.contains(&ReplicaId(id)))
-    }))
-}
-
-/// Whether `shard` still has a majority of each voter set of `earlier_shard`, or else of its founders.
-/// The map does not record recoveries, but each one keeps at most half of the voters.
-fn retains_all_majorities(shard: &Shard, earlier_shard: Option<&Shard>) -> bool {
-    let retains_majority = |voters: &[Replica]| {
-        let retained_voters = voters.iter().filter(|voter| shard.replicas.contains(voter));
-        2 * retained_voters.count() > voters.len()
-    };
-    match earlier_shard {
-        Some(earlier_shard) => {
-            retains_majority(&earlier_shard.replicas)
-                && (earlier_shard.transfer.iter())
-                    .filter(|transfer| transfer.is_running())
-                    .all(|transfer| retains_majority(&transfer.compute_new_replicas()))
-        }
-        // A recreated shard has one founder.
-        None => shard.founding_replicas.len() > 1 && retains_majority(&shard.founding_replicas),
-    }
-}
-
-/// Moves the quarantined files to `orphaned/outdated-<map version>/`.
-async fn preserve_files(runtime: &Runtime, map: &ShardMap) -> io::Result<()> {
-    let (disk, source) = (runtime.get_disk(), Path::new(DIRECTORY));
-    let target = Path::new(ORPHAN_DIRECTORY).join(format!("{DIRECTORY}-{}", map.version));
-    tracing::warn!(
-        "{DIRECTORY}/ may hold the last copy of writes, if a shard was recovered or restored; moving it to {}",
-        target.display()
-    );
-    disk.create_directory(Path::new(ORPHAN_DIRECTORY)).await?;
-    disk.rename_path(source, &target).await?;
-    disk.sync_parent_directory(&target).await?;
-    disk.sync_parent_directory(source).await
-}
-
-impl Cluster {
-    /// Deletes the quarantined files before `reclaim_files` does, if they block a rebuild.
-    pub(crate) async fn free_space_for_rebuilds(self) {
-        let (runtime, node_id) = (&self.membership.runtime, self.get_node_id());
-        let directory = Path::new(DIRECTORY);
-        while runtime.get_disk().has_path(directory).await.unwrap_or(true) {
-            sleep(SPACE_CHECK_INTERVAL).await;
             let check_rebuilds = move |planner: Planner| is_deletion_required(planner, node_id);
-            if !self.observe_and_plan(self.load_map(), check_rebuilds).await {
-                continue;
-            }
-            match may_hold_last_copy(runtime, &self.membership.join_map, &self.load_map()).await {
-                Ok(false) => {
-                    tracing::warn!(
-                        "deleting {DIRECTORY}/, because a rebuild does not fit beside it"
-                    );
-                    return runtime.get_reclaimer().enqueue_removal(directory.into());
+            if self.observe_and_plan(self.load_map(), check_rebuilds).await {
+                tracing::warn!("a rebuild does not fit beside {DIRECTORY}/");
+                match files.delete_redundant_replicas().await {
+                    Ok(kept_paths) if kept_paths.is_empty() => return,
+                    Ok(kept_paths) => tracing::warn!(
+                        ?kept_paths,
+                        "these replicas may hold the last copy of writes; export, move or delete them"
+                    ),
+                    Err(error) => tracing::warn!(%error, "cannot delete {DIRECTORY}/"),
                 }
-                Ok(true) => tracing::warn!(
-                    "a rebuild does not fit beside {DIRECTORY}/, which may hold the last copy of \
-                     writes; check the collections, then move or delete that directory"
-                ),
-                Err(_) => {}
             }
         }
+    }
+}
+
+struct OutdatedFiles<'a> {
+    runtime: &'a Runtime,
+    store: &'a MapStore,
+    join_map: &'a ShardMap,
+    is_reachable: &'a (dyn Fn(NodeId) -> bool + Sync),
+}
+
+impl OutdatedFiles<'_> {
+    /// Deletes the redundant replicas, and moves any others to `orphaned/outdated-<map version>/`, with
+    /// the WAL. Retries after an error.
+    async fn release_files(&self) {
+        let attempt_release = || async {
+            let kept_paths = self.delete_redundant_replicas().await?;
+            if kept_paths.is_empty() {
+                return Ok(());
+            }
+            let name = format!("{DIRECTORY}-{}", self.store.load_map().version);
+            let target = Path::new(ORPHAN_DIRECTORY).join(name);
+            tracing::warn!(
+                ?kept_paths,
+                "these replicas may hold the last copy of writes; moving {DIRECTORY}/ to {}",
+                target.display()
+            );
+            move_durably(self.runtime, Path::new(DIRECTORY), &target).await
+        };
+        let log_error = |error: &io::Error| {
+            tracing::warn!(%error, "cannot release {DIRECTORY}/");
+            true
+        };
+        let _ = (Backoff::for_background().retry_operation(attempt_release, log_error)).await;
+    }
+
+    /// Returns the directories of the replicas without a proof of redundancy. If there are none,
+    /// deletes all quarantined files.
+    async fn delete_redundant_replicas(&self) -> io::Result<Vec<PathBuf>> {
+        let (runtime, map) = (self.runtime, self.store.load_map());
+        let mut kept_paths = Vec::new();
+        for (node_id, directory) in self.list_entries(Path::new(DIRECTORY)).await? {
+            let old_map = read_cached_map(runtime, &directory).await.ok().flatten();
+            for (replica_id, path) in self.list_entries(&directory.join("replicas")).await? {
+                let member = Replica {
+                    replica_id: ReplicaId(replica_id),
+                    node_id: NodeId(node_id),
+                };
+                let files = OriginFiles::new(runtime, &directory, member.replica_id);
+                let is_only_voter = files.is_only_voter().await?;
+                // A replica that last ran below cluster version 4 has no origin file.
+                let origin = files.read_origin().await.or_else(|| {
+                    [self.join_map]
+                        .into_iter()
+                        .chain(old_map.as_deref())
+                        .find_map(|map| {
+                            (map.iter_shards())
+                                .find_map(|shard| map.describe_origin(shard.key, member))
+                        })
+                });
+                match origin.filter(|origin| map.proves_redundancy(origin, is_only_voter)) {
+                    None => kept_paths.push(path),
+                    Some(origin) if map.lacks_majority(origin.shard_key, self.is_reachable) => {
+                        let message =
+                            format!("shard {} has no reachable majority", origin.shard_key);
+                        return Err(io::Error::other(message));
+                    }
+                    Some(_) => runtime.get_reclaimer().move_to_trash(&path).await?,
+                }
+            }
+        }
+        if kept_paths.is_empty() {
+            runtime.get_reclaimer().enqueue_removal(DIRECTORY.into());
+        }
+        Ok(kept_paths)
+    }
+
+    /// Returns the entries of `directory` that are named after an id.
+    async fn list_entries(&self, directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+        let entries = match self.runtime.get_disk().list_directory(directory).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            entries => entries?,
+        };
+        let entries = (entries.iter())
+            .filter_map(|entry| Some((entry.name.parse().ok()?, directory.join(&entry.name))));
+        Ok(entries.collect())
     }
 }
 
@@ -258,8 +225,16 @@ mod tests {
             let store = MapStore::open_store(&runtime, map.clone()).await;
 
             disk.set_failure_probability(DiskOperation::Metadata, 1.0);
-            reclaim_files(&runtime, &store, map).await;
-            disk.set_failure_probability(DiskOperation::Metadata, 0.0);
+            let files = OutdatedFiles {
+                runtime: &runtime,
+                store: &store,
+                join_map: &map,
+                is_reachable: &|_| true,
+            };
+            tokio::join!(files.release_files(), async {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                disk.set_failure_probability(DiskOperation::Metadata, 0.0);
+            });
             wait_until(Duration::from_secs(60), || {
                 disk.list_files(DIRECTORY).is_empty()
             })

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Collection, FenceRecord, FinishedRestore, JoinToken, MetadataGroup, Node, NodeLocation,
     NodeState, Rebind, Replica, RequeuedTransfer, Restore, Shard, Snapshot, Transfer,
-    TransferRequest, apply, node_majority::MajorityChange,
+    TransferRequest, apply, node_majority::MajorityChange, redundancy::ReplicaHistory,
 };
 
 /// One version of the agreed cluster state. A clone shares all structure with its original, and
@@ -91,6 +91,7 @@ pub struct MapAdditionsV3 {
 pub struct TaggedMapFields {
     /// Not part of `CollectionConfig`, which snapshots copy.
     pub(crate) migration_locks: OrdMap<CollectionId, MigrationLock>,
+    pub(crate) replica_history: ReplicaHistory,
     pub recovery_history: RecoveryHistory,
 }
 

@@ -16,6 +16,7 @@ mod forgotten_transfers;
 mod garbage;
 mod install_activity;
 mod installer;
+mod origin_recorder;
 mod peer;
 mod reconciler;
 mod repair;

@@ -17,6 +17,7 @@ use crate::{
     forgotten_transfers::detect_forgotten_transfers,
     garbage::wait_for_deletion_version,
     installer::{Installer, find_running_transfer},
+    origin_recorder::OriginRecorder,
     peer::Target,
     repair::{repair_files, repair_records},
     staging::Staging,
@@ -76,7 +77,12 @@ impl Supervisor {
             _ = cluster.wait_for_map(is_retired) => {}
             never = self.maintain_replica() => match never {},
         }
+        let replica = self.running_replica.clone();
         self.stop_replica().await;
+        if let Some(replica) = replica {
+            let mut recorder = OriginRecorder::new(&self.context, &replica, member);
+            recorder.record_current_state().await;
+        }
         (self.context.open_errors.lock()).remove(&member.replica_id);
     }
 
@@ -148,6 +154,8 @@ impl Supervisor {
             Arc::new(ShardReplica::start(replication, &self.shard, self.member, store).await?);
         self.running_replica = Some(replica.clone());
         self.installer.record_start();
+        let mut recorder = OriginRecorder::new(&self.context, &replica, self.member);
+        recorder.record_current_state().await;
         runtime.pass_failpoint("transfer.publish").await;
         table.rcu(|table| {
             let mut table = ShardTable::clone(table);
@@ -225,8 +233,10 @@ impl Supervisor {
     async fn run_until_reinstall(&mut self, replica: &ShardReplica) -> Result<()> {
         let context = self.context.clone();
         let (target, needs_checkpoint) = (self.installer.get_target(), watch::Sender::new(false));
+        let mut recorder = OriginRecorder::new(&context, replica, self.member);
         let manifest = tokio::select! {
             biased;
+            never = recorder.follow_changes() => match never {},
             never = detect_forgotten_transfers(&context, replica) => match never {},
             never = follow_map(&context, replica) => match never {},
             never = verify_during_drops(&context, replica) => match never {},

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use liveshard_fault_tests::{GUARANTEE_TIMEOUT, RECOVERY_TIMEOUT};
-use liveshard_model::{Service, ShardId};
+use liveshard_model::{Service, ShardId, ShardOperation};
 use liveshard_simulator::wait_until;
 use tokio::time::sleep;
 
@@ -182,8 +182,9 @@ fn outdated_files_of_a_recovered_shard_are_not_deleted_for_another_rebuild() {
         workload.load_static_points(4096).await;
         sleep(4 * GUARANTEE_TIMEOUT).await;
         let disk = hosts[0].machine.get_disk();
+        let directory = get_replica_directory(&cluster, &hosts[0]);
         corrupt_wal(&hosts[0]);
-        let old_paths = disk.list_files("replicas");
+        let old_paths = [disk.list_files(directory), disk.list_files("wal")].concat();
         disk.set_capacity(Some(disk.get_used_bytes() * 6 / 5));
         let copies =
             Vec::from_iter(cluster.list_hosts().iter().map(|host| {
@@ -220,6 +221,77 @@ fn old_disk_is_deleted_although_another_replica_was_rebuilt_since() {
         wait_until(RECOVERY_TIMEOUT, || disk.list_files("outdated").is_empty()).await;
         assert!(disk.list_files("orphaned").is_empty());
     });
+}
+
+fn get_replica_directory(cluster: &TestCluster, host: &Host) -> String {
+    let member = cluster.get_collection(NAME).shards[0].find_member(host.get_node_id());
+    format!("replicas/{}", member.unwrap().replica_id)
+}
+
+#[test]
+fn outdated_files_of_a_deleted_collection_block_no_rebuild() {
+    run_seeds(async |simulation| {
+        let (cluster, workload, mut hosts) = start_cluster(&simulation, 3, 3).await;
+        Workload::create_collection(&cluster, "single", 1, 1).await;
+        Workload::create_collection(&cluster, "deleted", 1, 3).await;
+        workload.load_static_points(4096).await;
+        sleep(4 * GUARANTEE_TIMEOUT).await;
+        hosts.retain(|host| host.index != cluster.list_first_shard_hosts("single")[0].index);
+        let (host, disk) = (&hosts[0], hosts[0].machine.get_disk());
+        let deletions = (host.machine.get_failpoints()).hold_failpoint("transfer.delete_files");
+        cluster
+            .retry_request(async |node| node.delete_collection("deleted", false).await)
+            .await;
+        sleep(GUARANTEE_TIMEOUT).await;
+        corrupt_wal(host);
+        drop(deletions);
+        disk.set_capacity(Some(disk.get_used_bytes() * 6 / 5));
+        host.restart_process();
+        wait_until(RECOVERY_TIMEOUT, || host.is_ready()).await;
+        cluster.wait_for_convergence().await;
+        assert!(host.find_replica(get_shard_key(&cluster)).is_some());
+        assert!(disk.list_files("orphaned").is_empty());
+    });
+}
+
+#[test]
+fn retired_replica_is_kept_if_its_shard_has_lost_all_other_copies() {
+    for is_recovered_first in [false, true] {
+        run_seeds(async |simulation| {
+            let (cluster, _, hosts) = start_cluster(&simulation, 7, 2).await;
+            let (late, disk) = (&hosts[0], hosts[0].machine.get_disk());
+            let directory = get_replica_directory(&cluster, late);
+            let deletions = (late.machine.get_failpoints()).hold_failpoint("transfer.delete_files");
+            let operation = ShardOperation::Move {
+                from_node_id: late.get_node_id(),
+                to_node_id: (cluster.list_hosts().iter().map(Host::get_node_id))
+                    .find(|&id| hosts.iter().all(|host| host.get_node_id() != id))
+                    .unwrap(),
+            };
+            let request = late.run_request(async move |node| {
+                node.change_shard(NAME, ShardId(0), operation).await
+            });
+            request.await.unwrap();
+            sleep(4 * GUARANTEE_TIMEOUT).await;
+            for host in cluster.list_first_shard_hosts(NAME) {
+                assert_ne!(host.index, late.index);
+                host.machine.kill_process();
+            }
+            sleep(4 * GUARANTEE_TIMEOUT).await;
+            if is_recovered_first {
+                recover_first_shard(&cluster).await;
+            }
+            drop(deletions);
+            if !is_recovered_first {
+                recover_first_shard(&cluster).await;
+            }
+            let orphan_directory = directory.replace("replicas", "orphaned");
+            wait_until(RECOVERY_TIMEOUT, || {
+                !disk.list_files(&orphan_directory).is_empty()
+            })
+            .await;
+        });
+    }
 }
 
 async fn recover_first_shard(cluster: &TestCluster) {

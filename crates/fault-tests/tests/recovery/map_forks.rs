@@ -290,9 +290,7 @@ fn late_node_keeps_an_only_replica_that_moved_to_it_in_lost_versions() {
     });
 }
 
-/// A known issue; see `journal/late-node-kept-retired-replicas.md`.
 #[test]
-#[should_panic(expected = "a retired replica was kept")]
 fn late_node_deletes_a_replica_of_a_deleted_collection() {
     run_seeds(async |simulation| {
         let (cluster, _) = skip_versions_beside_late_node(&simulation).await;

@@ -35,6 +35,7 @@ pub fn apply_command(map: &ShardMap, command: &Command) -> Result<ShardMap> {
     let mut next_map = map.clone();
     next_map.version.0 += 1;
     dispatch_command(&mut next_map, command)?;
+    next_map.record_gap(map);
     if let Err(violation) = check_changed_parts(&next_map, Some(map)) {
         panic!(
             "{violation} after {command:?} on map version {}",

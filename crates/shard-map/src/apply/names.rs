@@ -53,7 +53,9 @@ pub fn delete_collection(
     collection_id: CollectionId,
     rebind_version: MapVersion,
 ) -> Result<()> {
-    let name = map.require_collection(collection_id)?.name.clone();
+    let collection = map.require_collection(collection_id)?.clone();
+    let name = collection.name.clone();
+    map.record_deletion(&collection);
     end_rebind(map, Some(rebind_version), &[collection_id])?;
     map.collections.remove(&collection_id);
     map.collection_names.remove(&name);

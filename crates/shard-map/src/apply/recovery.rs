@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use liveshard_model::{
-    ClusterVersion, Error, MapVersion, NodeId, RecoveryId, ReplicaId, Result, ShardKey, TransferId,
+    ClusterVersion, Error, MapVersion, NodeId, RecoveryId, Result, ShardKey, TransferId,
 };
 
 use super::{edit_shard, fences::clear_fences, nodes::remove_matching_nodes, remove_entries};
@@ -27,11 +27,6 @@ impl ShardMap {
         spans_recovery(version, self.version)
     }
 
-    /// Whether this map descends from a metadata recovery. Those of releases 0.1.0 and 0.2.0 do not count.
-    pub fn is_recovered(&self) -> bool {
-        self.version.0 >= RECOVERY_ID_GAP
-    }
-
     /// Whether a metadata recovery lies between `earlier_map` and this map. Cluster version 3 records
     /// none, so there a gap counts as one unless a metadata voter predates it.
     pub fn is_recovered_from(&self, earlier_map: &ShardMap) -> bool {
@@ -42,33 +37,6 @@ impl ShardMap {
         self.has_recovery_after(earlier_map.version)
             && (self.metadata_group.voters.iter())
                 .all(|voter| voter.replica_id > earlier_map.get_last_replica_id())
-    }
-
-    /// Whether the retired `replica_id` cannot have the only copy of a write, although a
-    /// `Command::SkipVersions` follows `earlier_map`. It must have voted there in a shard without a
-    /// transfer. Then either a surviving command has retired it, or a majority of its group must remain.
-    pub fn is_replica_redundant(&self, earlier_map: &ShardMap, replica_id: ReplicaId) -> bool {
-        let Some(shard) = (earlier_map.iter_shards())
-            .filter(|shard| shard.transfer.is_none())
-            .find(|shard| (shard.replicas.iter()).any(|replica| replica.replica_id == replica_id))
-        else {
-            return false;
-        };
-        let retained_count = (self.get_shard(shard.key).into_iter())
-            .flat_map(|current_shard| &current_shard.replicas)
-            .filter(|replica| {
-                shard.replicas.contains(replica) && !self.is_node_removed(replica.node_id)
-            })
-            .count();
-        2 * retained_count > shard.replicas.len() || self.is_proven_successor_of(earlier_map)
-    }
-
-    /// A lost version has allocated every id from before the skip, so one that lacks such an id was not lost.
-    fn is_proven_successor_of(&self, earlier_map: &ShardMap) -> bool {
-        let last_id = earlier_map.last_ids.replica;
-        (self.iter_shards().flat_map(|shard| &shard.replicas))
-            .map(|replica| replica.replica_id.0)
-            .any(|id| id > last_id && id / SKIP_ID_GAP == last_id / SKIP_ID_GAP)
     }
 }
 
@@ -88,7 +56,7 @@ pub fn create_recovered_map(
     logged_voters: &BTreeMap<ShardKey, Vec<Replica>>,
     recovery_id: RecoveryId,
 ) -> Result<ShardMap> {
-    let mut map = map.clone();
+    let (previous_map, mut map) = (map, map.clone());
     remove_lost_nodes(&mut map, lost_node_ids)?;
     map.require_node(founder_id)?;
     let first_id = compute_first_id(map.version, recovery_id);
@@ -108,6 +76,7 @@ pub fn create_recovered_map(
             node.state = NodeState::Draining;
         }
     }
+    map.record_gap(previous_map);
     map.metadata_group.voters = vec![map.allocate_replica(founder_id)];
     map.metadata_group.change = None;
     clear_fences(&mut map);
@@ -224,6 +193,7 @@ pub(super) fn recover_shard(
     remove_entries(&mut map.queued_transfers, |request| {
         request.shard_key == shard_key
     });
+    map.record_shard_recovery(shard_key);
     match source {
         RecoverySource::Survivors(replicas) => decide_voters(map, shard_key, replicas, None)?,
         RecoverySource::Empty(node_id) => {

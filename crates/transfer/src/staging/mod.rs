@@ -20,6 +20,7 @@ use std::{
 use blake3::Hasher;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use liveshard_cluster::ORIGINS_DIRECTORY;
 use liveshard_model::{ContentHash, Error, ReplicaId, Result, TransferProgress};
 use liveshard_runtime::{
     BulkClass, CachePolicy, Executor, Runtime, SpacePurpose, SpaceReservation,
@@ -52,8 +53,8 @@ pub(crate) struct Staging {
     file_positions: Mutex<BTreeMap<ContentHash, usize>>,
 }
 
-/// Returns the replicas that have a replica directory, and those with a staging directory that are
-/// not among `requeued_ids`.
+/// Returns the replicas that have a replica directory or origin files, and those with a staging
+/// directory that are not among `requeued_ids`.
 pub(crate) async fn list_stored_replicas(
     runtime: &Runtime,
     requeued_ids: &BTreeSet<ReplicaId>,
@@ -64,7 +65,8 @@ pub(crate) async fn list_stored_replicas(
         staged_names.remove(&replica_id.to_string());
     }
     names.extend(staged_names);
-    let ids = names.iter().filter_map(|name| name.parse().ok());
+    names.extend(list_names(runtime, Path::new(ORIGINS_DIRECTORY)).await?);
+    let ids = (names.iter()).filter_map(|name| name.split('.').next()?.parse().ok());
     Ok(ids.map(ReplicaId).collect())
 }
 
