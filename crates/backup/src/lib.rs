@@ -6,6 +6,7 @@
 //! `journal/backup-store.md`.
 
 mod archive;
+mod checkpoint_archive;
 mod index;
 mod plan;
 mod protocol;
@@ -14,6 +15,7 @@ mod repository;
 mod store;
 
 pub use archive::{ArchiveReader, compute_checksum, stream_archive};
+pub use checkpoint_archive::stream_checkpoint_archive;
 pub use index::{SnapshotFile, SnapshotIndex, list_files};
 pub use plan::BackupPlan;
 pub use protocol::get_directory;

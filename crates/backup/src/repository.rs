@@ -28,7 +28,7 @@ use crate::{
     protocol::{self, HolderSource, RepairSharedFile, SNAPSHOTS_DIRECTORY, UploadFile, WriteRange},
 };
 
-const MANIFEST_CHUNK_BYTES: u32 = 1 << 20;
+pub(crate) const MANIFEST_CHUNK_BYTES: u32 = 1 << 20;
 /// A failed node ends a call much sooner. This allows for the largest file on a throttled disk.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1800);
 /// Outlasts the restart of a holder.

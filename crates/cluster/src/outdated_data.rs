@@ -198,11 +198,72 @@ fn is_deletion_required(planner: Planner, node_id: NodeId) -> bool {
 mod tests {
     use std::{sync::Arc, time::Duration};
 
-    use liveshard_model::ClusterId;
-    use liveshard_shard_map::{JoinToken, NodeLocation};
+    use liveshard_model::{ClusterId, ClusterVersion, CollectionConfig};
+    use liveshard_shard_map::{Command, JoinToken, NodeLocation, apply_command};
     use liveshard_simulator::{DiskOperation, run_simulation, wait_until};
 
     use super::*;
+
+    fn create_map() -> ShardMap {
+        let location = NodeLocation {
+            peer_address: "host:7000".into(),
+            rack: "rack".into(),
+        };
+        ShardMap::new(ClusterId(1), JoinToken(1), location)
+    }
+
+    /// A recovery by release 0.2.0 leaves only a gap of 10^9, as does a skip in cluster version 3.
+    #[test]
+    fn replica_of_a_missing_collection_is_kept_after_an_unrecorded_gap() {
+        for is_map_overwritten in [false, true] {
+            run_simulation(1, async |simulation| {
+                let machine = simulation.add_node("host");
+                let (runtime, mut base_map) = (machine.get_runtime(), create_map());
+                base_map.cluster_version = ClusterVersion::V3;
+                let creation = Command::CreateCollection {
+                    name: "lost".into(),
+                    config: CollectionConfig {
+                        vectors: Default::default(),
+                        shard_count: 1,
+                        replication_factor: 1,
+                        payload_schema: Default::default(),
+                        tuning: Default::default(),
+                    },
+                    placement: vec![vec![NodeId(1)]],
+                };
+                let lost_map = apply_command(&base_map, &creation).unwrap();
+                let map = apply_command(&base_map, &Command::SkipVersions(base_map.version));
+                let upgrade = Command::RaiseClusterVersion {
+                    version: ClusterVersion::V4,
+                    last_node_id: NodeId(1),
+                };
+                let map = Arc::new(apply_command(&map.unwrap(), &upgrade).unwrap());
+                let cached_map = match is_map_overwritten {
+                    true => map.clone(),
+                    false => Arc::new(lost_map),
+                };
+                let store = MapStore::open_store(&runtime, cached_map).await;
+                tokio::select! {
+                    () = store.persist_maps(&runtime) => {}
+                    () = store.wait_until_cached() => {}
+                }
+                let (disk, path) = (runtime.get_disk(), Path::new("replicas/2/manifest"));
+                disk.create_directory(path.parent().unwrap()).await.unwrap();
+                disk.write_atomically(path, "content".into()).await.unwrap();
+                quarantine_files(&runtime, NodeId(1)).await.unwrap();
+
+                let files = OutdatedFiles {
+                    runtime: &runtime,
+                    store: &MapStore::open_store(&runtime, map.clone()).await,
+                    join_map: &map,
+                    is_reachable: &|_| true,
+                };
+                files.release_files().await;
+                let kept_paths = machine.get_disk().list_files(ORPHAN_DIRECTORY);
+                assert!(kept_paths.iter().any(|kept_path| kept_path.ends_with(path)));
+            });
+        }
+    }
 
     #[test]
     fn quarantined_files_are_deleted_after_a_disk_error_at_startup() {
@@ -217,11 +278,7 @@ mod tests {
                 .unwrap();
             quarantine_files(&runtime, NodeId(7)).await.unwrap();
             assert_eq!(disk.list_files(DIRECTORY).len(), 1);
-            let location = NodeLocation {
-                peer_address: "host:7000".into(),
-                rack: "rack".into(),
-            };
-            let map = Arc::new(ShardMap::new(ClusterId(1), JoinToken(1), location));
+            let map = Arc::new(create_map());
             let store = MapStore::open_store(&runtime, map.clone()).await;
 
             disk.set_failure_probability(DiskOperation::Metadata, 1.0);

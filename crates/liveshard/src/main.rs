@@ -9,6 +9,7 @@ mod cpu_monitor;
 mod demo;
 mod dev;
 mod directory_store;
+mod export_orphan;
 mod logging;
 mod migrate;
 mod operator;
@@ -36,6 +37,8 @@ enum Command {
     Migrate(Box<migrate::MigrateOptions>),
     /// Continue a shard or the metadata group that has permanently lost its majority
     Recover(recover::RecoverOptions),
+    /// Write a replica from orphaned/ as a shard snapshot, without a running node
+    ExportOrphan(export_orphan::ExportOptions),
     /// Kill a node of a temporary local cluster under load, and measure its rebuild
     Demo,
 }
@@ -54,6 +57,7 @@ fn main() -> anyhow::Result<()> {
         Command::Operator(command) => operator::run_operator_command(command),
         Command::Migrate(options) => migrate::run_migration(*options),
         Command::Recover(options) => recover::run_recovery(options),
+        Command::ExportOrphan(options) => export_orphan::run_export(options),
         Command::Dev(options) => dev::run_dev_cluster(options),
         Command::Demo => demo::run_demo(),
     }

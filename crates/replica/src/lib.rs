@@ -5,6 +5,7 @@ mod checkpoint_state;
 mod command;
 mod growth;
 mod input_check;
+mod replay;
 mod restore_state;
 mod shard_replica;
 mod shard_table;
@@ -13,6 +14,7 @@ mod state_machine;
 
 pub use command::{ShardCommand, ShardResponse};
 pub use growth::estimate_rewritten_bytes;
+pub use replay::{Replay, replay_log};
 pub use shard_replica::{ShardReplica, to_member};
 pub use shard_table::ShardTable;
 pub use snapshot_hashes::SnapshotHashChange;

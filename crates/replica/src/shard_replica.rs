@@ -62,6 +62,31 @@ async fn find_max_version(store: &ReplicaStore) -> u64 {
         .unwrap_or(0)
 }
 
+/// Returns the state at the checkpoint of `store`, and that checkpoint's replication state.
+pub(crate) async fn load_state(
+    store: ReplicaStore,
+    minimum_version: MapVersion,
+) -> Result<(Arc<ShardState>, Option<Bytes>)> {
+    let checkpoint_state = CheckpointState::from_manifest(store.get_checkpoint().get_manifest())?;
+    let version_offset = match checkpoint_state.version_offset {
+        Some(_) if checkpoint_state.replication_state.is_none() => {
+            Some(find_max_version(&store).await.min(MAX_VERSION_OFFSET))
+        }
+        offset => offset,
+    };
+    let state = ShardState {
+        store,
+        minimum_map_version: minimum_version
+            .max(checkpoint_state.minimum_map_version)
+            .0
+            .into(),
+        restore_state: checkpoint_state.restore_state.into(),
+        snapshot_hashes: checkpoint_state.tagged_fields.snapshot_hashes.into(),
+        version_offset,
+    };
+    Ok((Arc::new(state), checkpoint_state.replication_state))
+}
+
 impl ShardReplica {
     /// Creates the empty store of one of a shard's founding replicas.
     pub async fn create_founding_store(
@@ -98,15 +123,10 @@ impl ShardReplica {
         replica: Replica,
         store: ReplicaStore,
     ) -> Result<Self> {
-        let checkpoint_state =
-            CheckpointState::from_manifest(store.get_checkpoint().get_manifest())?;
-        let version_offset = match checkpoint_state.version_offset {
-            Some(_) if checkpoint_state.replication_state.is_none() => {
-                Some(find_max_version(&store).await.min(MAX_VERSION_OFFSET))
-            }
-            offset => offset,
-        };
-        let initial_state = match checkpoint_state.replication_state {
+        // A restored group inherits every fence of the group that it replaced (G2).
+        let (state, replication_state) =
+            load_state(store, shard.restored_version.unwrap_or_default()).await?;
+        let initial_state = match replication_state {
             Some(replication_state) => InitialState::Checkpoint { replication_state },
             None => InitialState::Founding {
                 voters: shard
@@ -117,17 +137,6 @@ impl ShardReplica {
                     .collect(),
             },
         };
-        // A restored group inherits every fence of the group that it replaced (G2).
-        let minimum_version = checkpoint_state
-            .minimum_map_version
-            .max(shard.restored_version.unwrap_or_default());
-        let state = Arc::new(ShardState {
-            store,
-            minimum_map_version: minimum_version.0.into(),
-            restore_state: checkpoint_state.restore_state.into(),
-            version_offset,
-            snapshot_hashes: checkpoint_state.tagged_fields.snapshot_hashes.into(),
-        });
         let group = replication
             .start_group(
                 to_member(replica),

@@ -47,4 +47,5 @@ pub use liveshard_raft::{
 pub use replication::Replication;
 pub use state_machine::StateMachine;
 pub use status::{GroupProgress, GroupStatus};
+pub use stored_log::OrphanLog;
 pub use truncation::write_truncation_marker;

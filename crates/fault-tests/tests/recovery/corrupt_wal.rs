@@ -196,7 +196,8 @@ fn outdated_files_of_a_recovered_shard_are_not_deleted_for_another_rebuild() {
         recover_first_shard(&cluster).await;
         drop(copies);
         sleep(10 * GUARANTEE_TIMEOUT).await;
-        assert_files_are_kept(&old_paths, &disk.list_files("outdated"));
+        let kept_paths = [disk.list_files("outdated"), disk.list_files("orphaned")].concat();
+        assert_files_are_kept(&old_paths, &kept_paths);
     });
 }
 
