@@ -235,7 +235,7 @@ mod tests {
                 let map = apply_command(&base_map, &Command::SkipVersions(base_map.version));
                 let upgrade = Command::RaiseClusterVersion {
                     version: ClusterVersion::V4,
-                    last_node_id: NodeId(1),
+                    last_node_id: map.as_ref().unwrap().get_last_node_id(),
                 };
                 let map = Arc::new(apply_command(&map.unwrap(), &upgrade).unwrap());
                 let cached_map = match is_map_overwritten {
