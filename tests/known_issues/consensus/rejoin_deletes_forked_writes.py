@@ -46,7 +46,7 @@ def check_forked_writes(cluster: Cluster, is_control: bool) -> str | None:
     image.rename(directory)
     time.sleep(3)
     cluster.isolate_nodes([founder])
-    founder.start_process()
+    founder.start_process("--bootstrap")
     require_within(
         lambda: upsert_points(founder, "items", range(1000, 1007), 2)[0] == 200,
         30,
@@ -58,7 +58,7 @@ def check_forked_writes(cluster: Cluster, is_control: bool) -> str | None:
 
     def has_released_old_files() -> bool:
         if not founder.is_running():
-            founder.start_process()
+            founder.start_process("--bootstrap")
         old_paths = [directory / "replicas" / replica_id, directory / "outdated"]
         return is_healthy(peer) and not any(path.exists() for path in old_paths)
 
