@@ -12,6 +12,6 @@ indexes from before it.
 collection. It checks before the links, and again with a linearizable map after them. Waiting was rejected, because a
 restore can take hours and a request with `wait=false` could not report a later failure.
 
-**Tests.** `crates/fault-tests/tests/snapshots/restore_captures.rs`. All three failed before the fix.
+**Tests.** `testing/fault-tests/tests/snapshots/restore_captures.rs`. All three failed before the fix.
 
 **Cost.** One metadata read per capture. A coordinator of an earlier release keeps the bug.

@@ -18,7 +18,7 @@ remove. If a skipped shard is recovered later, its leader commits the fence of a
 A node that is removed by force while it runs in isolation cannot be told from a dead one, and still served its own
 clients until [a later fix](removed-node-serves-old-name.md).
 
-**Tests.** `crates/fault-tests/tests/stale_maps/forced_rebinds.rs`. The two tests of refusals failed before the fix.
+**Tests.** `testing/fault-tests/tests/stale_maps/forced_rebinds.rs`. The two tests of refusals failed before the fix.
 The third shows that `force` still works.
 
 **Cost.** A forced change beside dead nodes needs their removal first. The confirmation is a new message, so below

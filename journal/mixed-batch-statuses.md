@@ -17,7 +17,7 @@ before. A conditional vector update therefore checks its ids again after a write
 **Not fixed.** A concurrent request can still cause 404 or 422 after a part has applied, and so can the limit of rewritten
 vectors in a later step. The message says so. Excluding the race needs locks across shards.
 
-**Tests.** `crates/fault-tests/tests/mixed_batches.rs`. Three failed before the fix, and the fourth shows that valid batches
+**Tests.** `testing/fault-tests/tests/mixed_batches.rs`. Three failed before the fix, and the fourth shows that valid batches
 pass. `test_payload_limit` expected the partial write, and now expects that nothing changed.
 
 **Cost.** From cluster version 3, such a batch takes one or two more reads per shard, and one more search for its filters if

@@ -17,7 +17,7 @@ The vector batch of an ordinary search is not reserved. It is held for one disk 
 
 **Tests.** `concurrent_payload_scans_stay_within_the_budget`, `scans_of_one_request_share_its_buffers` and
 `concurrent_partial_payload_reads_stay_within_the_budget` in `crates/query/tests/reference/isolation.rs` count allocations and concurrent disk reads.
-`write_by_filter_searches_a_few_shards_at_a_time` in `crates/fault-tests/tests/expensive_reads.rs` counts 101 concurrent reads without the bound of 32.
+`write_by_filter_searches_a_few_shards_at_a_time` in `testing/fault-tests/tests/expensive_reads.rs` counts 101 concurrent reads without the bound of 32.
 Wrong guess: counting allocations would do. The first three passed without the fix, because a simulated disk allocates only when a read ends.
 
 **Cost.** A write by filter on more than 32 shards takes more round trips, and the scans of one request read fewer batches from the disk at once.

@@ -58,5 +58,5 @@ leader. A leader that is the only voter in its own log now ignores an append of 
 
 ## Tests
 
-`repeated_recoveries.rs` and `forked_logs.rs` in `crates/fault-tests/tests/recovery/`, the two tests of a late rejection in
+`repeated_recoveries.rs` and `forked_logs.rs` in `testing/fault-tests/tests/recovery/`, the two tests of a late rejection in
 `accepted_truncation.rs`, and `histories/node_of_first_recovery_removes_survivor.py`.

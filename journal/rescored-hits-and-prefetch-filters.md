@@ -11,4 +11,4 @@ points that match in both versions.
 
 **Cost.** The prefetches' filters are sent and evaluated once more. Queries without such filters are unchanged.
 
-**Test.** `crates/fault-tests/tests/prefetches.rs` holds the prefetch on a failpoint while it replaces the points.
+**Test.** `testing/fault-tests/tests/prefetches.rs` holds the prefetch on a failpoint while it replaces the points.

@@ -13,7 +13,7 @@ refused if the target has an index of another type or tokenizer, because either 
 the user had set. A shard restore is also refused if a missing `text` or `uuid` index would change what filters match
 among existing points. A collection's own snapshot keeps the current schema.
 
-**Tests.** `crates/fault-tests/tests/snapshots/restore_indexes.rs`. All three failed before the fix.
+**Tests.** `testing/fault-tests/tests/snapshots/restore_indexes.rs`. All three failed before the fix.
 
 **Cost.** Those two kinds of request got 200, and now get 400 with the remedy.
 

@@ -63,7 +63,7 @@ The bound's effect under overload was not separated from that host's.
   other searches of that batch started again. A node now abandons the delegate after a timeout, and the delegate
   finishes its batch.
 - That timeout first counted toward the mean latency from which it is derived. With stalled delegates it grew
-  fourfold each time, to over a second in `crates/fault-tests/tests/delegation.rs`.
+  fourfold each time, to over a second in `testing/fault-tests/tests/delegation.rs`.
 - Batches from four nodes per search instead of eight, on 12 processes at 3,000 searches/s (one run): 1,561 to
   1,645 µs against 1,492 to 1,531, and 1,190 to 1,236 with delegation. At 1,000 searches/s neither gained anything.
   The threshold stays at eight: if only one node has clients, the additional call is a fifth of the cost and saves nothing.

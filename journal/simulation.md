@@ -21,7 +21,7 @@ shared, heavily loaded machine and the dev profile. Seed numbers apply only to t
 | A failed removal of a staging directory was repeated only when the group's status changed. | Convergence | It is retried every second. |
 | After a transient error at open, a replica installed a checkpoint older than its own purged log, and never started again. | Convergence | Installs require the purged index. This was fixed independently at the same time. |
 
-`crates/fault-tests/tests/regressions.rs` has a scripted test for each of the first seven.
+`testing/fault-tests/tests/regressions.rs` has a scripted test for each of the first seven.
 
 Sweeps with the `simulation` profile, at about 0.4 CPU-seconds per seed, found these rarer ones. Each has a
 regression test.

@@ -24,7 +24,7 @@ group starts with the restore's version as its minimum. A later test of clients 
 the fence, in which the change is visible but unacknowledged. But all reads of the collection would depend on the metadata
 group meanwhile, for 30 s after a crash, and no index could be dropped while a shard is down.
 
-**Tests.** `crates/fault-tests/tests/stale_maps/index_changes.rs`. All six failed before the fix.
+**Tests.** `testing/fault-tests/tests/stale_maps/index_changes.rs`. All six failed before the fix.
 
 **Cost.** One log entry per shard for each index request. A request of any index type now gets 504 while a shard cannot
 commit, after at most 20 s. The map of cluster version 3 has one more field.

@@ -19,4 +19,4 @@ shard's unknown outcome.
 **Cost.** A client must read the message to know whether a 422 or 507 followed a partial write, as it had to for 404 and 429.
 
 **Tests.** `batch_on_full_disks_fails_with_disk_full` and `batch_that_no_shard_receives_fails_with_unavailable` in
-`crates/fault-tests/tests/partial_writes.rs`, and `test_full_disks` in `tests/python/test_statuses.py`.
+`testing/fault-tests/tests/partial_writes.rs`, and `test_full_disks` in `tests/python/test_statuses.py`.

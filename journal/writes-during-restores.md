@@ -18,7 +18,7 @@ where the empty replicas cannot open. The wait is needless there, because no map
 The report suggested that replicas refuse the search for matches. That would not cover the 404 or replicas of an
 earlier release, and a refusal by several shards is reported as 504.
 
-**Tests.** `crates/fault-tests/tests/snapshots/restore_writes.rs`. All three failed before the fix.
+**Tests.** `testing/fault-tests/tests/snapshots/restore_writes.rs`. All three failed before the fix.
 
 **Cost.** One more log entry per shard, and a metadata read for each refused write. A request with `wait=false` waits for
 an existing target's leaders, and fails after 60 s without one. A mistaken restore into a written target that has no points refuses
