@@ -2,8 +2,8 @@
 //! in a backup store.
 //!
 //! Each form is one [`SnapshotIndex`] and the content-named files that it leads to, and each is
-//! read through a `ChunkSource`. See `journal/snapshots-and-restores.md` and
-//! `journal/backup-store.md`.
+//! read through a `ChunkSource`. See `journal/decisions/snapshots-and-restores.md` and
+//! `journal/decisions/backup-store.md`.
 
 mod archive;
 mod checkpoint_archive;
@@ -30,6 +30,6 @@ pub struct BackupOptions {
     /// New replicas read the files that the latest backup has from the store, which spares the
     /// disks of the surviving replicas. It is off by default, because a store can be slower than a
     /// peer and may charge for downloads. Turn it on if those disks limit rebuilds. See
-    /// `journal/backup-store.md`.
+    /// `journal/decisions/backup-store.md`.
     pub rebuilds_from_backup: bool,
 }

@@ -12,7 +12,7 @@
 //! A backup shares files only with its parent, and only if the parent has no tombstone after the
 //! backup's own plan is written. A deletion writes its tombstone before it reads the plans. So
 //! either the backup sees the tombstone, or the deletion sees the plan. A file that no plan needs
-//! is never needed again, which makes a delayed removal harmless. See `journal/backup-store.md`.
+//! is never needed again, which makes a delayed removal harmless. See `journal/decisions/backup-store.md`.
 
 use std::{collections::BTreeSet, future::ready, sync::Arc};
 

@@ -1,5 +1,5 @@
 //! Admits a joining node, unless it would replace a peer that runs or that a group needs (G8). See
-//! `journal/join-evicts-needed-node.md`.
+//! `journal/bugs/membership/join-evicts-needed-node.md`.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -113,7 +113,7 @@ impl Cluster {
 
     /// Returns `join` with the version in which its address was last registered, if only `predicted_map`
     /// has that version. The joining node cannot observe it while the voters wait for its predecessor.
-    /// See `journal/join-behind-its-own-registration.md`.
+    /// See `journal/bugs/membership/join-behind-its-own-registration.md`.
     async fn advance_observed_version(
         &self,
         predicted_map: &ShardMap,

@@ -1,5 +1,5 @@
 //! Handles contact with a member of another cluster (G8): one with another id, or with a diverged
-//! recovery history. See `journal/founding.md`.
+//! recovery history. See `journal/decisions/founding.md`.
 
 use std::{
     cmp::Reverse,

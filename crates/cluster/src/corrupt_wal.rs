@@ -1,5 +1,5 @@
 //! Decides whether a node whose WAL is corrupt gives up its id and is rebuilt. See
-//! `journal/corruption-repair.md`.
+//! `journal/decisions/corruption-repair.md`.
 
 use std::time::Duration;
 

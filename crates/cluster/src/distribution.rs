@@ -1,4 +1,4 @@
-//! Delivery of map versions to all nodes. `journal/membership.md` has the reasons.
+//! Delivery of map versions to all nodes. `journal/decisions/membership.md` has the reasons.
 //!
 //! The metadata leader sends each batch of commands to every node once. A node that has missed one
 //! sees a higher version in a peer's heartbeat and fetches the difference from that peer. Neither

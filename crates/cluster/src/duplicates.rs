@@ -1,5 +1,5 @@
 //! Stops a process whose node id another process holds, as after a copy of a data directory. See
-//! `journal/duplicate-node-ids.md`.
+//! `journal/bugs/membership/duplicate-node-ids.md`.
 
 use liveshard_model::{ClusterId, NodeId};
 use liveshard_runtime::Backoff;

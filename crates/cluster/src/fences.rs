@@ -1,5 +1,5 @@
 //! Records the fences of the local shard replicas in the shard map, and releases them there (G8).
-//! See `journal/old-disks.md`.
+//! See `journal/decisions/old-disks.md`.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! Keeps a restarted replica passive while its group may have voters that it does not know (G8). An
-//! old disk has forgotten those that were added since. See `journal/old-disks.md`.
+//! old disk has forgotten those that were added since. See `journal/decisions/old-disks.md`.
 
 use std::{
     fmt,

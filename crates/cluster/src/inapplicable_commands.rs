@@ -1,5 +1,5 @@
 //! Handles a committed command that fails on this node's map. That map and the sender's then have one
-//! version with two contents (G8). See `journal/recovery-history.md`.
+//! version with two contents (G8). See `journal/decisions/recovery-history.md`.
 
 use std::{collections::BTreeMap, sync::Arc};
 

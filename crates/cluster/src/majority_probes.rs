@@ -1,5 +1,5 @@
 //! Confirms that a node has reached the node majority since a request arrived (G7). Concurrent
-//! requests share one round of heartbeats. See `journal/minority-acknowledged-writes.md`.
+//! requests share one round of heartbeats. See `journal/bugs/membership/minority-acknowledged-writes.md`.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 

@@ -1,5 +1,5 @@
 //! Keeps the map of a node from spreading after the metadata group may have continued without that
-//! node (G8). See `journal/abandoned-join-forks-map.md`.
+//! node (G8). See `journal/bugs/membership/abandoned-join-forks-map.md`.
 //!
 //! Before a metadata replica relies on an announced removal, all reachable nodes durably stop
 //! fetching maps from that node. The record is an empty file that is named after the node id. An

@@ -1,5 +1,5 @@
 //! Decides whether the shards of a lost node keep an intact majority without it. Joins, rejoins,
-//! removals and the advice of `status` all use this rule. See `journal/guarded-removals.md`.
+//! removals and the advice of `status` all use this rule. See `journal/decisions/guarded-removals.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,5 +1,5 @@
 //! Removes nodes. A lost node is accepted by exactly one of `remove --force` and `recover
-//! without-peer`, and `status` proposes that one. See `journal/guarded-removals.md`.
+//! without-peer`, and `status` proposes that one. See `journal/decisions/guarded-removals.md`.
 
 use std::{collections::BTreeSet, time::Duration};
 

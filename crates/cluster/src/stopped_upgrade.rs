@@ -1,5 +1,5 @@
 //! Upgrades a stopped cluster whose version is below `ClusterVersion::MINIMUM`. See
-//! `journal/minimum-cluster-version.md`.
+//! `journal/decisions/minimum-cluster-version.md`.
 
 use futures::future::try_join_all;
 use liveshard_model::{ClusterVersion, Error, Result};

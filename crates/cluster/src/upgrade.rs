@@ -1,5 +1,5 @@
 //! Raises the cluster version once all members support a higher one. See
-//! `journal/format-versions.md`.
+//! `journal/decisions/format-versions.md`.
 
 use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 

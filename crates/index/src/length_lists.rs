@@ -14,7 +14,7 @@ use crate::space::Query;
 const CUMULATIVE_FRACTIONS: [f32; 6] = [0.0005, 0.0015, 0.004, 0.01, 0.025, 0.06];
 
 /// The fraction of all vectors that a search scans by length is at most this multiple of the
-/// fraction of lists that it probes. See `journal/vector-rare-topics.md`.
+/// fraction of lists that it probes. See `journal/decisions/vector-rare-topics.md`.
 const PROBED_FRACTION_FACTOR: f32 = 16.0;
 
 /// The relative difference up to which lengths count as alike. The 8-bit sample alone causes more

@@ -2,7 +2,7 @@
 //!
 //! Centroids and codes describe only the projected part of a vector. Of the remainder, the *tail*,
 //! an entry keeps the length. A score estimate thus lacks only the dot product of two tails, which
-//! is treated as one more error. See `journal/vector-projection.md`.
+//! is treated as one more error. See `journal/decisions/vector-projection.md`.
 
 use serde::{Deserialize, Serialize};
 

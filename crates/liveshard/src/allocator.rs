@@ -1,4 +1,4 @@
-//! The process's memory allocator. `journal/memory.md` compares the alternatives.
+//! The process's memory allocator. `journal/decisions/memory.md` compares the alternatives.
 
 use std::{ffi::c_char, ptr::null_mut};
 

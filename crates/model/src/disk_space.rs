@@ -1,4 +1,4 @@
-//! How a node classifies its free disk space. See `journal/full-disk.md`.
+//! How a node classifies its free disk space. See `journal/decisions/full-disk.md`.
 
 use serde::{Deserialize, Serialize};
 

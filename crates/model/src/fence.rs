@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::ReplicaId;
 
 /// While the shard map records a fence, its replica has formed quorums only through `recipient_ids`
-/// since it wrote `id` to its WAL. See `journal/old-disks.md`.
+/// since it wrote `id` to its WAL. See `journal/decisions/old-disks.md`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Fence {
     /// Random. It stays the same when recipients are added.

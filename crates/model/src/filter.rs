@@ -1,7 +1,7 @@
 //! Filters. The result of a filter depends only on the filter and the point, never on an index.
 //!
 //! Replicas evaluate the filters in log entries, so the result of an existing variant must never
-//! change. See `journal/value-rules.md`.
+//! change. See `journal/decisions/value-rules.md`.
 
 use std::collections::BTreeSet;
 

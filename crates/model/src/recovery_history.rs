@@ -1,5 +1,5 @@
 //! Identifies the metadata recoveries from which a shard map descends. See
-//! `journal/recovery-history.md`.
+//! `journal/decisions/recovery-history.md`.
 
 use serde::{Deserialize, Serialize};
 

@@ -2,7 +2,7 @@
 //!
 //! postcard encodes fields by position, so a released type can never gain one. [`Tagged`] embeds
 //! its value as a MessagePack byte string, in which fields and variants are tagged by name. A new
-//! field needs only `#[serde(default)]`. See `journal/tagged-metadata.md`.
+//! field needs only `#[serde(default)]`. See `journal/decisions/tagged-metadata.md`.
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};

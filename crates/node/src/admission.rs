@@ -2,7 +2,7 @@
 //!
 //! The evidence of overload is a growing backlog while most requests succeed, but slowly. A failover
 //! never looks like that: the requests that it holds do not complete, the others are fast, and
-//! afterwards the backlog shrinks. See `journal/overload.md`.
+//! afterwards the backlog shrinks. See `journal/decisions/overload.md`.
 
 use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
 

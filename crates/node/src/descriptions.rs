@@ -1,7 +1,7 @@
 //! Keeps the parameters in a description current without a metadata quorum.
 //!
 //! An update is acknowledged once a node majority has stored it, and such a description needs a node
-//! majority that knows no later one. See `journal/outdated-descriptions.md`.
+//! majority that knows no later one. See `journal/decisions/outdated-descriptions.md`.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 

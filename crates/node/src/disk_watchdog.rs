@@ -1,5 +1,5 @@
 //! Measures for how long the disk has not responded, and publishes that in the node's heartbeats.
-//! See `journal/hung-disks.md`.
+//! See `journal/bugs/storage/hung-disks.md`.
 
 use std::{
     io,

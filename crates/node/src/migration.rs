@@ -1,4 +1,4 @@
-//! Changes and enforces migration locks. See `journal/migration-lock.md`.
+//! Changes and enforces migration locks. See `journal/decisions/migration-lock.md`.
 
 use async_trait::async_trait;
 use liveshard_model::{

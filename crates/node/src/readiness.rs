@@ -1,4 +1,4 @@
-//! Decides whether a node reports itself as ready. See `journal/readiness.md`.
+//! Decides whether a node reports itself as ready. See `journal/decisions/readiness.md`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -1,4 +1,4 @@
-//! Admits writes and uploads by their size. See `journal/disk-space-admission.md`.
+//! Admits writes and uploads by their size. See `journal/decisions/disk-space-admission.md`.
 
 use std::collections::BTreeMap;
 

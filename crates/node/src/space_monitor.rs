@@ -1,5 +1,5 @@
 //! Measures the free disk space, and keeps a reserve file for the case that another program
-//! consumes all of it. See `journal/full-disk.md`.
+//! consumes all of it. See `journal/decisions/full-disk.md`.
 
 use std::{io, path::Path, sync::Arc, time::Duration};
 

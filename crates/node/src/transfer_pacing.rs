@@ -1,7 +1,7 @@
 //! Slows this node's transfers while they raise the latency of its clients' reads (G3).
 //!
 //! The runtime paces transfers by the local disk and CPUs. Only the latency of whole reads also
-//! shows a saturated network or another node's shortage. See `journal/rack-replacement.md`.
+//! shows a saturated network or another node's shortage. See `journal/decisions/rack-replacement.md`.
 
 use std::{sync::Arc, time::Duration};
 

@@ -5,7 +5,7 @@
 //! `Filter::matches_point` to that row's payload.
 //!
 //! A filter is compiled once per request (`CompiledFilter`) and bound to each shard
-//! (`BoundFilter`). See `journal/filter-planner.md`.
+//! (`BoundFilter`). See `journal/decisions/filter-planner.md`.
 
 mod bound_expression;
 mod bound_filter;

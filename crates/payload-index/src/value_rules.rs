@@ -1,7 +1,7 @@
 //! The values that release 0.1.0 encoded differently, and the conversion of its stored rows.
 //!
 //! One index serves the predicates of both releases. It marks each row whose terms hold under only
-//! one set of rules, and leaves that row undecided under the other. See `journal/value-rules.md`.
+//! one set of rules, and leaves that row undecided under the other. See `journal/decisions/value-rules.md`.
 
 use liveshard_model::{FieldType, MAX_EXACT_FLOAT_INTEGER, normalize_uuid, parse_datetime_v1};
 use serde::{Deserialize, Serialize};

@@ -1,7 +1,7 @@
 //! A [`Network`] whose connections are authenticated and encrypted with the cluster secret.
 //!
 //! Every node derives the same Ed25519 key and self-signed certificate from the secret, and trusts
-//! only that certificate. The rest is standard mutual TLS 1.3. See `journal/security.md`.
+//! only that certificate. The rest is standard mutual TLS 1.3. See `journal/decisions/security.md`.
 
 mod connection;
 

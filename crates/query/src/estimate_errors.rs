@@ -1,5 +1,5 @@
 //! The error bounds of the vector index assume that what its codes omit is random. Each search tests
-//! that on the vectors that it rescores. See `journal/recall-of-correlated-tails.md`.
+//! that on the vectors that it rescores. See `journal/bugs/search/recall-of-correlated-tails.md`.
 
 use liveshard_index::ScoreEstimate;
 use liveshard_model::Distance;

@@ -1,5 +1,5 @@
 //! Search by a score that depends on several example vectors. Candidates are added until no other
-//! point can have a better score, or all points are scored. See `journal/discovery-recall.md`.
+//! point can have a better score, or all points are scored. See `journal/bugs/search/discovery-recall.md`.
 
 use std::{collections::BTreeSet, sync::Arc};
 

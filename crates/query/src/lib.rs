@@ -5,7 +5,7 @@
 //! Requests must have passed the `prepare_*` methods of `CollectionConfig`.
 //!
 //! Short work runs on the calling task. Long computations run on `Pool::Query`, and long scans
-//! read bounded batches and yield between them. See `journal/filter-planner.md`.
+//! read bounded batches and yield between them. See `journal/decisions/filter-planner.md`.
 
 mod batch_reader;
 mod candidates;

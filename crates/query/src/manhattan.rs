@@ -1,6 +1,6 @@
 //! The vector index ranks by Euclidean distance, with margins for the Manhattan distance that were
 //! calibrated on the training data. Each search tests them on the vectors that it rescores.
-//! The constants are fitted; see `journal/vector-error-bounds.md`.
+//! The constants are fitted; see `journal/decisions/vector-error-bounds.md`.
 
 use liveshard_index::compute_score;
 use liveshard_model::Distance;

@@ -1,4 +1,4 @@
-//! Pages of an approximate ranking. See `journal/stable-pages.md` and `journal/one-ranking-for-all-pages.md`.
+//! Pages of an approximate ranking. See `journal/decisions/stable-pages.md` and `journal/decisions/one-ranking-for-all-pages.md`.
 //!
 //! A deeper search finds hits that a shallower one missed, so their positions differ. All pages are
 //! therefore ranges of one ranking: the positions between two search depths hold the best hits of

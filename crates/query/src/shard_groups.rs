@@ -1,5 +1,5 @@
 //! Searches whose merged result does not depend on how the shards are divided among nodes. See
-//! `journal/stable-pages.md`.
+//! `journal/decisions/stable-pages.md`.
 //!
 //! An approximate search adapts to the rows that it covers, so a node searches each group of shards
 //! separately. Ids are hashed to shards, so a small group rarely holds many of the best hits, and it

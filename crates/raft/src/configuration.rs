@@ -61,7 +61,7 @@ pub enum ChangeStep {
 /// [`Stage::Finished`] has committed. Every quorum that can still form then contains a majority of
 /// `voters`, so that majority may act alone. This holds only for responses that are sent after the
 /// decision: earlier votes, acknowledgements and read answers can belong to a term that a quorum
-/// without such a majority has ended. See `journal/raft-core.md`.
+/// without such a majority has ended. See `journal/decisions/raft-core.md`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Decision {
     pub transfer_id: TransferId,

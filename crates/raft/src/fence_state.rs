@@ -1,4 +1,4 @@
-//! The life cycle of one replica's fences (G8). See `journal/old-disks.md`.
+//! The life cycle of one replica's fences (G8). See `journal/decisions/old-disks.md`.
 //!
 //! A fence is enforced, then durable in the WAL, then recorded in the shard map. It is widened or
 //! released in the map first. So every process enforces each fence that the map may record.

@@ -1,7 +1,7 @@
 //! The Raft protocol as a state machine without I/O.
 //!
 //! A driver feeds events to [`Raft`] and then executes its [`Effect`]s in order. The protocol differs
-//! from the textbook in these ways; `journal/raft-core.md` gives the safety arguments.
+//! from the textbook in these ways; `journal/decisions/raft-core.md` gives the safety arguments.
 //!
 //! - Elections start from the node's failure detector, not from per-group heartbeats.
 //! - A joint configuration is held until an external [`Decision`] completes or reverts it.

@@ -1,4 +1,4 @@
-//! The rule that confirms a read index. See `journal/read-barrier.md`.
+//! The rule that confirms a read index. See `journal/decisions/read-barrier.md`.
 //!
 //! After a read arrives, its replica collects the leader's term and commit index, and the terms of a
 //! quorum of the leader's configuration. If none of those terms is higher, no later leader existed

@@ -1,5 +1,5 @@
 //! Decides which reports a restarted replica needs (G8). No duration is an input, so no timeout can
-//! lose data. `journal/old-disks.md` gives the safety argument.
+//! lose data. `journal/decisions/old-disks.md` gives the safety argument.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,5 +1,5 @@
 //! A running shard replica joins a store to a Raft group. A node publishes its replicas as an
-//! immutable [`ShardTable`]; see `journal/publishing-shard-tables.md`.
+//! immutable [`ShardTable`]; see `journal/decisions/publishing-shard-tables.md`.
 
 mod checkpoint_state;
 mod command;

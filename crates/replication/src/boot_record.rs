@@ -1,5 +1,5 @@
 //! Proves that the WAL was not rolled back since the previous process on this boot of the machine
-//! (G8). See `journal/old-disks.md`.
+//! (G8). See `journal/decisions/old-disks.md`.
 //!
 //! Layout of the volatile file: the durable WAL sequence (u64), the length of the encoded `Content`
 //! (u32), and that content. Integers are little-endian. A second volatile file has the process id

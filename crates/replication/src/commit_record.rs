@@ -2,7 +2,7 @@
 //!
 //! A damaged or missing last batch looks like one whose write a power loss has interrupted. Only a
 //! later durable write proves that it was complete, so a sole voter commits nothing before that
-//! write. See `journal/undetected-wal-damage.md`.
+//! write. See `journal/bugs/wal/undetected-wal-damage.md`.
 
 use std::{io, path::Path, sync::Arc};
 

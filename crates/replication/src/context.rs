@@ -20,7 +20,7 @@ pub struct ReplicationOptions {
     pub rebuild_delay: Duration,
     /// Lets the replicas of a rebooted machine continue without a voter that is down. It is off
     /// because an old disk can then lose acknowledged writes. Turn it on where no disk is ever
-    /// restored from an image. See `journal/old-disks.md`.
+    /// restored from an image. See `journal/decisions/old-disks.md`.
     pub assumes_current_disk: bool,
     /// The log bytes that a group retains behind its checkpoint for an absent voter.
     pub voter_retention_bytes: u64,

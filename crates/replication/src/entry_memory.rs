@@ -1,5 +1,5 @@
 //! Bounds the log entries that all groups of a node hold in memory. See
-//! `journal/catch-up-memory.md`.
+//! `journal/bugs/memory/catch-up-memory.md`.
 //!
 //! A cached entry never waits, and is evicted if the caches exceed their limit. A large entry that
 //! must be read from the WAL waits for a reservation first.

@@ -1,5 +1,5 @@
 //! Stores and enforces the fences of a group (G8). The caller records them in the shard map. See
-//! `journal/old-disks.md`.
+//! `journal/decisions/old-disks.md`.
 
 use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
 

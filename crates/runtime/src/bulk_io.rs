@@ -1,7 +1,7 @@
 //! Large sequential reads and writes.
 //!
 //! They use [`IoPriority::Bulk`], so the disk splits them into small requests and paces them behind
-//! foreground I/O. See `journal/bulk-io-pacing.md`.
+//! foreground I/O. See `journal/decisions/bulk-io-pacing.md`.
 
 use std::{
     io, mem,

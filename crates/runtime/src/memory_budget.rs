@@ -1,4 +1,4 @@
-//! The memory that all requests on a node may hold. See `journal/request-isolation.md`.
+//! The memory that all requests on a node may hold. See `journal/decisions/request-isolation.md`.
 //!
 //! The budget is half of the available memory, in two pools. Small reservations share a quarter and
 //! never wait. Large ones share the rest, and wait for it. Requests that grew side by side could

@@ -1,4 +1,4 @@
-//! Makes a disk quota appear as a smaller disk. See `journal/full-disk.md`.
+//! Makes a disk quota appear as a smaller disk. See `journal/decisions/full-disk.md`.
 //!
 //! `statvfs` does not show the quota of a user or a group, so the limit is inferred from `EDQUOT`.
 

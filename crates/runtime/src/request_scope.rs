@@ -3,7 +3,7 @@
 //! A request starts on the foreground executor, so an ordinary one never changes threads. Once it
 //! proves expensive, its tasks and jobs continue on low-priority threads. The free functions apply
 //! to the scope of the calling task or job, and have no effect outside a scope. See
-//! `journal/request-isolation.md`.
+//! `journal/decisions/request-isolation.md`.
 
 use std::{
     future::poll_fn,

@@ -1,4 +1,4 @@
-//! The one admission of disk space on a node. See `journal/disk-space-admission.md`.
+//! The one admission of disk space on a node. See `journal/decisions/disk-space-admission.md`.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Initial placement of a collection's replicas. `journal/replica-placement.md` has the reasons.
+//! Initial placement of a collection's replicas. `journal/decisions/replica-placement.md` has the reasons.
 //!
 //! The replicas form one sequence: shards 0 to S-1, repeated once per copy. The nodes, ordered by
 //! rack, take consecutive intervals of it. An interval of at most S replicas holds no shard twice,

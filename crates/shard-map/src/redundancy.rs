@@ -1,5 +1,5 @@
 //! Proves that the files of a former replica hold no write that the cluster lacks (G1). See
-//! `journal/deletion-needs-proof.md`.
+//! `journal/decisions/deletion-needs-proof.md`.
 
 use std::ops::Range;
 

@@ -1,4 +1,4 @@
-//! How other transfers yield to rebuilds. See `journal/transfer-priority.md`.
+//! How other transfers yield to rebuilds. See `journal/decisions/transfer-priority.md`.
 
 use liveshard_model::{ShardKey, TransferId};
 use serde::{Deserialize, Serialize};

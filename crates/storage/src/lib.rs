@@ -7,7 +7,7 @@
 //!
 //! A [`Checkpoint`] is a [`Manifest`] and the immutable, content-named files that reproduce the
 //! view at one log index. The store has no log of its own: after [`ReplicaStore::open`], the
-//! caller applies the later entries again. See `journal/storage-layout.md`.
+//! caller applies the later entries again. See `journal/decisions/storage-layout.md`.
 
 mod checkpoint;
 mod codebook_store;

@@ -1,5 +1,5 @@
 //! The files of a running replica as a whole: their size, and the replacement of corrupt ones from
-//! memory. See `journal/corruption-repair.md`.
+//! memory. See `journal/decisions/corruption-repair.md`.
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -1,5 +1,5 @@
 //! Applies a write in steps of bounded memory and duration. Readers see none of the steps until
-//! the last has ended. See `journal/bounded-writes.md`.
+//! the last has ended. See `journal/decisions/bounded-writes.md`.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 

@@ -1,5 +1,5 @@
 //! Keeps the terms of payload indexes from exhausting a node's memory. A row whose terms do not fit
-//! is stored without them, and readers use its payload. See `journal/index-terms-exhausted-memory.md`.
+//! is stored without them, and readers use its payload. See `journal/bugs/memory/index-terms-exhausted-memory.md`.
 
 use std::{sync::Arc, time::Duration};
 

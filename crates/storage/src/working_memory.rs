@@ -1,4 +1,4 @@
-//! Bounds the temporary memory of all replicas of a node. See `journal/node-wide-working-memory.md`.
+//! Bounds the temporary memory of all replicas of a node. See `journal/decisions/node-wide-working-memory.md`.
 
 use std::{
     pin::pin,

@@ -1,5 +1,5 @@
 //! Detects a log that lacks a transfer which the map has completed, and so a WAL that has lost
-//! durable records (G8). See `journal/forgotten-transfer-lost-only-replica.md`.
+//! durable records (G8). See `journal/bugs/rollback-detection/forgotten-transfer-lost-only-replica.md`.
 
 use std::{convert::Infallible, future::pending};
 

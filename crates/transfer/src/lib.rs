@@ -4,7 +4,7 @@
 //! stages a checkpoint in a separate directory and installs it with a rename. It then drives the
 //! replica's part of each cutover. Every decision is a function of the current map, the group's
 //! status and the files on disk, so a restart and a skipped map version need no special case.
-//! See `journal/staged-install.md`.
+//! See `journal/decisions/staged-install.md`.
 
 mod chunk_source;
 mod codebooks;

@@ -1,4 +1,4 @@
-//! Verifies each file of the node once per interval. See `journal/corruption-repair.md`.
+//! Verifies each file of the node once per interval. See `journal/decisions/corruption-repair.md`.
 
 use std::{sync::Arc, time::Duration};
 

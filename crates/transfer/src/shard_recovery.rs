@@ -1,4 +1,4 @@
-//! Continues a shard that has lost its majority. See `journal/majority-loss.md`.
+//! Continues a shard that has lost its majority. See `journal/decisions/majority-loss.md`.
 
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 

@@ -37,7 +37,7 @@ pub struct Gauges {
     pub disk_stall: DiskStall,
 }
 
-/// For how long a request to a node's disk has been waiting. See `journal/hung-disks.md`.
+/// For how long a request to a node's disk has been waiting. See `journal/bugs/storage/hung-disks.md`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskStall {
     pub total_duration: Duration,

@@ -1,5 +1,5 @@
 //! Admits one process per node id: the one that answers this node's heartbeats. See
-//! `journal/duplicate-node-ids.md`.
+//! `journal/bugs/membership/duplicate-node-ids.md`.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! The backoff between attempts to reach a peer. See `journal/failed-links.md`.
+//! The backoff between attempts to reach a peer. See `journal/bugs/network/failed-links.md`.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Chooses between the direct link to a peer and a relay. See `journal/failed-links.md`.
+//! Chooses between the direct link to a peer and a relay. See `journal/bugs/network/failed-links.md`.
 
 use std::time::Duration;
 

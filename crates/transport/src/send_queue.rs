@@ -1,7 +1,7 @@
 //! The sending half of a connection.
 //!
 //! Waking a thread costs more than writing a small frame, so a sender writes to an idle socket
-//! itself. Only the other frames pass through the connection's task. See `journal/wakeups.md`.
+//! itself. Only the other frames pass through the connection's task. See `journal/decisions/wakeups.md`.
 
 use std::{
     collections::BTreeMap,

@@ -4,7 +4,7 @@
 //! durable sequence reaches it. Recovery restores a prefix of the submitted mutations that
 //! includes all durable ones. A write or fsync error stops the node; a full disk suspends commits.
 //!
-//! `journal/wal.md` explains the design.
+//! `journal/decisions/wal.md` explains the design.
 
 mod commit_record;
 mod damaged_file;

@@ -57,7 +57,7 @@ impl Launcher for QdrantLauncher {
     }
 }
 
-/// The fastest collection settings found; `journal/benchmark-method.md` lists the alternatives.
+/// The fastest collection settings found; `journal/decisions/benchmark-method.md` lists the alternatives.
 pub fn build_collection_settings(dimension: usize) -> [(String, Value); 3] {
     let quantization = if dimension >= MIN_BINARY_DIMENSION {
         json!({ "binary": { "always_ram": true } })

@@ -210,7 +210,7 @@ fn reads_outlast_a_long_write_on_all_replicas() {
     }
 }
 
-/// A read waits for the whole entry. See `journal/reads-behind-a-long-write.md`.
+/// A read waits for the whole entry. See `journal/bugs/search/reads-behind-a-long-write.md`.
 #[test]
 #[should_panic(expected = "a count failed behind the write: Unavailable")]
 fn reads_succeed_during_a_write_that_exceeds_their_timeout() {

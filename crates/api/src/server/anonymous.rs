@@ -1,5 +1,5 @@
 //! Bounds what clients without an API key hold on a node. A connection is anonymous until one of its
-//! requests has a valid key. See `journal/clients-without-a-key.md`.
+//! requests has a valid key. See `journal/bugs/security/clients-without-a-key.md`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

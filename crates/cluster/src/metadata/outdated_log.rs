@@ -1,5 +1,5 @@
 //! Handles an only metadata voter whose log lacks a committed version. See
-//! `journal/accepted-truncation-lost-node.md`.
+//! `journal/bugs/wal/accepted-truncation-lost-node.md`.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Founds a new metadata group from the newest surviving map. See `journal/majority-loss.md`.
+//! Founds a new metadata group from the newest surviving map. See `journal/decisions/majority-loss.md`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

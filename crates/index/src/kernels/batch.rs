@@ -9,7 +9,7 @@ use liveshard_rows::{CACHE_LINE_BYTES, extend_in_blocks, prefetch_address};
 
 use super::BLOCK_DIMENSION;
 
-/// How far ahead the kernels prefetch. See `journal/search-cost.md`.
+/// How far ahead the kernels prefetch. See `journal/decisions/search-cost.md`.
 const PREFETCH_BYTES: usize = 8192;
 /// How many records are summed together.
 const GROUP_LEN: usize = 4;

@@ -96,7 +96,7 @@ impl Effort {
 }
 
 /// Whether `vector` has few nonzero coordinates, and most points lack one of them. Its neighbors then
-/// lie in the lists of their other coordinates. See `journal/recall-of-sparse-queries.md`.
+/// lie in the lists of their other coordinates. See `journal/decisions/recall-of-sparse-queries.md`.
 pub fn is_sparse_query(space: &Space, vector: &[f32]) -> bool {
     let nonzero_count = vector.iter().filter(|&&value| value != 0.0).count();
     // The center is a median, so this excludes dense vectors that are padded with zeros.

@@ -1,5 +1,5 @@
 //! The geometry of the best rows of a search, reconstructed from their codes. It shows whether the
-//! order of the lists can be trusted. See `journal/recall-of-distant-queries.md`.
+//! order of the lists can be trusted. See `journal/bugs/search/recall-of-distant-queries.md`.
 
 use super::scanner::Scanner;
 use crate::centroids::compute_mean;

@@ -23,14 +23,14 @@ const MAX_DEPTH_CORRECTION: f32 = 3.0;
 
 /// A late fraction this high shows that the query's neighbors are spread over most lists. Its best
 /// rows are then found almost as late as the sample, which limits the depth correction to that of
-/// a top-10 search of all shards. See `journal/vector-rare-topics.md`.
+/// a top-10 search of all shards. See `journal/decisions/vector-rare-topics.md`.
 const DIFFUSE_LATE_FRACTION: f32 = 0.35;
 const MAX_DIFFUSE_DEPTH_CORRECTION: f32 = 1.9;
 
 /// Limits the weight of one close match in `Pool::sample_lead`.
 const MAX_LEAD: f32 = 6.0;
 
-/// The fitted terms of `Pool::selection_bias`. See `journal/vector-error-bounds.md`.
+/// The fitted terms of `Pool::selection_bias`. See `journal/decisions/vector-error-bounds.md`.
 const COVERED_SELECTION_BIAS: f32 = 1.15;
 const SELECTION_BIAS_FACTOR: f32 = 1.3;
 /// With the margins, this exceeds the largest error among billions of estimates.

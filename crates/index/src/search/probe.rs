@@ -21,7 +21,7 @@ const MAX_LATE_RATIO: f32 = 3.0;
 const FULL_SCAN_BUDGET_NS: f32 = 600_000.0;
 
 /// With a sample of 50 rows, random residuals give a `Pool::sample_lead` below this.
-/// See `journal/vector-error-bounds.md`.
+/// See `journal/decisions/vector-error-bounds.md`.
 const MAX_RANDOM_LEAD: f32 = 1.05;
 
 /// A row that scores like the best ones cannot be in a list whose centroid score is this far below
@@ -37,7 +37,7 @@ const MAX_DISTANCE_RATIO: f32 = 2.0;
 const MAX_FRACTION_FOUND_BY_LENGTH: f32 = 0.35;
 
 /// The next three constants multiply the probes of a converged search. They are fitted; see
-/// `journal/recall-of-unseen-topics.md`.
+/// `journal/bugs/search/recall-of-unseen-topics.md`.
 /// This applies per unit of `Neighborhood::compute_fraction_found_by_length`.
 const PROBE_FACTOR_OF_LENGTH_LISTS: f32 = 20.0;
 /// A smaller gap between the first and the last probed centroid, in standard deviations of an
@@ -274,7 +274,7 @@ impl<'a, 'b> Prober<'a, 'b> {
     }
 
     /// Neighbors spread over more lists when lists are numerous or have few matches. The constants
-    /// are fitted; see `journal/vector-search-effort.md`.
+    /// are fitted; see `journal/decisions/vector-search-effort.md`.
     fn choose_first_probe_count(&self) -> usize {
         let Scanner {
             codebook,

@@ -16,7 +16,7 @@ use crate::{
 const TARGET_RECALL: f32 = 0.963;
 
 /// A collection is harder than its sample. The initial effort allows for one that is this many times
-/// as large. See `journal/vector-search-effort.md`.
+/// as large. See `journal/decisions/vector-search-effort.md`.
 const UNCORRECTED_SIZE_RATIO: f32 = 4.0;
 
 const QUERY_COUNT: usize = 256;

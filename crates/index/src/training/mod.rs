@@ -31,10 +31,10 @@ pub use sample::TrainingSample;
 /// The number of vectors that one job assigns or encodes.
 const JOB_VECTOR_COUNT: usize = 1024;
 
-/// `journal/vector-postings.md` has the gain of each iteration.
+/// `journal/decisions/vector-postings.md` has the gain of each iteration.
 const LLOYD_ITERATION_COUNT: usize = 2;
 
-/// One of this many lists is an outlier. See `journal/vector-rare-topics.md`.
+/// One of this many lists is an outlier. See `journal/decisions/vector-rare-topics.md`.
 const LISTS_PER_OUTLIER: usize = 8;
 
 /// The state that all training jobs share.

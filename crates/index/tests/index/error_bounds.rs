@@ -217,7 +217,7 @@ fn add_close_matches(dataset: &mut Dataset) {
     }
 }
 
-/// Only a scan finds all of them. See `journal/single-close-match.md`.
+/// Only a scan finds all of them. See `journal/bugs/search/single-close-match.md`.
 #[test]
 fn single_close_matches_keep_their_recall_floor_and_a_scan_finds_all() {
     let mut dataset = generate_dataset(Distribution::Clustered, Distance::Cosine, 100_000, 384);

@@ -1,4 +1,4 @@
-//! The lock with which the target refuses the writes of other clients. See `journal/migration-lock.md`.
+//! The lock with which the target refuses the writes of other clients. See `journal/decisions/migration-lock.md`.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! `liveshard migrate`: makes a collection equal to one in a running Qdrant.
 //!
 //! Every pass scrolls both sides in id order and writes their differences, so the first copy, an
-//! update and a verification are one algorithm. See `journal/migration.md`.
+//! update and a verification are one algorithm. See `journal/decisions/migration.md`.
 
 mod collection;
 mod comparison;

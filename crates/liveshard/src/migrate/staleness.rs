@@ -1,4 +1,4 @@
-//! Detects that reads of Qdrant can omit writes that it has acknowledged. See `journal/migration.md`.
+//! Detects that reads of Qdrant can omit writes that it has acknowledged. See `journal/decisions/migration.md`.
 
 use std::time::Duration;
 

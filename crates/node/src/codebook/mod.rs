@@ -1,4 +1,4 @@
-//! The lifecycle of shared codebooks. See `journal/codebook-lifecycle.md`.
+//! The lifecycle of shared codebooks. See `journal/decisions/codebook-lifecycle.md`.
 //!
 //! A codebook is derived data. Wherever it is missing, vectors are scanned exactly, so no step
 //! here affects the correctness of a result.

@@ -245,7 +245,7 @@ impl JobRunner for BackgroundRunner<'_> {
 }
 
 /// Returns how many vectors a training can hold in `available_bytes` of memory. See
-/// `journal/training-exhausted-memory.md`.
+/// `journal/bugs/memory/training-exhausted-memory.md`.
 fn compute_max_sample_count(available_bytes: u64, dimension: usize) -> usize {
     // A vector takes one byte per dimension. Reallocations, jobs and the calibration take the rest.
     let peak_vector_bytes = 3 * dimension + 512;

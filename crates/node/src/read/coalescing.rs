@@ -1,4 +1,4 @@
-//! Lets concurrent searches share their messages and read barriers. See `journal/fan-out.md`.
+//! Lets concurrent searches share their messages and read barriers. See `journal/decisions/fan-out.md`.
 //!
 //! In a large cluster, each pair of nodes exchanges too few frames for the transport to batch them.
 //! A search that arrives during another's fan-out therefore waits, and later ones join its batch.

@@ -4,7 +4,7 @@
 //! low search rate therefore form groups, whose members take turns as the delegate that coordinates
 //! the group's searches. A delegate covers all shards after the search has reached it (G2, G9).
 //! Nodes that disagree on the groups or the time only get smaller batches. See
-//! `journal/search-delegation.md`.
+//! `journal/decisions/search-delegation.md`.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 

@@ -1,5 +1,5 @@
 //! Grouped queries. Each round repeats the query with a filter that admits only the points that can
-//! still change the result. See `journal/application-features.md`.
+//! still change the result. See `journal/decisions/application-features.md`.
 
 use std::{
     cmp::Ordering,
@@ -109,7 +109,7 @@ struct Grouping {
 
 impl Grouping {
     /// Groups the hits of the prefetches, and repeats them while groups are missing or incomplete.
-    /// They inherit the filter of a round. See `journal/grouped-prefetch-passes.md`.
+    /// They inherit the filter of a round. See `journal/decisions/grouped-prefetch-passes.md`.
     async fn run_prefetch_passes(
         &mut self,
         context: &Context,

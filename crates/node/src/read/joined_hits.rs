@@ -1,5 +1,5 @@
 //! Results that join several reads of a shard, between which a write can apply (G2).
-//! See `journal/search-saw-part-of-a-write.md`.
+//! See `journal/bugs/search/search-saw-part-of-a-write.md`.
 
 use liveshard_model::{Distance, PointId, ScoredRecord};
 use liveshard_query::{Page, compare_scored_records};

@@ -1,5 +1,5 @@
 //! Restarts a read whose part has given up its wait for memory, or whose repeated parts exceed the
-//! limit per request. See `journal/circular-memory-waits.md` and `journal/hedged-read-memory.md`.
+//! limit per request. See `journal/bugs/memory/circular-memory-waits.md` and `journal/bugs/memory/hedged-read-memory.md`.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! Queries with prefetches. Each stage ranks the merged hits of all shards, so the result does not
-//! depend on the sharding. See `journal/application-features.md`.
+//! depend on the sharding. See `journal/decisions/application-features.md`.
 
 use futures::future::BoxFuture;
 use liveshard_model::{

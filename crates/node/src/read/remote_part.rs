@@ -3,7 +3,7 @@
 //! An ordinary part is one request and one response. During an expensive one, the serving node
 //! calls back: it reports its progress, so that the part is not hedged; it obtains the coordinator's
 //! memory before it reserves its own; and it sends a large output in chunks, beside the connection
-//! of ordinary reads. See `journal/request-isolation.md`.
+//! of ordinary reads. See `journal/decisions/request-isolation.md`.
 
 use std::{
     collections::BTreeMap,
@@ -342,7 +342,7 @@ impl Coordinator {
     }
 
     /// Returns if the part may be in a circular wait: it waits for memory, on either node, while
-    /// requests wait for the memory of this node. See `journal/circular-memory-waits.md`.
+    /// requests wait for the memory of this node. See `journal/bugs/memory/circular-memory-waits.md`.
     async fn detect_memory_wait(&self, scope: &RequestScope) {
         let (runtime, Range { start, end }) = (&self.context.runtime, MEMORY_WAIT_INTERVAL_COUNTS);
         let mut interval_count = 0;

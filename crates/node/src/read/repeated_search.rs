@@ -1,5 +1,5 @@
 //! Completes the rankings that reduced limits have truncated, with one more read for each page.
-//! See `journal/joined-search-round-trips.md`.
+//! See `journal/bugs/search/joined-search-round-trips.md`.
 
 use liveshard_model::{Projection, Result, ScoredRecord, SearchEffort, limits::ResultSize};
 use liveshard_query::{

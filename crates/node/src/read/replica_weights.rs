@@ -1,4 +1,4 @@
-//! Divides the wide reads of a shard among its replicas. See `journal/read-routing.md`.
+//! Divides the wide reads of a shard among its replicas. See `journal/decisions/read-routing.md`.
 //!
 //! In a large cluster, one coordinator has too few reads pending on a node to infer its load. The
 //! choice is random, because all coordinators see the same reports and would pick the same node.

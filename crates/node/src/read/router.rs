@@ -1,4 +1,4 @@
-//! Chooses the replicas of a read, and when to hedge it. See `journal/read-routing.md`.
+//! Chooses the replicas of a read, and when to hedge it. See `journal/decisions/read-routing.md`.
 
 use std::{collections::BTreeMap, time::Duration};
 

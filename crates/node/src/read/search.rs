@@ -1,4 +1,4 @@
-//! Vector searches over all shards. See `journal/fan-out.md`.
+//! Vector searches over all shards. See `journal/decisions/fan-out.md`.
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,5 +1,5 @@
 //! Shards whose replicas are on the same nodes form a group. The router assigns all of a group to
-//! one node, whichever nodes it chooses. See `journal/stable-pages.md`.
+//! one node, whichever nodes it chooses. See `journal/decisions/stable-pages.md`.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Proves that a live shard has applied every write of a snapshot. See `journal/snapshot-hashes.md`.
+//! Proves that a live shard has applied every write of a snapshot. See `journal/decisions/snapshot-hashes.md`.
 
 use std::{
     collections::BTreeSet,

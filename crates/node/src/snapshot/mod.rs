@@ -1,4 +1,4 @@
-//! Coordinates snapshots, backups and restores. See `journal/snapshots-and-restores.md`.
+//! Coordinates snapshots, backups and restores. See `journal/decisions/snapshots-and-restores.md`.
 
 mod backup;
 mod capture;

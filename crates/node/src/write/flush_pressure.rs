@@ -1,4 +1,4 @@
-//! Delays writes before their commit while flushes lag. See `journal/flush-back-pressure.md`.
+//! Delays writes before their commit while flushes lag. See `journal/decisions/flush-back-pressure.md`.
 
 use std::time::Duration;
 

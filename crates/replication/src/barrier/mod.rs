@@ -3,7 +3,7 @@
 //! [`liveshard_raft::ReadQuorum`] decides which answers confirm a read; this module collects them in
 //! parallel. With three voters, the asking replica and one other suffice. Most reads need no leader,
 //! so they wait for neither a failover nor a handover, and a read of many groups without writes in
-//! flight asks one peer instead of every leader. See `journal/read-barrier.md`.
+//! flight asks one peer instead of every leader. See `journal/decisions/read-barrier.md`.
 
 mod peer_queue;
 mod slot;

@@ -1,7 +1,7 @@
 //! Limits the CPU time of transfers to a share of the idle time.
 //!
 //! A low thread priority is not enough, because the kernel's disk and network workers have a normal
-//! one. See `journal/transfer-cpu-and-network.md`.
+//! one. See `journal/decisions/transfer-cpu-and-network.md`.
 
 use std::{
     cell::Cell,

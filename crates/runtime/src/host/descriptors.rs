@@ -1,4 +1,4 @@
-//! Lets a node have more read-only file handles than descriptors. See `journal/process-limits.md`.
+//! Lets a node have more read-only file handles than descriptors. See `journal/bugs/api/process-limits.md`.
 //!
 //! Before its descriptor is closed, a file gets a hard link by which it is reopened. The handle
 //! therefore survives a rename or an unlink, as a descriptor does.

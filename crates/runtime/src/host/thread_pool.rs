@@ -29,7 +29,7 @@ const MAX_NICE: i32 = 19;
 const YIELD_INTERVAL: Duration = Duration::from_micros(300);
 
 /// Since Linux 6.12, a waking thread can preempt one that has a longer time slice; earlier kernels
-/// ignore the slices. A slice does not change a thread's CPU share. See `journal/rebuild-latency.md`.
+/// ignore the slices. A slice does not change a thread's CPU share. See `journal/decisions/rebuild-latency.md`.
 #[derive(Clone, Copy)]
 pub(super) enum ThreadPriority {
     /// Runs briefly after each wakeup. While it waits for a CPU, a disk or a peer is idle.

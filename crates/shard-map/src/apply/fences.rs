@@ -1,4 +1,4 @@
-//! Records the fences of each node's replicas (G8). See `journal/old-disks.md`.
+//! Records the fences of each node's replicas (G8). See `journal/decisions/old-disks.md`.
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -1,4 +1,4 @@
-//! Changes that continue a group without its majority. See `journal/majority-loss.md`.
+//! Changes that continue a group without its majority. See `journal/decisions/majority-loss.md`.
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -1,5 +1,5 @@
 //! Plans the moves that fill new nodes, separate racks and rebalance the cluster. A plan is queued
-//! whole, because its moves keep replica sets aligned only together. See `journal/rebalancing.md`.
+//! whole, because its moves keep replica sets aligned only together. See `journal/decisions/rebalancing.md`.
 
 use std::{
     cmp::Reverse,

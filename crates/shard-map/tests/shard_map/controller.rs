@@ -148,7 +148,7 @@ fn a_later_replication_factor_overrides_a_queued_or_running_request() {
     }
 }
 
-/// A known issue; see `journal/repeated-factor-aborts-drop.md`.
+/// A known issue; see `journal/bugs/transfers/repeated-factor-aborts-drop.md`.
 #[test]
 #[should_panic(expected = "update 2 ended the drop")]
 fn a_repeated_replication_factor_aborts_no_requested_drop() {

@@ -1,5 +1,5 @@
 //! Keeps the files of an omitted field index whose removal would free no space, so that a later
-//! checkpoint writes only the missing rows. See `journal/omitted-index-did-not-fit-again.md`.
+//! checkpoint writes only the missing rows. See `journal/bugs/disk-space/omitted-index-did-not-fit-again.md`.
 
 use std::{collections::BTreeSet, io, sync::Arc};
 

@@ -22,7 +22,7 @@ const GARBAGE_DIVISOR: u64 = 4;
 /// the count decides, as in releases up to 0.2.0, so a rolling upgrade keeps the files of replicas equal.
 const GARBAGE_BYTES_DIVISOR: u64 = 3;
 /// Buffered records share allocations of up to this size. Separate ones would lie between the long-lived
-/// tree nodes, and leave unusable gaps after each flush; see `journal/memory.md`.
+/// tree nodes, and leave unusable gaps after each flush; see `journal/decisions/memory.md`.
 const BUFFER_BLOCK_BYTES: usize = 128 << 10;
 
 /// The planned content of one file.

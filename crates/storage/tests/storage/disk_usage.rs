@@ -248,7 +248,7 @@ fn snapshot_deletion_frees_an_omitted_index_on_a_full_disk() {
     }
 }
 
-/// A known issue; see `journal/obsolete-index-rows-blocked-checkpoints.md`.
+/// A known issue; see `journal/bugs/disk-space/obsolete-index-rows-blocked-checkpoints.md`.
 #[test]
 #[should_panic(expected = "the checkpoint does not fit")]
 fn checkpoint_frees_the_obsolete_rows_of_an_index_whose_rewrite_does_not_fit() {
@@ -272,7 +272,7 @@ fn checkpoint_frees_the_obsolete_rows_of_an_index_whose_rewrite_does_not_fit() {
     });
 }
 
-/// A known issue; see `journal/omitted-index-did-not-fit-again.md`.
+/// A known issue; see `journal/bugs/disk-space/omitted-index-did-not-fit-again.md`.
 #[test]
 #[should_panic(expected = "the index does not fit")]
 fn omitted_index_reuses_the_files_of_a_snapshot_after_a_restart() {

@@ -18,7 +18,7 @@ const PARAMS: VectorParams = VectorParams {
     distance: Distance::Euclid,
 };
 
-/// Single increments exceed 10% once compaction starts. See `journal/backup-store.md`.
+/// Single increments exceed 10% once compaction starts. See `journal/decisions/backup-store.md`.
 #[test]
 fn changes_of_one_percent_of_the_points_rewrite_under_five_percent_on_average() {
     run_simulation(1, async |simulation| {

@@ -452,7 +452,7 @@ fn salvaged_replica_does_not_rely_on_the_fence_of_its_stop() {
     });
 }
 
-/// A later write can depend on the damaged one; see `journal/undetected-wal-damage.md`.
+/// A later write can depend on the damaged one; see `journal/bugs/wal/undetected-wal-damage.md`.
 #[test]
 fn salvage_serves_only_the_writes_before_a_damaged_entry_and_only_after_consent() {
     run_seeds(async |simulation| {

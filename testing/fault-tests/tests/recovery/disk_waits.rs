@@ -249,7 +249,7 @@ async fn replace_disk_after_uncached_upgrade(simulation: &Simulation) -> (TestCl
     (cluster, workload)
 }
 
-/// A known issue; see `journal/join-after-uncached-upgrade.md`.
+/// A known issue; see `journal/bugs/upgrades/join-after-uncached-upgrade.md`.
 #[test]
 #[should_panic(expected = "the empty node has not joined")]
 fn empty_node_ends_the_wait_after_an_uncached_upgrade() {

@@ -1,6 +1,6 @@
 //! Work that needs a record of which no replica has an intact copy.
 //!
-//! These are known issues; see `journal/record-without-intact-copy.md`.
+//! These are known issues; see `journal/bugs/storage/record-without-intact-copy.md`.
 
 use std::{sync::Arc, time::Duration};
 

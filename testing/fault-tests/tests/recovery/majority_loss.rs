@@ -505,7 +505,7 @@ fn metadata_is_recovered_from_a_joint_configuration_whose_new_voters_are_lost() 
     });
 }
 
-/// A known issue; see `journal/status-named-no-working-remedy.md`.
+/// A known issue; see `journal/bugs/monitoring/status-named-no-working-remedy.md`.
 #[test]
 #[should_panic(expected = "the old voter has not aborted the voter change")]
 fn old_voter_aborts_a_joint_configuration_whose_new_voters_are_lost() {

@@ -160,7 +160,7 @@ pub(super) async fn power_off_in_order(host: &Host) {
     host.machine.cut_power();
 }
 
-/// A known issue; see `journal/removed-witness-of-three.md`.
+/// A known issue; see `journal/bugs/rollback-detection/removed-witness-of-three.md`.
 #[test]
 #[should_panic(expected = "the replica is not the leader")]
 fn hosts_reboot_in_order_beside_a_dead_one() {

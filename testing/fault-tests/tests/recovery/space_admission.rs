@@ -276,7 +276,7 @@ fn exhausted_replica_installs_a_slightly_larger_checkpoint() {
     });
 }
 
-/// A known issue; see `journal/nearly-full-disks.md`.
+/// A known issue; see `journal/bugs/disk-space/nearly-full-disks.md`.
 #[test]
 #[should_panic(expected = "the update has filled the follower")]
 fn payload_update_does_not_fill_a_follower_with_less_space_than_its_leader() {
@@ -299,7 +299,7 @@ fn payload_update_does_not_fill_a_follower_with_less_space_than_its_leader() {
     });
 }
 
-/// A known issue; see `journal/nearly-full-disks.md`.
+/// A known issue; see `journal/bugs/disk-space/nearly-full-disks.md`.
 #[test]
 #[should_panic(expected = "the WAL has stalled")]
 fn deletions_continue_while_another_program_takes_all_freed_space() {

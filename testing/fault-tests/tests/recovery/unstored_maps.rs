@@ -231,7 +231,7 @@ fn metadata_recovery_replays_an_acknowledged_deletion_and_later_commands() {
 }
 
 /// The survivor's disk is the same as if nobody had requested the changes; see
-/// `journal/recovery-undid-deletion.md`.
+/// `journal/bugs/recovery/recovery-undid-deletion.md`.
 #[test]
 fn metadata_recovery_undoes_unstored_changes_only_with_consent_and_deletes_no_replica() {
     run_seeds(async |simulation| {

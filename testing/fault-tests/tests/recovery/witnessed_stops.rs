@@ -15,7 +15,7 @@ use super::{
     *,
 };
 
-/// A known issue; see `journal/removed-witness-of-three.md`.
+/// A known issue; see `journal/bugs/rollback-detection/removed-witness-of-three.md`.
 #[test]
 #[should_panic(expected = "the replica is not the leader")]
 fn hosts_reboot_repeatedly_within_the_rebuild_delay_beside_a_dead_one() {
@@ -59,7 +59,7 @@ async fn has_metadata_quorum(host: &Host) -> bool {
     read.await.is_ok()
 }
 
-/// A known issue; see `journal/removed-witness.md`.
+/// A known issue; see `journal/bugs/rollback-detection/removed-witness.md`.
 #[test]
 #[should_panic(expected = "does not serve within 5s of a reboot")]
 fn two_metadata_voters_reboot_in_order_while_a_third_dies() {
@@ -113,7 +113,7 @@ fn images_from_the_stops_of_metadata_voters_are_not_accepted_twice() {
     });
 }
 
-/// A known issue; see `journal/removed-witness.md`.
+/// A known issue; see `journal/bugs/rollback-detection/removed-witness.md`.
 #[test]
 #[should_panic(expected = "does not serve within 5s of a reboot")]
 fn one_of_three_metadata_voters_reboots_in_order_while_another_dies() {

@@ -41,7 +41,7 @@ fn import_whose_shards_fit_only_separately_is_refused() {
     }
 }
 
-/// A known issue; see `journal/nearly-full-disks.md`.
+/// A known issue; see `journal/bugs/disk-space/nearly-full-disks.md`.
 #[test]
 #[should_panic(expected = "one full disk has aborted the restore: DiskFull")]
 fn restore_completes_beside_one_full_disk_of_three() {

@@ -94,7 +94,7 @@ async fn check_beside_throttle(simulation: Simulation, run_operation: impl Async
     result.expect("the operation waits for the transfer throttle");
 }
 
-/// A known issue; see `journal/hung-store-delayed-restores.md`.
+/// A known issue; see `journal/bugs/backups/hung-store-delayed-restores.md`.
 #[test]
 #[should_panic(expected = "waits for the transfer throttle")]
 fn transfer_throttle_does_not_slow_a_snapshot() {
@@ -104,7 +104,7 @@ fn transfer_throttle_does_not_slow_a_snapshot() {
     });
 }
 
-/// A known issue; see `journal/hung-store-delayed-restores.md`.
+/// A known issue; see `journal/bugs/backups/hung-store-delayed-restores.md`.
 #[test]
 #[should_panic(expected = "waits for the transfer throttle")]
 fn transfer_throttle_does_not_slow_a_backup() {

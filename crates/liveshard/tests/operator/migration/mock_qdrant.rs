@@ -1,4 +1,4 @@
-//! A source with one shard that behaves as Qdrant 1.18.3 did in the trials of `journal/migration.md`.
+//! A source with one shard that behaves as Qdrant 1.18.3 did in the trials of `journal/decisions/migration.md`.
 
 use std::{
     collections::BTreeMap,

@@ -1,5 +1,5 @@
 //! An exhaustive check of the production [`super::Raft`] and [`crate::ReadQuorum`] during transfers.
-//! See `journal/cutover-model.md`.
+//! See `journal/decisions/cutover-model.md`.
 //!
 //! Every message, step and decision stays deliverable forever, so each may be lost, delayed,
 //! duplicated and reordered. No replica has to act, and a removed one may act forever.

@@ -1,6 +1,6 @@
 //! Chooses the size and the rate of bulk requests from measured latencies. It performs no I/O.
 //!
-//! Two mechanisms cover two kinds of disk (see `journal/bulk-io-pacing.md`):
+//! Two mechanisms cover two kinds of disk (see `journal/decisions/bulk-io-pacing.md`):
 //!
 //! - A device that serves requests in order delays a foreground request by one bulk request, so
 //!   [`RequestSizer`] keeps bulk requests short.

@@ -125,7 +125,7 @@ impl Scheduler<'_> {
 
     /// Returns the new node that shares the most shards with the replicas of `shard` and has less
     /// than its share of the drained and lost replicas. This keeps replica sets aligned when nodes are
-    /// replaced. See `journal/rebalancing.md`.
+    /// replaced. See `journal/decisions/rebalancing.md`.
     fn compute_aligned_target(&self, shard: &Shard, candidate_ids: &[NodeId]) -> Option<NodeId> {
         #[derive(Default)]
         struct Counts {

@@ -1,0 +1,458 @@
+# Journal
+
+Each entry records one problem: how it was found, every option that was tried with its numbers, and the wrong guesses. Entries
+describe the code of their time. The manual in `docs/` describes today's product.
+
+- `decisions/` has the design decisions.
+- `bugs/` has the bugs, by subsystem.
+- `not-shipped/` has [work that was withdrawn](not-shipped/README.md).
+
+After you add an entry, run `python3 tools/index_journal.py`.
+
+<!-- tools/index_journal.py writes the rest of this file. -->
+
+## decisions
+
+- [Application features](decisions/application-features.md)
+- [The backup store](decisions/backup-store.md)
+- [The baseline](decisions/baseline.md)
+- [How the benchmark measures and checks](decisions/benchmark-method.md)
+- [Bounding what one log entry does](decisions/bounded-writes.md)
+- [Bulk I/O pacing](decisions/bulk-io-pacing.md)
+- [The duration of CI](decisions/ci-duration.md)
+- [Training, distributing and replacing codebooks](decisions/codebook-lifecycle.md)
+- [A review of consensus, reads and old disks](decisions/consensus-review.md)
+- [Repairing corrupt files](decisions/corruption-repair.md)
+- [Model-checking the cutover](decisions/cutover-model.md)
+- [A deletion under a text index failed all searches of its collection](decisions/deferred-posting-removal.md)
+- [A deletion needs a proof](decisions/deletion-needs-proof.md)
+- [Work that did not fit took the disk's reserve](decisions/disk-space-admission.md)
+- [Defects found by the scripted fault tests](decisions/failure-catalog.md)
+- [Searches over 40 nodes](decisions/fan-out.md)
+- [Payload indexes and the filter planner](decisions/filter-planner.md)
+- [A bulk load on a slow disk blocked reads](decisions/flush-back-pressure.md)
+- [Versions of stored formats and of the peer protocol](decisions/format-versions.md)
+- [Founding a cluster only once](decisions/founding.md)
+- [Full disks](decisions/full-disk.md)
+- [A large group displaced all others from a prefetch](decisions/grouped-prefetch-passes.md)
+- [Only a recovery changes the membership unsafely](decisions/guarded-removals.md)
+- [`drop_replica` ignored `min_active`](decisions/guarded-replica-drops.md)
+- [Which of Qdrant's request fields were ignored](decisions/ignored-request-fields.md)
+- [Recovering without a majority](decisions/majority-loss.md)
+- [Membership and delivery of the shard map](decisions/membership.md)
+- [Memory per point](decisions/memory.md)
+- [A migration pass locks its target](decisions/migration-lock.md)
+- [Migration from Qdrant](decisions/migration.md)
+- [No node serves below cluster version 3](decisions/minimum-cluster-version.md)
+- [Metrics, events and the console](decisions/monitoring.md)
+- [One write ended all its replicas, and again at every start](decisions/node-wide-working-memory.md)
+- [Telling an old disk from a restart](decisions/old-disks.md)
+- [Pages of an unchanged collection repeated points](decisions/one-ranking-for-all-pages.md)
+- [A drop, a cancellation and a drain's plan reported what did not happen](decisions/outcomes-of-operations.md)
+- [A description had outdated parameters](decisions/outdated-descriptions.md)
+- [Refusing requests under overload](decisions/overload.md)
+- [Every local user could read the data](decisions/private-files.md)
+- [Independent check of the promises](decisions/promise-check.md)
+- [Converting two protocols into one model](decisions/protocol-conversion.md)
+- [Publishing shard maps and tables: RCU, epochs or reference counts](decisions/publishing-shard-tables.md)
+- [Replacing a rack under load](decisions/rack-replacement.md)
+- [An own Raft core instead of openraft](decisions/raft-core.md)
+- [The read barrier](decisions/read-barrier.md)
+- [Choosing replicas, retrying and hedging](decisions/read-routing.md)
+- [Readiness and shutdown](decisions/readiness.md)
+- [Filling new nodes, rebalancing and maintenance](decisions/rebalancing.md)
+- [Latency and rate during a rebuild](decisions/rebuild-latency.md)
+- [Queries with few nonzero coordinates had a recall of 0.86](decisions/recall-of-sparse-queries.md)
+- [Each metadata recovery has a random id](decisions/recovery-history.md)
+- [Replica placement](decisions/replica-placement.md)
+- [Isolating expensive requests](decisions/request-isolation.md)
+- [Waits after a restart that stay](decisions/restart-waits.md)
+- [Retries](decisions/retries.md)
+- [Lowering the cost of a search](decisions/search-cost.md)
+- [Delegating wide searches](decisions/search-delegation.md)
+- [Peer encryption, client access control and parser fuzzing](decisions/security.md)
+- [The random whole-cluster fault test](decisions/simulation.md)
+- [Deterministic simulation](decisions/simulator.md)
+- [A shard logs the hashes of its snapshots](decisions/snapshot-hashes.md)
+- [Snapshots and restores](decisions/snapshots-and-restores.md)
+- [Consistent pages of an approximate search](decisions/stable-pages.md)
+- [Staged installs](decisions/staged-install.md)
+- [Storage layout: one row space per replica](decisions/storage-layout.md)
+- [Record files: the same vector files on every replica](decisions/storage-record-files.md)
+- [Tagged fields for new metadata](decisions/tagged-metadata.md)
+- [The CPU time and the network queue of a transfer](decisions/transfer-cpu-and-network.md)
+- [The priority of rebuilds, and the slots of a rebalance](decisions/transfer-priority.md)
+- [Correcting how filters read values](decisions/value-rules.md)
+- [Recall where the codebook or the codes are imprecise](decisions/vector-error-bounds.md)
+- [Codes, postings and codebook training](decisions/vector-postings.md)
+- [Projecting high-dimensional vectors](decisions/vector-projection.md)
+- [Recall for rare topics and unrelated queries](decisions/vector-rare-topics.md)
+- [How many lists to probe and how many rows to rescore](decisions/vector-search-effort.md)
+- [The cost of a search outside the index](decisions/wakeups.md)
+- [The shared write-ahead log](decisions/wal.md)
+- [Lowering the cost of a write](decisions/write-cost.md)
+
+## bugs/api
+
+- [Errors of expensive gRPC requests arrived as `UNKNOWN`](bugs/api/grpc-error-status.md)
+- [A very long `--header-timeout` ended the node](bugs/api/long-duration-ended-node.md)
+- [Open files, an unwritable log and SIGHUP](bugs/api/process-limits.md)
+- [A rack named `Rack #1` prevented the upgrade](bugs/api/rack-names-with-a-number-sign.md)
+- [Unread HTTP/2 responses held the memory budget](bugs/api/unread-http2-responses.md)
+
+## bugs/backups
+
+- [A deletion removed the files of another backup](bugs/backups/backup-deletion-trusted-a-listing.md)
+- [A backup of a collection that was being restored was complete and empty](bugs/backups/backup-of-a-running-restore.md)
+- [A backup reused an object that had failed verification](bugs/backups/backup-reused-damaged-object.md)
+- [A complete backup shared objects whose damage no read had recorded](bugs/backups/backup-shared-unread-damage.md)
+- [A coordinator deleted its complete backup](bugs/backups/complete-backup-deleted-itself.md)
+- [A drain ignored a running restore, and its removal aborted it](bugs/backups/drains-during-restores.md)
+- [A backup that failed while it stored its plan was never deleted](bugs/backups/failed-backup-stayed-incomplete.md)
+- [A forged codebook in a snapshot lowered recall](bugs/backups/forged-codebook.md)
+- [A forged index in a snapshot hid points](bugs/backups/forged-indexes.md)
+- [A full backup did not end a damaged chain](bugs/backups/full-backup-did-not-end-a-chain.md)
+- [A restore that did not fit got 500](bugs/backups/full-disk-restore-status.md)
+- [Full disks refused all backups](bugs/backups/full-disks-refused-backups.md)
+- [No backup could be deleted from a full directory store](bugs/backups/full-store-refused-deletions.md)
+- [A hung directory store prevented starts, and restores never ended](bugs/backups/hung-directory-store.md)
+- [A restore from a hung store delayed other restores](bugs/backups/hung-store-delayed-restores.md)
+- [A shard upload replaced an index that was created while it ran](bugs/backups/index-created-during-upload.md)
+- [The end of a restore undid the deletion of a payload index](bugs/backups/index-deleted-during-restore.md)
+- [The first write to a restored shard logged its large filter for every batch](bugs/backups/large-filter-after-restore.md)
+- [A live restore behind an aborted move made its shard depend on one rack](bugs/backups/live-restore-behind-aborted-move.md)
+- [A restore into a live shard left two of four replicas in one rack](bugs/backups/live-restore-broke-rack-tolerance.md)
+- [A restore reverted a completed move](bugs/backups/moves-during-a-restore.md)
+- [One faulty replica failed or hung all backups and snapshots](bugs/backups/one-replica-failed-backups.md)
+- [An overlong backup name was reported as a failure of the store](bugs/backups/overlong-backup-name.md)
+- [A collection's own backup skipped the check of its indexes](bugs/backups/own-backup-with-conflicting-index.md)
+- [A restore erased writes that were acknowledged after a recovery of its shard](bugs/backups/recovery-during-restore.md)
+- [A rejected write blocked a shard restore](bugs/backups/rejected-write-blocked-restore.md)
+- [The removal of a drained node destroyed snapshots](bugs/backups/removal-destroyed-snapshots.md)
+- [A shard restore after a recovery from a survivor restored nothing](bugs/backups/restore-after-survivor-recovery.md)
+- [`liveshard restore` failed during a metadata outage, although the restore completed](bugs/backups/restore-command-during-outage.md)
+- [A restore was reported as complete before it could be read](bugs/backups/restore-completion.md)
+- [The indexes of a restore were separate from its completion](bugs/backups/restore-config-atomicity.md)
+- [A restore of many shards ended its node repeatedly](bugs/backups/restore-download-memory.md)
+- [`restore --dry-run` accepted arguments that the restore refuses](bugs/backups/restore-dry-run-accepted-invalid-arguments.md)
+- [Restoring a lost shard succeeded and restored nothing](bugs/backups/restore-of-recreated-shard.md)
+- [Restoring a shard whose replica could not open never ended](bugs/backups/restore-of-unreadable-shard.md)
+- [A shard restore succeeded without its points after all replicas had returned to old disks](bugs/backups/restore-on-old-disks.md)
+- [A shard restore undid a delete by filter](bugs/backups/restore-undid-delete-by-filter.md)
+- [A restored backup made its replicas panic at every start](bugs/backups/restored-backup-stopped-replicas.md)
+- [A restore into an existing collection dropped the snapshot's metadata](bugs/backups/restored-metadata.md)
+- [A restore succeeded without the payload indexes of its snapshot](bugs/backups/restored-payload-indexes.md)
+- [The version of a restored point fell with its next write](bugs/backups/restored-point-versions.md)
+- [A node that returned from a partition aborted backups and restores](bugs/backups/returning-node-aborted-backups.md)
+- [A backup failed after 2 s of an S3 outage](bugs/backups/s3-closed-connections.md)
+- [A rejoin made intact snapshots unreadable](bugs/backups/snapshots-after-a-rejoin.md)
+- [Snapshots were not scrubbed](bugs/backups/snapshots-were-not-scrubbed.md)
+- [A snapshot upload was buffered without a limit](bugs/backups/upload-buffer.md)
+- [A restore undid acknowledged writes by filter](bugs/backups/writes-during-restores.md)
+
+## bugs/catalog
+
+- [A collection that was created during a restart tolerated no failure](bugs/catalog/creation-beside-stopped-node.md)
+- [A split just after a creation left neither side the node majority](bugs/catalog/creation-outran-its-count.md)
+- [The deletion of a collection returned `false` although it had taken effect](bugs/catalog/deletion-denied-its-effect.md)
+- [An alias was reported as red while its former collection was deleted](bugs/catalog/description-during-deletion.md)
+- [After a forced name change, an isolated node used the old collection](bugs/catalog/forced-name-changes.md)
+- [A lookup and its search resolved an alias differently](bugs/catalog/lookups-during-alias-swaps.md)
+- [A waiter saw an older map after a newer one](bugs/catalog/map-seen-out-of-order.md)
+- [Members served an old name from a removed node](bugs/catalog/members-serve-old-name.md)
+- [An isolated node reported old collections and aliases as current](bugs/catalog/outdated-catalog-answers.md)
+- [A node that was removed in isolation served an old name](bugs/catalog/removed-node-serves-old-name.md)
+- [Index requests that changed nothing kept writes and lookups from ending](bugs/catalog/repeated-index-requests.md)
+- [A node with an older map applied the rules of a replaced payload index](bugs/catalog/stale-payload-schema.md)
+- [Limits that applied to a request, and not to its result](bugs/catalog/unbounded-catalog-growth.md)
+- [Collection metadata rounded large integers](bugs/catalog/unsigned-collection-metadata.md)
+
+## bugs/disk-space
+
+- [An election stranded a replica on a full disk](bugs/disk-space/election-stranded-a-full-replica.md)
+- [Without free inodes, deletions were refused](bugs/disk-space/exhausted-inodes.md)
+- [A text index that outgrew the disk blocked all checkpoints](bugs/disk-space/index-outgrew-the-disk.md)
+- [Three stalls of nearly full disks](bugs/disk-space/nearly-full-disks.md)
+- [A new node exited on a full disk](bugs/disk-space/new-node-on-a-full-disk.md)
+- [Obsolete index rows blocked the checkpoint that would free them](bugs/disk-space/obsolete-index-rows-blocked-checkpoints.md)
+- [An omitted index did not fit beside its snapshot](bugs/disk-space/omitted-index-did-not-fit-again.md)
+- [Deleting a snapshot did not free an omitted index](bugs/disk-space/snapshot-deletion-freed-no-omitted-index.md)
+- [Two kinds of update filled all disks](bugs/disk-space/unestimated-updates.md)
+
+## bugs/membership
+
+- [An abandoned join forked the shard map](bugs/membership/abandoned-join-forks-map.md)
+- [Two joins replaced a majority of the metadata voters](bugs/membership/concurrent-joins-took-metadata-majority.md)
+- [A data directory without the file `node` was taken as empty](bugs/membership/directory-without-identity.md)
+- [A node that was down during an announcement forked the shard map](bugs/membership/down-node-forks-map.md)
+- [`drain` reported success for a node that had been replaced](bugs/membership/drain-of-a-replaced-node.md)
+- [Two processes ran under one node id](bugs/membership/duplicate-node-ids.md)
+- [Nodes without replicas, or one larger rack, took the node majority](bugs/membership/empty-nodes-took-the-node-majority.md)
+- [A voter with lost entries crashed its leader](bugs/membership/forked-voter-crashed-leader.md)
+- [The log of a former leader blocked every election](bugs/membership/former-leader-blocked-elections.md)
+- [No command ended the wait for half of the peers](bugs/membership/half-of-peers-dead.md)
+- [An ignored peer could not tell a node of its removal](bugs/membership/ignored-peer-hid-removal.md)
+- [A join is refused for the registration of its own address](bugs/membership/join-behind-its-own-registration.md)
+- [A join evicted a node that ran, or whose disk was needed](bugs/membership/join-evicts-needed-node.md)
+- [A node that joined a recovered copy shut down the original cluster](bugs/membership/joined-copy-removed-originals.md)
+- [A late node took a skip and new voters for a recovered copy](bugs/membership/late-node-refused-new-voters.md)
+- [A learner hid the wait for a lost voter](bugs/membership/learner-hid-awaited-voter.md)
+- [A join that was logged but not cached was refused forever](bugs/membership/logged-join-refused-forever.md)
+- [A minority acknowledged writes for two seconds](bugs/membership/minority-acknowledged-writes.md)
+- [A partitioned node removed running nodes](bugs/membership/partitioned-node-removed-running-nodes.md)
+- [A removal was checked before it was proposed, and not when it applied](bugs/membership/removal-checked-before-commit.md)
+- [Forced removals did not end the wait for two dead voters](bugs/membership/removal-of-two-dead-voters.md)
+- [Both sides of a split wrote after a restart](bugs/membership/restart-undid-a-majority-change.md)
+- [A returning node undid metadata changes](bugs/membership/returning-node-undid-metadata.md)
+- [A second cluster of several nodes kept serving](bugs/membership/second-cluster-of-several-nodes.md)
+- [A voter change that no cached map had hid the loss of the metadata majority](bugs/membership/voter-change-missing-from-cached-maps.md)
+- [Drained nodes kept the metadata majority](bugs/membership/votes-of-drained-nodes.md)
+
+## bugs/memory
+
+- [Steps that ran alone took the memory of four](bugs/memory/allocator-kept-parsed-payloads.md)
+- [An upsert of 17 MB ended a node of 2 GiB](bugs/memory/batch-upsert-memory.md)
+- [A small upsert into 4,096 shards ended all nodes](bugs/memory/buffer-blocks-of-many-shards.md)
+- [A returning node exhausted its memory at every start](bugs/memory/catch-up-memory.md)
+- [Large reads waited for each other for 30 s](bugs/memory/circular-memory-waits.md)
+- [Concurrent scrolls with a large limit ended the node](bugs/memory/deep-scroll-memory.md)
+- [One large deferred row made an idle node refuse requests on its field](bugs/memory/deferred-rows-refused-reads.md)
+- [Delegated searches ended their delegate](bugs/memory/delegated-search-memory.md)
+- [Saving or loading a text index needed five times its memory](bugs/memory/field-file-memory.md)
+- [One query with a large filter ended a node](bugs/memory/filter-memory.md)
+- [Hedges made a legal read exceed the memory limit per request](bugs/memory/hedged-read-memory.md)
+- [One write under a text index ended all replicas, and again at every start](bugs/memory/index-terms-exhausted-memory.md)
+- [Steps with large texts ran one at a time](bugs/memory/measured-parsing-memory.md)
+- [One `order_by` scroll over an array field ended the node](bugs/memory/order-by-array-memory.md)
+- [Concurrent payload scans ended the node](bugs/memory/payload-scan-memory.md)
+- [A phrase on a large text ended all replicas, and again at every start](bugs/memory/phrase-exhausted-memory.md)
+- [Points can fill the memory of a node (open)](bugs/memory/points-fill-memory.md)
+- [A training ended a node, and again at every start](bugs/memory/training-exhausted-memory.md)
+
+## bugs/migration
+
+- [`migrate` wrote to Qdrant, and compared it with itself](bugs/migration/migration-did-not-identify-servers.md)
+- [A source in strict mode could not be migrated](bugs/migration/migration-from-strict-mode.md)
+- [`migrate` ignored `--shards` for an existing target](bugs/migration/migration-ignored-shard-count.md)
+- [`migrate` never accepted a replicated integer from 2^63](bugs/migration/migration-of-rounded-replicas.md)
+- [`migrate --update` could not replace a point of 30 to 32 MiB](bugs/migration/migration-precondition-exceeded-body-limit.md)
+- [`migrate` verified what one peer of Qdrant showed](bugs/migration/migration-read-one-peer.md)
+- [`migrate` reverted a write between its read and its write](bugs/migration/migration-reverted-concurrent-writes.md)
+- [`migrate` reverted the application's writes](bugs/migration/migration-reverted-foreign-writes.md)
+- [`migrate` changed a payload with the reserved key](bugs/migration/migration-rewrote-reserved-key.md)
+- [`migrate` rounded an integer that a replica held exactly](bugs/migration/migration-rounded-a-second-integer.md)
+- [`migrate` refused the target that it had just created](bugs/migration/migration-without-state-file.md)
+
+## bugs/monitoring
+
+- [The example alerts misreported an isolated node](bugs/monitoring/alerts-of-an-isolated-node.md)
+- [The console showed an outage as good service](bugs/monitoring/console-hides-failures.md)
+- [`status` was `Healthy` while one rack had a shard's majority](bugs/monitoring/healthy-status-hid-a-shared-rack.md)
+- [A node without its disk was ready before its replicas were rebuilt](bugs/monitoring/readiness-after-disk-loss.md)
+- [A rebuild that always failed kept a node unready](bugs/monitoring/readiness-beside-failing-rebuild.md)
+- [`status` counts a shard that waits for its witness as available](bugs/monitoring/status-hides-wait-for-witness.md)
+- [`status` did not name the transfer that kept an only replica waiting](bugs/monitoring/status-named-no-cancellation.md)
+- [`status` named no remedy, or one that did not work](bugs/monitoring/status-named-no-working-remedy.md)
+- [`status` proposes the removal of the only intact copy](bugs/monitoring/status-proposes-removing-intact-copy.md)
+
+## bugs/network
+
+- [Failed links, name resolution and reconnection](bugs/network/failed-links.md)
+- [Reads replaced a distant leader, and redirects failed a large write](bugs/network/failovers-on-distant-links.md)
+- [A forced removal through a node with a failed link took the last copy](bugs/network/forced-removal-beside-failed-link.md)
+- [A large entry on a slow link deposed all leaders](bugs/network/large-entries-on-slow-links.md)
+- [A burst of connections was reset](bugs/network/listen-backlog.md)
+- [Peer connections that stalled while heartbeats passed](bugs/network/stalled-peer-connections.md)
+
+## bugs/recovery
+
+- [The check of a replacing join blocked two recoveries](bugs/recovery/join-check-blocked-recoveries.md)
+- [A shard recovery reported a conflict with a survivor of an older release](bugs/recovery/older-survivor-false-conflict.md)
+- [The last copy of a recreated shard was deleted from `outdated/`](bugs/recovery/outdated-files-deleted-after-recovery.md)
+- [A voter with an outdated log ignored the removal that it advised](bugs/recovery/outdated-log-ignored-removal.md)
+- [A recovered copy of a data directory made the running originals exit](bugs/recovery/recovered-copy-removes-originals.md)
+- [A survivor kept following its lost leader after `recover shard`](bugs/recovery/recovery-during-catch-up.md)
+- [`recover shard` preferred an uncommitted term](bugs/recovery/recovery-from-uncommitted-term.md)
+- [A metadata recovery replayed an overwritten deletion](bugs/recovery/recovery-replayed-overwritten-command.md)
+- [A metadata recovery reused the versions and ids of a skip](bugs/recovery/recovery-reused-skipped-versions.md)
+- [A metadata recovery undid an acknowledged deletion](bugs/recovery/recovery-undid-deletion.md)
+- [A rejoin deleted the last copies of a collection that a metadata recovery had lost](bugs/recovery/rejoin-deleted-lost-collection.md)
+- [A rejoin discarded SIGTERM](bugs/recovery/rejoin-discarded-sigterm.md)
+- [A rejoin is refused with a false reason beside an only survivor](bugs/recovery/rejoin-refused-beside-only-survivor.md)
+- [A second metadata recovery reused the ids of the first](bugs/recovery/second-recovery-reused-ids.md)
+- [A node acted on a map that it had not stored](bugs/recovery/unstored-map.md)
+
+## bugs/rollback-detection
+
+- [`--assume-current-disk` violated a recorded fence](bugs/rollback-detection/assumed-disk-ignores-fences.md)
+- [A forgotten drop erased the evidence of a truncation](bugs/rollback-detection/forgotten-drop-lost-its-evidence.md)
+- [A forgotten transfer cost a node its only replicas](bugs/rollback-detection/forgotten-transfer-lost-only-replica.md)
+- [A late rejection discarded a replica that its fence had made safe](bugs/rollback-detection/late-rejection-after-fence.md)
+- [A late rejection of an old disk cost a node its only replicas](bugs/rollback-detection/late-rejection-lost-only-replica.md)
+- [A peer that had missed a stamp never received it](bugs/rollback-detection/missed-stamp-announcement.md)
+- [An obsolete stamp rejected a repaired disk](bugs/rollback-detection/obsolete-stamp-rejected-repaired-disk.md)
+- [The orderly reboot of a rack waited for a node that died meanwhile](bugs/rollback-detection/rack-reboot.md)
+- [An accepted truncation revived the boot record of an old disk](bugs/rollback-detection/rejected-boot-record.md)
+- [A node with a truncated WAL gave up its only replicas](bugs/rollback-detection/rejected-stamp-lost-only-replica.md)
+- [The removed witness of three nodes confirmed an old disk](bugs/rollback-detection/removed-witness-of-three.md)
+- [A removed witness confirmed an old disk](bugs/rollback-detection/removed-witness.md)
+- [The boot record did not cover a new replica](bugs/rollback-detection/replica-without-boot-record.md)
+- [A second orderly reboot recorded no witnessed stop](bugs/rollback-detection/second-reboot.md)
+- [A rolled-back sole voter ignored the target of its transfer](bugs/rollback-detection/sole-voter-forgets-transfer.md)
+- [Old and empty disks that no node can detect](bugs/rollback-detection/undetectable-old-disks.md)
+
+## bugs/search
+
+- [Facets of an array field stalled the searches of other collections](bugs/search/array-facet-cost.md)
+- [A burst of exact searches ended a node](bugs/search/burst-of-exact-searches.md)
+- [`dbsf` discarded the scores of an `mmr` prefetch](bugs/search/dbsf-over-mmr.md)
+- [Deleted rows made replicas return different hits](bugs/search/deleted-rows-and-replica-results.md)
+- [Searches by many examples had a fixed number of candidates](bugs/search/discovery-recall.md)
+- [A dot product search missed a point's own vector](bugs/search/dot-search-missed-own-vector.md)
+- [An expired read kept running, and blocked large requests](bugs/search/expired-read-keeps-running.md)
+- [A read waited for a hung disk after its hedge had failed](bugs/search/failed-hedge.md)
+- [A result of 84 MB counted as 512 MiB](bugs/search/first-page-size.md)
+- [The hits of a formula kept the `order_value` of a prefetch](bugs/search/formula-kept-order-value.md)
+- [A fusion ranked a point by its worst position](bugs/search/fusion-of-repeated-points.md)
+- [A grouped query with a prefetch returned no groups](bugs/search/grouped-prefetch-without-keys.md)
+- [A rare search took eight round trips](bugs/search/joined-search-round-trips.md)
+- [Long vectors were missed, and the low recall caused no training](bugs/search/long-vectors-after-training.md)
+- [A Manhattan search for one result stopped too early](bugs/search/manhattan-recall-of-small-limits.md)
+- [Under a prefix tokenizer, a phrase matched and deleted too many points](bugs/search/prefix-phrases.md)
+- [A datetime range without bounds matched no point through REST](bugs/search/range-without-bounds.md)
+- [Reads failed behind a long write](bugs/search/reads-behind-a-long-write.md)
+- [A distant query missed a cluster of almost equal vectors](bugs/search/recall-of-almost-equal-vectors.md)
+- [Error bounds were too narrow for a topic outside the projection](bugs/search/recall-of-correlated-tails.md)
+- [Probing converged although better rows were in other lists](bugs/search/recall-of-distant-queries.md)
+- [The rounding error of a query was parallel to its neighbors' residuals](bugs/search/recall-of-locations.md)
+- [Recall fell below 0.95 for some kinds of query](bugs/search/recall-of-unseen-topics.md)
+- [A rescored hit did not match the filter of its prefetch](bugs/search/rescored-hits-and-prefetch-filters.md)
+- [A scanning search delayed the searches of other clients](bugs/search/scanning-search-in-batch.md)
+- [A search saw a part of an atomic write](bugs/search/search-saw-part-of-a-write.md)
+- [A search misses a single close match beside real neighbors](bugs/search/single-close-match.md)
+
+## bugs/security
+
+- [A client without a key ended a node, stalled it or locked others out](bugs/security/clients-without-a-key.md)
+- [Errors of the command line printed misplaced secrets](bugs/security/errors-printed-secrets.md)
+- [Idle connections delayed all new ones](bugs/security/idle-connections-without-a-key.md)
+- [Commands needed system certificates for `http://`](bugs/security/system-certificates.md)
+- [A secret without quotes became another secret](bugs/security/unquoted-secret-was-converted.md)
+
+## bugs/storage
+
+- [Concurrent atomic writes deadlocked at the limit on open files](bugs/storage/atomic-write-descriptor-deadlock.md)
+- [Payload compaction starved vector compaction](bugs/storage/compaction-starvation.md)
+- [A corrupt cached page was never replaced](bugs/storage/corrupt-cached-page.md)
+- [A corrupt metadata checkpoint stopped a small cluster](bugs/storage/corrupt-metadata-checkpoint.md)
+- [A corrupt record kept intact files from being compacted](bugs/storage/corrupt-record-blocked-its-extent.md)
+- [A corrupt record stopped all checkpoints, even after its deletion](bugs/storage/corrupt-record-blocks-checkpoints.md)
+- [Deleting all points freed almost nothing](bugs/storage/dead-tail-records.md)
+- [Two replicas with different corrupt records never repaired each other](bugs/storage/disjoint-corrupt-records.md)
+- [A restart made a corrupt replica healthy](bugs/storage/forgotten-corruption.md)
+- [One hung request on a data file went unreported](bugs/storage/hung-data-file-request.md)
+- [Hung disks](bugs/storage/hung-disks.md)
+- [The last pass of an index build made writes wait for the disk](bugs/storage/index-build-blocks-writes.md)
+- [With mixed record sizes, compaction filled the disk or freed nothing](bugs/storage/mixed-record-sizes.md)
+- [A record without an intact copy blocks other work](bugs/storage/record-without-intact-copy.md)
+- [The scrub skipped files that were due while their node was down](bugs/storage/scrub-after-downtime.md)
+- [An unreadable codebook or stamp file kept a node from starting](bugs/storage/unreadable-small-files.md)
+- [An update of one corrupt point blocked its shard](bugs/storage/update-of-a-corrupt-point.md)
+- [A join evicted the only intact copy, because a waiting replica hid its corruption](bugs/storage/waiting-replica-hid-corruption.md)
+
+## bugs/tests
+
+- [The rebuild benchmark gave spare nodes too little memory](bugs/tests/benchmark-starved-spare-nodes.md)
+- [The linearizability check did not finish](bugs/tests/checker-did-not-finish.md)
+- [The simulation excused exits and endless requests](bugs/tests/excused-exits-and-hangs.md)
+- [The G7 checker accepted any error](bugs/tests/g7-checker-accepted-any-error.md)
+- [The G7 checker judged a write by an outdated map](bugs/tests/g7-checker-used-an-outdated-map.md)
+- [The power-loss test could keep the page cache](bugs/tests/power-loss-test-kept-page-cache.md)
+- [The simulation destroyed a disk beside an unmounted one](bugs/tests/simulation-lost-two-disks.md)
+- [A step of the random simulation began while a drained node rejoined](bugs/tests/simulation-step-began-during-a-rejoin.md)
+- [The test of a fall of recall became weaker](bugs/tests/weakened-recall-test.md)
+
+## bugs/transfers
+
+- [An aborted fill started again](bugs/transfers/aborted-fill-restarted.md)
+- [Rebuilds that could not finish blocked those that could](bugs/transfers/blocked-rebuilds-kept-their-slots.md)
+- [A node in a crash loop was never rebuilt](bugs/transfers/crash-loop-prevented-rebuilds.md)
+- [A drop waited for a verification that nobody ran](bugs/transfers/drop-awaited-obsolete-verification.md)
+- [A drop delayed the rebuild of its shard](bugs/transfers/drop-delayed-rebuild.md)
+- [A drop kept a replica with undetected damage](bugs/transfers/drop-kept-undetected-damage.md)
+- [A corrupt, full or starting replica counted as healthy](bugs/transfers/impaired-replicas-counted-as-healthy.md)
+- [A late node kept retired replicas](bugs/transfers/late-node-kept-retired-replicas.md)
+- [A node in maintenance copied a shard whose leader had moved](bugs/transfers/maintenance-copied-shard-after-move.md)
+- [Writes outpaced a move, or a rebuild beside many writers](bugs/transfers/moves-and-many-writers.md)
+- [A power loss just after a cutover needed a long-dead node](bugs/transfers/power-loss-after-cutover.md)
+- [A rebuild never ended while writes outpaced it](bugs/transfers/rebuild-outrun-by-writes.md)
+- [A repeated `replication_factor` aborts a `drop_replica`](bugs/transfers/repeated-factor-aborts-drop.md)
+- [A rack with under half of the nodes had the node majority](bugs/transfers/returned-nodes-made-a-rack-critical.md)
+- [A running `replicate_shard` overrode a later `replication_factor`](bugs/transfers/running-copy-overrode-replication-factor.md)
+- [Throttled transfers copied nothing](bugs/transfers/throttled-transfers-livelock.md)
+
+## bugs/upgrades
+
+- [Consecutive forced removals do not end the wait of voters on release 0.2.0](bugs/upgrades/consecutive-removals-beside-release-0-2-0.md)
+- [A failed rise of the cluster version prevented a downgrade](bugs/upgrades/failed-version-rise.md)
+- [`--max-cluster-version` was silently ignored in a join](bugs/upgrades/ignored-max-cluster-version.md)
+- [An empty node cannot join after an upgrade that no cached map has](bugs/upgrades/join-after-uncached-upgrade.md)
+- [Shards read datetimes by different rules in cluster version 1](bugs/upgrades/mixed-release-datetimes.md)
+- [A codebook was calibrated for another search than the one that used it](bugs/upgrades/mixed-release-recall.md)
+- [A node could not rejoin once its binary had been replaced](bugs/upgrades/rejoin-after-binary-replacement.md)
+- [A forced removal through the other release did not end a wait](bugs/upgrades/removal-between-releases.md)
+- [Removed nodes of an old release kept serving](bugs/upgrades/removed-nodes-of-an-old-release.md)
+- [A restore brought a later codebook into cluster version 1](bugs/upgrades/restored-codebook-in-version-1.md)
+- [An upgraded node ignored a witnessed stop of release 0.2.0](bugs/upgrades/upgrade-ignored-a-witnessed-stop.md)
+
+## bugs/wal
+
+- [Accepting a truncated WAL had no effect beside a dead peer](bugs/wal/accepted-truncation-beside-dead-peer.md)
+- [Accepting a truncated WAL cost a single node all its data](bugs/wal/accepted-truncation-lost-node.md)
+- [One damaged WAL entry made all only replicas of a node unusable](bugs/wal/corrupt-wal-cost-only-replica.md)
+- [Damage to the WAL was ignored at its end, and fatal where it did not matter](bugs/wal/damaged-wal-end.md)
+- [A tolerated WAL header became fatal at the next start](bugs/wal/damaged-wal-header-became-fatal.md)
+- [A hung log file blocked writes through all nodes](bugs/wal/hung-log-file.md)
+- [One entry that could not be applied pinned the shared WAL](bugs/wal/pinned-wal.md)
+- [A WAL salvage emptied an undamaged shard](bugs/wal/salvage-emptied-undamaged-shard.md)
+- [A salvaged WAL kept its fences](bugs/wal/salvage-kept-fences.md)
+- [Damage to one shard's WAL entry cost other shards their writes](bugs/wal/salvage-lost-writes-of-other-shards.md)
+- [An only replica silently lost its last write before a power loss](bugs/wal/undetected-wal-damage.md)
+- [Damage in a later WAL file outlasted the repair of an earlier one](bugs/wal/unread-wal-damage.md)
+- [An unwritable commit record hung the writes of only replicas](bugs/wal/unwritable-commit-record.md)
+- [A bad sector or a damaged header made an intact WAL unusable](bugs/wal/wal-bad-sectors.md)
+
+## bugs/writes
+
+- [One batch occupied all apply threads](bugs/writes/apply-thread-fairness.md)
+- [A conditional vector update of a missing point succeeded](bugs/writes/conditional-update-of-missing-point.md)
+- [A batch with operations by filter got the wrong status](bugs/writes/mixed-batch-statuses.md)
+- [An overload limit outlasted an idle period](bugs/writes/overload-after-idleness.md)
+- [A write beyond a payload limit was applied in part](bugs/writes/payload-limits-across-shards.md)
+- [A refused write to several shards got status 504](bugs/writes/statuses-of-multi-shard-writes.md)
+- [An entry larger than a peer message](bugs/writes/unbounded-entry-size.md)
+- [One `update_filter` occupied all apply threads](bugs/writes/update-filter-occupied-apply-threads.md)
+
+## not-shipped
+
+- [Training, distributing and replacing codebooks](not-shipped/codebook-lifecycle.md)
+- [The cost of a filter in one part of a search](not-shipped/filter-cost.md)
+- [Refusing requests under overload](not-shipped/overload.md)
+- [Batching the parts of reads](not-shipped/part-batching.md)
+- [Independent check of the promises](not-shipped/promise-check.md)
+- [Converting two protocols into one model](not-shipped/protocol-conversion.md)
+- [One rate controller](not-shipped/rate-controller.md)
+- [The read barrier](not-shipped/read-barrier.md)
+- [Choosing replicas, retrying and hedging](not-shipped/read-routing.md)
+- [Bursts around a transfer](not-shipped/rebuild-bursts.md)
+- [Waiting for vectors and payloads that are not cached](not-shipped/record-reads.md)
+- [Replica placement](not-shipped/replica-placement.md)
+- [Isolating expensive requests](not-shipped/request-isolation.md)
+- [Lowering the cost of a search](not-shipped/search-cost.md)
+- [Two phases of a search](not-shipped/search-phases.md)
+- [Silent, stalling and slow leaders](not-shipped/silent-leaders.md)
+- [The random whole-cluster fault test](not-shipped/simulation.md)
+- [Consistent pages of an approximate search](not-shipped/stable-pages.md)
+- [One plan and one merge for all shard groups](not-shipped/vector-scan-plans.md)
+- [What limits searches on 120 machines](not-shipped/wide-cluster.md)
+- [Lowering the cost of a write](not-shipped/write-cost.md)

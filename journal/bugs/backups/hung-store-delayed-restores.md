@@ -1,0 +1,20 @@
+# A restore from a hung store delayed other restores
+
+**Found by** the fix in [restore-download-memory.md](restore-download-memory.md), which listed the wait as a cost.
+
+**How it showed.** While a restore read from a hung backup store, the restore of a local snapshot waited for that read's timeout.
+
+**Cause.** All restores shared the download permits, and all codebook copies shared one permit, including those of transfers. A hung read
+kept both. The probe before a retry did not help the first attempt, or if the manifest was readable.
+
+**Fix.** Downloads from the backup store have their own permits of both kinds. A node has only one store, so whatever still waits needs it too.
+
+**Rejected by reasoning.** One permit per restore leaves the memory of many restores unbounded.
+
+**Test.** `restore_from_a_hung_store_does_not_delay_that_of_a_snapshot` fails without the fix.
+
+**Cost.** Concurrent restores of a backup and of a snapshot can use a quarter of the memory for downloads instead of an eighth.
+
+**Still open.** The transfer throttle also slows snapshots and backups (`transfer_throttle_does_not_slow_a_snapshot` and
+`transfer_throttle_does_not_slow_a_backup`, expected to fail). Their reads have the I/O class of transfers. Another class would also lose
+the adaptive limit that protects searches, and the operator's only limit on backups, so that change was not made.

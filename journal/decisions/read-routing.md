@@ -1,0 +1,56 @@
+# Choosing replicas, retrying and hedging
+
+## Problem
+
+A search needs one replica of every shard, pays for each node that it contacts, and ends with its
+slowest node. Retries and hedges must never omit or repeat a shard (G9). The first version was chosen
+by reasoning; later sections give measurements.
+
+## Coverage
+
+A node serves all the shards of a request or none. Partial responses would save repeated work, but the
+coordinator would have to reconcile overlapping shard sets from a primary and a hedge whose results are
+already merged per node. With whole responses every step is a function from a set of shards to outputs
+that cover it, and a retry or a hedge is another call of that function.
+
+Excluding a whole node after a refusal is wrong: if each of three nodes lacks a different shard, all
+three are excluded although every shard has two replicas. A refusal therefore lists its shards, and the
+coordinator excludes pairs of node and shard.
+
+## Selection
+
+A greedy set cover costs nodes times shards per search. The router instead gives each shard to a node
+that it has already chosen, and otherwise to the least loaded replica. Placement keeps replica sets
+aligned ([replica-placement.md](replica-placement.md)), so this finds the same cover in one pass.
+
+## Retry delay
+
+Doubling delays can add as much to a stall as the failover itself took. The delay is a quarter of the
+time since the first failure, from 1 to 100 ms. Retries end after 10 s, or as soon as a majority of the
+shard's replicas has been silent for 1 s, so a client on the minority side gets its error quickly.
+
+## Weights for wide reads
+
+The busiest of 120 servers used 1.4 times the mean CPU time. A coordinator has about one read pending per node there,
+so it cannot see load. It also avoided a node for 20 times any latency above 1.5 times the mean, which on a noisy
+network selects by chance. Nodes now report their CPU utilization in heartbeats, and a read of 8 or more nodes draws
+each replica with the weight `cpu^-k latency^-l (1 + pending)^-p`.
+
+30 machines of 2 vCPUs ([rack-replacement.md](rack-replacement.md)), 2,500 searches/s, single runs of 6 or 7 s:
+
+| Choice | Busiest server / mean | p50, p99 in ms |
+| --- | --- | --- |
+| Fewest pending reads, avoiding outliers | 1.20 | 46, 131 |
+| k = 4, p = 1 | 1.17 | 50, 111 |
+| l = 3, p = 1 | 1.23 | 50, 101 |
+| k = 4, l = 2, p = 1 | 1.17 | 42, 88 |
+| k = 8, l = 2, p = 1 | 1.15 | 45, 93 |
+| k = 4, l = 3, p = 2, with fewer batches in flight ([overload.md](overload.md)) | 1.19 | 39, 73 |
+| k = 4, p = 1, hedging at 2.5 instead of 4 times the mean | 1.15 | 48, 93 |
+
+The differences between the last four rows are within the noise. Chosen: k = 8, l = 3, p = 2. The earlier hedges were
+six times as many, so they were not kept.
+
+Routing balances only the replicas of one shard, and those are on nodes with equal replica counts. Mixing the counts
+was not built. Among 120 nodes only 48 hold a single replica, so 16 of 64 shards would still be on three nodes with
+two, whose load stays the same unless they serve their shards separately, at the cost of more parts.
