@@ -7,22 +7,17 @@ use liveshard_model::{
     ClusterId, CollectionConfig, CollectionId, ContentHash, CreateCollection, Error, Payload,
     Result, ShardId, VectorName,
 };
-use liveshard_runtime::FileFormat;
 use liveshard_shard_map::CodebookInfo;
 use liveshard_storage::{FileDescriptor, Manifest};
-use serde::{Deserialize, Serialize};
 
-const FORMAT: FileFormat = FileFormat {
-    magic: *b"LSSNAPSH",
-    version: 1,
-};
+use crate::format::{INDEX_FORMAT, decode_file, encode_file};
 
 /// The index, a manifest and a chunk are each buffered whole.
 pub(crate) const MAX_INDEX_BYTES: u64 = 16 << 20;
 const MAX_MANIFEST_BYTES: u64 = 256 << 20;
 const MAX_CHUNK_BYTES: u32 = 64 << 20;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct SnapshotIndex {
     pub cluster_id: ClusterId,
     pub collection_id: CollectionId,
@@ -47,7 +42,7 @@ impl SnapshotIndex {
     /// Validates what a request to create the collection would have to satisfy, except the limits
     /// that a collection of an earlier release can exceed.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let index: Self = (FORMAT.decode_value(bytes))
+        let index: Self = decode_file(INDEX_FORMAT, bytes)
             .map_err(|error| build_format_error(format!("cannot decode the index: {error}")))?;
         let config = &index.config;
         let field_tunings = config.payload_schema.values().map(|schema| &schema.tuning);
@@ -76,7 +71,7 @@ impl SnapshotIndex {
     }
 
     pub fn to_bytes(&self) -> Bytes {
-        FORMAT.encode_value(self)
+        encode_file(INDEX_FORMAT, self)
     }
 
     pub fn get_codebook_hashes(&self) -> BTreeMap<VectorName, ContentHash> {

@@ -7,6 +7,7 @@
 
 mod archive;
 mod checkpoint_archive;
+mod format;
 mod index;
 mod plan;
 mod protocol;

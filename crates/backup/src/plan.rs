@@ -1,20 +1,17 @@
 //! The list of the objects that one backup needs.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io};
 
+use bytes::Bytes;
 use liveshard_model::{BackupInfo, ContentHash, NodeId, ShardId};
-use liveshard_runtime::FileFormat;
 use liveshard_shard_map::{FileLocation, SnapshotContents};
-use serde::{Deserialize, Serialize};
 
-use crate::SnapshotIndex;
-
-pub(crate) const PLAN_FORMAT: FileFormat = FileFormat {
-    magic: *b"LSBACKUP",
-    version: 1,
+use crate::{
+    SnapshotIndex,
+    format::{PLAN_FORMAT, decode_file, encode_file},
 };
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct BackupPlan {
     pub name: String,
     pub index: SnapshotIndex,
@@ -26,6 +23,14 @@ pub struct BackupPlan {
 }
 
 impl BackupPlan {
+    pub fn from_bytes(bytes: &[u8]) -> io::Result<Self> {
+        decode_file(PLAN_FORMAT, bytes)
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        encode_file(PLAN_FORMAT, self)
+    }
+
     pub fn is_uploader(&self, hash: ContentHash) -> bool {
         self.files[&hash].1 == self.name
     }

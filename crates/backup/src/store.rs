@@ -27,10 +27,7 @@ use liveshard_transfer::ChunkSource;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, path::Path};
 use tokio::time::error::Elapsed;
 
-use crate::{
-    index::verify_hash,
-    plan::{BackupPlan, PLAN_FORMAT},
-};
+use crate::{index::verify_hash, plan::BackupPlan};
 
 const PLANS_PREFIX: &str = "plans";
 const FILES_PREFIX: &str = "files";
@@ -406,7 +403,7 @@ impl BackupStore {
         parent: Option<&BackupPlan>,
     ) -> Result<()> {
         self.assign_files(plan, files, parent).await?;
-        self.write_object(PLANS_PREFIX, &plan.name, PLAN_FORMAT.encode_value(plan))
+        self.write_object(PLANS_PREFIX, &plan.name, plan.to_bytes())
             .await
     }
 
@@ -483,7 +480,7 @@ impl BackupStore {
                 .bytes()
                 .await
         };
-        let plan = PLAN_FORMAT.decode_value(&read.await.map_err(convert_error)?);
+        let plan = BackupPlan::from_bytes(&read.await.map_err(convert_error)?);
         plan.map_err(|error| {
             Error::Internal(format!(
                 "Cannot decode the plan of backup `{name}`: {error}"

@@ -128,7 +128,7 @@ impl Cluster {
         let has_owner_moved =
             (map.nodes.get(&owner.id)).is_some_and(|node| node.location.peer_address != *address);
         if owner.location_version <= map.version.max(join.observed_version)
-            || join.observed_version < predicted_map.additions.upgrade_version
+            || join.observed_version < predicted_map.upgrade_version
             || has_owner_moved
         {
             return None;

@@ -144,8 +144,7 @@ impl MapStore {
         match update {
             MapUpdate::Snapshot(snapshot)
                 if snapshot.version > known_version
-                    && (snapshot.tagged_fields.recovery_history)
-                        .descends_from(&map.tagged_fields.recovery_history) =>
+                    && (snapshot.recovery_history).descends_from(&map.recovery_history) =>
             {
                 history.clear();
                 map = snapshot;

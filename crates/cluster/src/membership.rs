@@ -125,7 +125,7 @@ pub async fn join_cluster(
     majority_changes::register_handler(transport, store.clone());
     map_forks::register_handler(runtime, transport, &store);
     transport.set_map_version(map.version);
-    transport.set_recovery_history(&map.tagged_fields.recovery_history);
+    transport.set_recovery_history(&map.recovery_history);
     transport.set_identity(map.cluster_id, node_id);
     let membership = Membership {
         node_id,
@@ -206,7 +206,7 @@ impl Membership {
         let maintain_map = async move {
             tokio::join!(
                 store.publish_maps(&runtime, |map| {
-                    transport.set_recovery_history(&map.tagged_fields.recovery_history);
+                    transport.set_recovery_history(&map.recovery_history);
                     discovery.set_map(map);
                     transport.set_map_version(map.version);
                 }),

@@ -22,7 +22,7 @@ impl Distance {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VectorParams {
     pub dimension: usize,
     pub distance: Distance,
@@ -45,14 +45,14 @@ pub struct CreateCollection {
     pub tuning: TuningParams,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct UpdateCollection {
     pub replication_factor: Option<u32>,
     /// A JSON merge patch (RFC 7386) of `CollectionConfig::tuning`.
     pub tuning_patch: TuningParams,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct CollectionConfig {
     pub vectors: VectorSchema,
     pub shard_count: u32,
@@ -64,7 +64,7 @@ pub struct CollectionConfig {
 
 pub type PayloadSchema = BTreeMap<JsonPath, FieldSchema>;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FieldSchema {
     pub field_type: FieldType,
     pub tuning: TuningParams,
@@ -91,7 +91,7 @@ pub enum FieldType {
     Geo,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TextParams {
     pub tokenizer: Tokenizer,
     pub lowercase: bool,

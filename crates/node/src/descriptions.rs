@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use liveshard_model::{
-    ClusterVersion, CollectionConfig, CollectionId, Error, MapVersion, NodeId, Result,
+    ClusterVersion, CollectionConfig, CollectionId, Error, MapVersion, NodeId, Result, Tagged,
 };
 use liveshard_runtime::Backoff;
 use liveshard_shard_map::{MetadataGroup, ShardMap};
@@ -51,7 +51,7 @@ pub(crate) struct CompareMap {
 
 /// Has an excerpt if the responder's map is newer.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct MapComparison(Option<MapExcerpt>);
+pub(crate) struct MapComparison(Option<Tagged<MapExcerpt>>);
 
 impl Rpc for CompareMap {
     const NAME: &'static str = "node.compare_map";
@@ -68,9 +68,9 @@ pub(crate) async fn compare_map(
         return None;
     }
     let map = context.cluster.load_map();
-    Some(MapComparison(
-        (map.version > request.version).then(|| MapExcerpt::from_map(&map, request.collection_id)),
-    ))
+    Some(MapComparison((map.version > request.version).then(|| {
+        Tagged(MapExcerpt::from_map(&map, request.collection_id))
+    })))
 }
 
 /// Returns once a node majority has stored the update of map version `version`.
@@ -103,7 +103,7 @@ pub(crate) async fn confirm_parameters(context: &Context, target: &Target) -> bo
     };
     let confirm_excerpt = |node_id| async move {
         match context.transport.call(node_id, request).await {
-            Ok(Some(MapComparison(newer))) => newer.is_none_or(|newer| newer == *excerpt),
+            Ok(Some(MapComparison(newer))) => newer.is_none_or(|Tagged(newer)| newer == *excerpt),
             _ => false,
         }
     };

@@ -17,7 +17,7 @@ use crate::{Transfer, transfer::chain_members};
 pub const MAX_REPLICATION_FACTOR: u32 = 128;
 pub const MAX_SHARD_COUNT: u32 = 4096;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Collection {
     pub id: CollectionId,
     pub name: String,
@@ -51,7 +51,7 @@ pub struct Replica {
     pub node_id: NodeId,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Shard {
     pub key: ShardKey,
     /// The shard owns the id hashes from `first_hash` up to the next shard's `first_hash`.

@@ -24,6 +24,7 @@ use crate::{
 ///
 /// The variant order is part of the stored format: append new variants.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")] // `format/command.rs` implements the traits.
 pub enum Command {
     JoinNode(JoinNode),
     SetNodeLocation {

@@ -4,7 +4,7 @@
 mod apply;
 mod collection;
 mod command;
-mod encoding;
+mod format;
 mod invariants;
 mod map;
 mod node;

@@ -23,17 +23,13 @@ use crate::{
 /// One version of the agreed cluster state. A clone shares all structure with its original, and
 /// `apply_command` is the only way to produce the next version.
 ///
-/// The derived encoding covers the base fields, which are those of cluster version 1 and cannot
-/// change. `encoding.rs` adds the skipped fields.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
+/// A field has its default value below the cluster version that introduced it. `format/map.rs` has
+/// the stored layouts.
+#[derive(Clone, Debug, PartialEq)]
 pub struct ShardMap {
-    #[serde(skip)]
     pub cluster_id: ClusterId,
-    #[serde(skip)]
     pub cluster_version: ClusterVersion,
     /// Increases by one with every successful command.
-    #[serde(skip)]
     pub version: MapVersion,
     pub nodes: OrdMap<NodeId, Arc<Node>>,
     /// The peer addresses of the most recently removed nodes, newest first.
@@ -54,27 +50,15 @@ pub struct ShardMap {
     /// Replaces the transfer rate limit of every node.
     pub throttle_bytes_per_second: Option<NonZeroU64>,
     pub(crate) last_ids: LastIds,
-    #[serde(skip)]
-    pub additions: MapAdditions,
-    #[serde(skip)]
-    pub additions_v3: MapAdditionsV3,
-    #[serde(skip)]
-    pub tagged_fields: TaggedMapFields,
-}
 
-/// The fields of cluster version 2. They have their default values in a map of version 1.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct MapAdditions {
+    // Since cluster version 2.
     /// The map version that last raised `ShardMap::cluster_version`.
     pub upgrade_version: MapVersion,
     /// May include ended transfers, which `ShardMap::find_requeued_transfer` ignores.
     pub(crate) requeued_transfers: OrdMap<ShardKey, RequeuedTransfer>,
     pub(crate) fence_records: OrdMap<NodeId, Arc<FenceRecord>>,
-}
 
-/// The fields of cluster version 3. They have their default values in a map of a lower version.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct MapAdditionsV3 {
+    // Since cluster version 3.
     /// See `ShardMap::get_minimum_map_version`.
     pub(crate) minimum_map_versions: OrdMap<CollectionId, MapVersion>,
     /// The first restore that began in cluster version 3 or later.
@@ -82,13 +66,8 @@ pub struct MapAdditionsV3 {
     /// May include ended transfers, which `ShardMap::is_transfer_blocked` ignores.
     pub(crate) blocked_transfer_ids: BTreeSet<TransferId>,
     pub(crate) majority_change: Option<MajorityChange>,
-}
 
-/// The fields of cluster version 4 and later, which are encoded by name. They have their default
-/// values in a map of a lower version.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct TaggedMapFields {
+    // Since cluster version 4.
     /// Not part of `CollectionConfig`, which snapshots copy.
     pub(crate) migration_locks: OrdMap<CollectionId, MigrationLock>,
     pub(crate) replica_history: ReplicaHistory,
@@ -132,9 +111,16 @@ impl ShardMap {
             removed_addresses: Vector::new(),
             throttle_bytes_per_second: None,
             last_ids: LastIds::default(),
-            additions: MapAdditions::default(),
-            additions_v3: MapAdditionsV3::default(),
-            tagged_fields: TaggedMapFields::default(),
+            upgrade_version: MapVersion::default(),
+            requeued_transfers: OrdMap::new(),
+            fence_records: OrdMap::new(),
+            minimum_map_versions: OrdMap::new(),
+            first_restore_id: None,
+            blocked_transfer_ids: BTreeSet::new(),
+            majority_change: None,
+            migration_locks: OrdMap::new(),
+            replica_history: ReplicaHistory::default(),
+            recovery_history: RecoveryHistory::default(),
         };
         let node_id = map.insert_node(join_token, location);
         map.metadata_group.voters = vec![map.allocate_replica(node_id)];
@@ -159,7 +145,7 @@ impl ShardMap {
     /// The shards of `collection_id` must refuse older maps, which have a former payload schema or
     /// alias of it. Changes from before cluster version 3 are not recorded.
     pub fn get_minimum_map_version(&self, collection_id: CollectionId) -> MapVersion {
-        let versions = &self.additions_v3.minimum_map_versions;
+        let versions = &self.minimum_map_versions;
         versions.get(&collection_id).copied().unwrap_or_default()
     }
 

@@ -28,7 +28,7 @@ impl NodeLocation {
 }
 
 /// One incarnation of a node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Node {
     pub id: NodeId,
     pub join_token: JoinToken,

@@ -24,21 +24,20 @@ impl ShardMap {
     /// before and after a pending change.
     pub fn has_node_majority(&self, is_heard: impl Fn(NodeId) -> bool) -> bool {
         self.is_majority_of(self.iter_counted_nodes(), &is_heard)
-            && (self.additions_v3.majority_change.iter())
+            && (self.majority_change.iter())
                 .all(|change| self.is_majority_of(change.node_ids.iter().copied(), &is_heard))
     }
 
     /// The map version that began the pending change of the counted nodes.
     pub fn find_majority_change_version(&self) -> Option<MapVersion> {
-        Some(self.additions_v3.majority_change.as_ref()?.started_version)
+        Some(self.majority_change.as_ref()?.started_version)
     }
 
     /// Whether the node counts before or after a pending change.
     pub fn is_node_counted(&self, node_id: NodeId) -> bool {
         self.nodes.get(&node_id).is_some_and(|node| {
             node.is_counted_in_majority
-                || (self.additions_v3.majority_change.iter())
-                    .any(|change| change.node_ids.contains(&node_id))
+                || (self.majority_change.iter()).any(|change| change.node_ids.contains(&node_id))
         })
     }
 
@@ -98,13 +97,13 @@ impl ShardMap {
     }
 
     pub(crate) fn begin_majority_change(&mut self, node_ids: &BTreeSet<NodeId>) -> Result<()> {
-        if let Some(change) = &self.additions_v3.majority_change {
+        if let Some(change) = &self.majority_change {
             return Err(Error::InvalidInput(format!(
                 "The node majority change of map version {} is in progress",
                 change.started_version
             )));
         }
-        self.additions_v3.majority_change = Some(MajorityChange {
+        self.majority_change = Some(MajorityChange {
             started_version: self.version,
             node_ids: node_ids.clone(),
         });
@@ -116,7 +115,7 @@ impl ShardMap {
         started_version: MapVersion,
         is_completed: bool,
     ) -> Result<()> {
-        let change = (self.additions_v3.majority_change)
+        let change = (self.majority_change)
             .take_if(|change| change.started_version == started_version)
             .ok_or_else(|| {
                 Error::NotFound(format!(

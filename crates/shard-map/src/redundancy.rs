@@ -102,7 +102,7 @@ impl ShardMap {
             origin.created_version,
             &origin.collection_name,
         );
-        let is_deleted = (self.tagged_fields.replica_history.tombstones).contains(&tombstone);
+        let is_deleted = (self.replica_history.tombstones).contains(&tombstone);
         let is_continued = !is_only_voter
             && self.has_ancestor_with_replica(origin)
             && (self.get_shard(origin.shard_key))
@@ -114,12 +114,8 @@ impl ShardMap {
     /// In cluster version 3, that holds for the replicas of members: a recovery removes the other nodes.
     pub fn is_continuous_since(&self, version: MapVersion) -> bool {
         !self.has_recovery_after(version)
-            && (self
-                .tagged_fields
-                .replica_history
-                .recovery_versions
-                .values())
-            .all(|&recovery_version| recovery_version <= version)
+            && (self.replica_history.recovery_versions.values())
+                .all(|&recovery_version| recovery_version <= version)
     }
 
     /// Whether the shard exists, and has no majority on the members that `is_available` accepts.
@@ -136,7 +132,7 @@ impl ShardMap {
     }
 
     fn has_ancestor_with_replica(&self, origin: &ReplicaOrigin) -> bool {
-        let gaps = &self.tagged_fields.replica_history.gaps;
+        let gaps = &self.replica_history.gaps;
         // The gaps before this version are from an earlier cluster version, so their ids are unknown.
         let recorded_version = gaps
             .front()
@@ -160,13 +156,13 @@ impl ShardMap {
     }
 
     fn get_recovery_version(&self, shard_key: ShardKey) -> Option<MapVersion> {
-        let history = &self.tagged_fields.replica_history;
+        let history = &self.replica_history;
         history.recovery_versions.get(&shard_key).copied()
     }
 
     fn edit_history(&mut self, edit: impl FnOnce(&mut ReplicaHistory)) {
         if self.cluster_version >= ClusterVersion::V4 {
-            edit(&mut self.tagged_fields.replica_history);
+            edit(&mut self.replica_history);
         }
     }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{CodebookInfo, Command, Replica, ShardMap};
 
 /// A node keeps its directory of a snapshot for as long as the map has this record.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Snapshot {
     /// Unique in the cluster.
     pub name: String,
@@ -51,7 +51,7 @@ pub enum FileLocation {
 }
 
 /// Replaces the Raft groups of never-written shards with new groups that start from a snapshot.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Restore {
     pub id: RestoreId,
     pub collection_id: CollectionId,
@@ -187,7 +187,7 @@ impl ShardMap {
     /// Whether the groups of restore `id` assign higher versions than the restored ones. All their
     /// founders get the same result, even if the cluster version rises during the restore.
     pub fn continues_point_versions(&self, id: RestoreId) -> bool {
-        (self.additions_v3.first_restore_id).is_some_and(|first_id| first_id <= id)
+        (self.first_restore_id).is_some_and(|first_id| first_id <= id)
     }
 
     /// Returns a running restore that reads the files of `snapshot_id`.

@@ -18,7 +18,7 @@ pub struct RequeuedTransfer {
 impl ShardMap {
     /// Returns `None` once the transfer has been completed or aborted under its new id.
     pub fn find_requeued_transfer(&self, shard_key: ShardKey) -> Option<RequeuedTransfer> {
-        let requeued = *self.additions.requeued_transfers.get(&shard_key)?;
+        let requeued = *self.requeued_transfers.get(&shard_key)?;
         let started = self.get_shard(shard_key)?.transfer.as_ref();
         (self.queued_transfers.contains_key(&requeued.id)
             || started.is_some_and(|transfer| transfer.id == requeued.id && transfer.is_running()))
@@ -26,18 +26,13 @@ impl ShardMap {
     }
 
     pub fn iter_requeued_transfers(&self) -> impl Iterator<Item = RequeuedTransfer> {
-        (self.additions.requeued_transfers.keys())
-            .filter_map(|&key| self.find_requeued_transfer(key))
+        (self.requeued_transfers.keys()).filter_map(|&key| self.find_requeued_transfer(key))
     }
 
     /// Whether `transfer` cannot finish, because its shard is unavailable. It keeps its files, but
     /// occupies no transfer slot and suspends no other transfer.
     pub fn is_transfer_blocked(&self, transfer: &Transfer) -> bool {
-        transfer.is_running()
-            && self
-                .additions_v3
-                .blocked_transfer_ids
-                .contains(&transfer.id)
+        transfer.is_running() && self.blocked_transfer_ids.contains(&transfer.id)
     }
 
     /// Whether `transfer` must copy no files, because a rebuild has the same target or source.

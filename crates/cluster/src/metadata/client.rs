@@ -53,6 +53,7 @@ impl Client {
     }
 
     pub async fn submit_command(&self, command: Command) -> Result<CommandOutcome> {
+        command.check_encoding(self.membership.store.load_received_map().cluster_version)?;
         let lease = self.replication.allocate_request_id();
         let request_id = lease.get_id();
         self.call_leader(&SubmitCommand {

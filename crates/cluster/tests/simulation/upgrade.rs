@@ -58,7 +58,7 @@ fn version_below_the_minimum_rises_before_any_other_change() {
             harness.restart_all().await;
             sleep(TIMEOUT).await;
             assert_eq!(read_versions(&harness).await, [(3, 3); 3]);
-            assert_eq!(harness.hosts[0].load_map().additions.upgrade_version.0, 2);
+            assert_eq!(harness.hosts[0].load_map().upgrade_version.0, 2);
 
             harness.hosts[0].options.max_cluster_version = ClusterVersion::LATEST;
             harness.hosts[0].restart_process();

@@ -150,7 +150,7 @@ pub fn add_payload_index(
 
 pub fn raise_minimum_map_version(map: &mut ShardMap, id: CollectionId, version: MapVersion) {
     if map.cluster_version >= ClusterVersion::V3 && map.get_minimum_map_version(id) < version {
-        map.additions_v3.minimum_map_versions.insert(id, version);
+        map.minimum_map_versions.insert(id, version);
     }
 }
 

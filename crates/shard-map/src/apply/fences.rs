@@ -16,7 +16,7 @@ pub struct FenceRecord {
 
 impl ShardMap {
     pub fn get_fence_record(&self, node_id: NodeId) -> Arc<FenceRecord> {
-        let record = self.additions.fence_records.get(&node_id);
+        let record = self.fence_records.get(&node_id);
         record.cloned().unwrap_or_default()
     }
 
@@ -25,7 +25,7 @@ impl ShardMap {
             version: self.version,
             fences,
         };
-        (self.additions.fence_records).insert(node_id, Arc::new(record));
+        (self.fence_records).insert(node_id, Arc::new(record));
     }
 }
 
@@ -47,9 +47,9 @@ pub(super) fn set_fences(
             "The fences of peer {node_id} have version {version}, expected {expected_version}"
         )));
     }
-    for recorded_id in map.additions.fence_records.clone().keys() {
+    for recorded_id in map.fence_records.clone().keys() {
         if map.is_node_removed(*recorded_id) {
-            map.additions.fence_records.remove(recorded_id);
+            map.fence_records.remove(recorded_id);
         }
     }
     map.insert_fence_record(node_id, fences.clone());

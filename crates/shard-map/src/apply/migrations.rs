@@ -27,7 +27,7 @@ pub enum MigrationCommand {
 
 impl ShardMap {
     pub fn get_migration_lock(&self, collection_id: CollectionId) -> Option<&MigrationLock> {
-        self.tagged_fields.migration_locks.get(&collection_id)
+        self.migration_locks.get(&collection_id)
     }
 
     /// Fails unless a `Command::Migration` may be proposed.
@@ -85,13 +85,13 @@ pub fn apply_migration_command(
                     restore.id
                 )));
             }
-            (map.tagged_fields.migration_locks).insert(collection_id, lock.clone());
+            (map.migration_locks).insert(collection_id, lock.clone());
         }
         MigrationCommand::ReleaseLock(token) => {
             if token.is_some() && current_lock.is_some() {
                 map.check_migration_token(collection_id, *token)?;
             }
-            map.tagged_fields.migration_locks.remove(&collection_id);
+            map.migration_locks.remove(&collection_id);
         }
     }
     raise_minimum_map_version(map, collection_id, map.version);

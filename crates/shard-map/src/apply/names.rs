@@ -59,9 +59,9 @@ pub fn delete_collection(
     end_rebind(map, Some(rebind_version), &[collection_id])?;
     map.collections.remove(&collection_id);
     map.collection_names.remove(&name);
-    map.additions_v3.minimum_map_versions.remove(&collection_id);
+    map.minimum_map_versions.remove(&collection_id);
     remove_entries(&mut map.aliases, |id| *id == collection_id);
-    map.tagged_fields.migration_locks.remove(&collection_id);
+    map.migration_locks.remove(&collection_id);
     remove_entries(&mut map.queued_transfers, |request| {
         request.shard_key.collection_id == collection_id
     });

@@ -57,7 +57,7 @@ pub fn apply_operation(map: &mut ShardMap, command: &OperationCommand) -> Result
             transfer_id,
         } => requeue_transfer(map, *shard_key, *transfer_id)?,
         OperationCommand::SetBlockedTransfers(transfer_ids) => {
-            map.additions_v3.blocked_transfer_ids = transfer_ids.clone();
+            map.blocked_transfer_ids = transfer_ids.clone();
         }
         OperationCommand::BeginMajorityChange(node_ids) => map.begin_majority_change(node_ids)?,
         OperationCommand::EndMajorityChange {

@@ -31,8 +31,7 @@ impl ShardMap {
     /// none, so there a gap counts as one unless a metadata voter predates it.
     pub fn is_recovered_from(&self, earlier_map: &ShardMap) -> bool {
         if self.cluster_version.min(earlier_map.cluster_version) >= ClusterVersion::V4 {
-            return !(earlier_map.tagged_fields.recovery_history)
-                .descends_from(&self.tagged_fields.recovery_history);
+            return !(earlier_map.recovery_history).descends_from(&self.recovery_history);
         }
         self.has_recovery_after(earlier_map.version)
             && (self.metadata_group.voters.iter())
@@ -64,9 +63,7 @@ pub fn create_recovered_map(
         *counter = first_id;
     }
     if map.cluster_version >= ClusterVersion::V4 {
-        map.tagged_fields
-            .recovery_history
-            .append_recovery(recovery_id);
+        map.recovery_history.append_recovery(recovery_id);
     }
     for node_id in map.nodes.clone().keys() {
         let node = Arc::make_mut(&mut map.nodes[node_id]);
@@ -116,9 +113,7 @@ fn list_counters(map: &mut ShardMap) -> [&mut u64; 5] {
 pub(super) fn record_earlier_recoveries(map: &mut ShardMap) {
     if map.has_recovery_after(MapVersion::default()) {
         let recovery_id = RecoveryId(map.version.0);
-        map.tagged_fields
-            .recovery_history
-            .append_recovery(recovery_id);
+        map.recovery_history.append_recovery(recovery_id);
     }
 }
 

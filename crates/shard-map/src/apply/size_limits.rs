@@ -2,9 +2,10 @@
 //! may keep its size or shrink.
 
 use liveshard_model::{
-    CollectionConfig, Result,
+    CollectionConfig, Result, Tagged,
     limits::{self, Limit},
 };
+use postcard::experimental::serialized_size;
 use serde::Serialize;
 
 use crate::{Command, MigrationCommand, ShardMap, SnapshotCommand, apply_command};
@@ -82,7 +83,9 @@ fn check_growth(limit: Limit, [previous_value, value]: [usize; 2]) -> Result<()>
     }
 }
 
-/// Returns the size of `value` in a log entry or a peer message.
+/// Returns the size of `value` in a log entry or a peer message: inside `Tagged`, if it needs that.
 pub fn count_serialized_bytes(value: &impl Serialize) -> usize {
-    postcard::experimental::serialized_size(value).expect("the value supports postcard")
+    serialized_size(value)
+        .or_else(|_| serialized_size(&Tagged(value)))
+        .expect("the value supports postcard")
 }

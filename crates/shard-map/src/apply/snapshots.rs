@@ -172,7 +172,7 @@ fn begin_restore(
     ));
     abort_restores(map, is_superseded, error)?;
     if map.cluster_version >= ClusterVersion::V3 {
-        map.additions_v3.first_restore_id.get_or_insert(id);
+        map.first_restore_id.get_or_insert(id);
     }
     map.restores.insert(
         id,

@@ -164,7 +164,7 @@ pub fn requeue_transfer(
         map.queued_transfers.insert(later_id, later_request);
     }
     map.queued_transfers.insert(id, request);
-    map.additions.requeued_transfers = (map.iter_requeued_transfers())
+    map.requeued_transfers = (map.iter_requeued_transfers())
         .chain([RequeuedTransfer {
             id,
             request,

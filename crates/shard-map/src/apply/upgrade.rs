@@ -25,14 +25,14 @@ pub fn raise_cluster_version(
         super::recovery::record_earlier_recoveries(map);
     }
     map.cluster_version = version;
-    map.additions.upgrade_version = map.version;
+    map.upgrade_version = map.version;
     Ok(())
 }
 
 /// A handshake refuses a release that lacks the cluster version, so a joining node must have made
 /// one with a member that knew that version.
 pub fn check_join_follows_upgrade(map: &ShardMap, join: &JoinNode) -> Result<()> {
-    if join.observed_version < map.additions.upgrade_version {
+    if join.observed_version < map.upgrade_version {
         return Err(Error::Unavailable(format!(
             "The cluster version rose to {} after the map version {} that the joining node observed",
             map.cluster_version, join.observed_version

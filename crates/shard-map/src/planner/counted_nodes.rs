@@ -9,7 +9,7 @@ use crate::{Command, NodeState, OperationCommand, Planner};
 
 impl Planner<'_> {
     pub(super) fn plan_counted_nodes(&self) -> Vec<Command> {
-        if self.map.additions_v3.majority_change.is_some() {
+        if self.map.majority_change.is_some() {
             return Vec::from_iter(self.plan_majority_change_end());
         }
         let node_ids = self.list_nodes_to_count();
@@ -27,7 +27,7 @@ impl Planner<'_> {
     ///
     /// Either is safe without the node majority, because the pending change gives no other side one.
     pub fn plan_majority_change_end(&self) -> Option<Command> {
-        let (map, change) = (self.map, self.map.additions_v3.majority_change.as_ref()?);
+        let (map, change) = (self.map, self.map.majority_change.as_ref()?);
         let is_reachable = |node_id| self.is_reachable(node_id);
         let has_received_change = |node_id| {
             (self.observations.map_versions.get(&node_id))

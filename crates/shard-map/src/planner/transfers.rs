@@ -306,7 +306,7 @@ impl Planner<'_> {
 
     pub(super) fn plan_blocked_transfers(&self) -> Option<Command> {
         let transfer_ids = &self.observations.blocked_transfer_ids;
-        (*transfer_ids != self.map.additions_v3.blocked_transfer_ids).then(|| {
+        (*transfer_ids != self.map.blocked_transfer_ids).then(|| {
             Command::Operation(OperationCommand::SetBlockedTransfers(transfer_ids.clone()))
         })
     }

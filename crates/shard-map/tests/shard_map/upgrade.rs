@@ -80,15 +80,12 @@ fn recoveries_at_cluster_version_3_diverge_after_the_upgrade() {
         let mut fixture = Fixture::new(3, 3);
         fixture.map.cluster_version = ClusterVersion::V3;
         fixture.map = recover_map(&fixture.map, recovery_id);
-        assert_eq!(
-            fixture.map.tagged_fields.recovery_history,
-            Default::default()
-        );
+        assert_eq!(fixture.map.recovery_history, Default::default());
         fixture.run_command(Command::RaiseClusterVersion {
             version: ClusterVersion::V4,
             last_node_id: fixture.map.get_last_node_id(),
         });
-        fixture.map.tagged_fields.recovery_history
+        fixture.map.recovery_history
     });
     assert!(first.diverges_from(&second));
 }

@@ -1,0 +1,74 @@
+//! Golden bytes of the snapshot index and the backup plan. Never regenerate them.
+
+use std::time::Duration;
+
+use liveshard_backup::{BackupPlan, SnapshotIndex};
+use liveshard_model::*;
+use liveshard_runtime::FileFormat;
+use liveshard_shard_map::CodebookInfo;
+use liveshard_storage::FileDescriptor;
+
+fn create_plan() -> BackupPlan {
+    let tuning = Payload::from_object(&JsonObject::from_iter([("k".into(), 1.into())]));
+    let params = VectorParams {
+        dimension: 768,
+        distance: Distance::Dot,
+    };
+    let schema = FieldSchema {
+        field_type: FieldType::Geo,
+        tuning: tuning.clone(),
+    };
+    let codebook = CodebookInfo {
+        hash: ContentHash([0xab; 32]),
+        byte_count: 7,
+        trained_vector_count: 8,
+        source_node_id: NodeId(9),
+    };
+    let index = SnapshotIndex {
+        cluster_id: ClusterId(1),
+        collection_id: CollectionId(2),
+        collection_name: "products".into(),
+        creation_time: Duration::new(3, 4),
+        config: CollectionConfig {
+            vectors: [("a".into(), params)].into(),
+            shard_count: 5,
+            replication_factor: 6,
+            payload_schema: [("b".parse().unwrap(), schema)].into(),
+            tuning,
+        },
+        codebooks: [("a".into(), codebook)].into(),
+        manifests: [(ShardId(2), FileDescriptor::from_content(b"manifest", 5))].into(),
+    };
+    BackupPlan {
+        name: "backup".into(),
+        index,
+        point_count: 10,
+        holder_ids: [(ShardId(2), NodeId(11))].into(),
+        files: [(ContentHash([0xcd; 32]), (12, "parent".into()))].into(),
+    }
+}
+
+const INDEX_V1: &[u8] = include_bytes!("golden/index_v1.bin");
+const PLAN_V1: &[u8] = include_bytes!("golden/plan_v1.bin");
+
+#[test]
+fn index_and_plan_have_their_golden_bytes() {
+    assert_eq!(create_plan().index.to_bytes(), INDEX_V1);
+    assert_eq!(create_plan().to_bytes(), PLAN_V1);
+}
+
+#[test]
+fn both_format_versions_decode() {
+    let create_format = |magic| FileFormat { magic, version: 2 };
+    let tagged_index = create_format(*b"LSSNAPSH").encode_value(&Tagged(create_plan().index));
+    for content in [INDEX_V1, &tagged_index] {
+        assert_eq!(
+            SnapshotIndex::from_bytes(content).unwrap().to_bytes(),
+            INDEX_V1
+        );
+    }
+    let tagged_plan = create_format(*b"LSBACKUP").encode_value(&Tagged(create_plan()));
+    for content in [PLAN_V1, &tagged_plan] {
+        assert_eq!(BackupPlan::from_bytes(content).unwrap().to_bytes(), PLAN_V1);
+    }
+}

@@ -1,0 +1,104 @@
+//! Compares the encodings with `golden.txt`, whose lines have a name and hexadecimal bytes. Append a
+//! line for each new variant, and never change a released one.
+
+use std::fmt::Debug;
+
+use liveshard_model::*;
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::samples::*;
+use crate::*;
+
+fn find_golden_text(name: &str) -> Option<&'static str> {
+    let mut lines = include_str!("golden.txt").lines();
+    lines.find_map(|line| line.strip_prefix(name)?.strip_prefix(' '))
+}
+
+fn assert_encoding(name: &str, value: &impl Serialize) -> Vec<u8> {
+    let content = postcard::to_stdvec(value).unwrap();
+    assert_eq!(
+        Some(&*hex::encode(&content)),
+        find_golden_text(name),
+        "{name}"
+    );
+    content
+}
+
+fn assert_golden_bytes<T: Debug + PartialEq + Serialize + DeserializeOwned>(name: &str, value: T) {
+    let content = assert_encoding(name, &value);
+    assert_eq!(postcard::take_from_bytes(&content), Ok((value, &[][..])));
+}
+
+#[test]
+fn released_maps_have_their_golden_bytes() {
+    for version in 1..=3 {
+        assert_golden_bytes(
+            &format!("map_v{version}"),
+            create_map(ClusterVersion(version)),
+        );
+    }
+}
+
+#[test]
+fn tagged_fields_of_the_map_are_stored_only_from_cluster_version_4() {
+    let mut map = create_map(ClusterVersion::V4);
+    map.recovery_history.append_recovery(RecoveryId(1));
+    map.migration_locks.insert(CollectionId(2), create_lock());
+    let previous_map = map.clone();
+    let collection = previous_map.collections.values().next().unwrap();
+    map.version.0 += 1 << 42;
+    map.record_gap(&previous_map);
+    map.record_deletion(collection);
+    map.record_shard_recovery(collection.shards[0].key);
+    map.version = previous_map.version;
+    assert_golden_bytes("map_v4", map.clone());
+    map.cluster_version = ClusterVersion::V3;
+    assert_encoding("map_v3", &map);
+}
+
+#[test]
+fn records_have_their_golden_bytes_inside_tagged() {
+    let map = create_map(ClusterVersion::V4);
+    let records = (map.nodes, map.collections, map.snapshots, map.restores);
+    assert_golden_bytes("tagged_records", Tagged(records));
+}
+
+#[test]
+fn commands_have_their_golden_bytes() {
+    for (kind, commands) in [
+        ("extensible", list_extensible_commands()),
+        ("fixed", list_fixed_commands()),
+        ("v4", list_version_4_commands()),
+    ] {
+        for (index, command) in commands.into_iter().enumerate() {
+            assert_golden_bytes(&format!("{kind}_command_{index}"), command);
+        }
+    }
+}
+
+#[test]
+fn tagged_commands_decode() {
+    let commands = list_extensible_commands()
+        .into_iter()
+        .chain([create_migration_index_command()]);
+    for (index, command) in commands.enumerate() {
+        let content = assert_encoding(
+            &format!("tagged_command_{index}"),
+            &(127u32, Tagged(&command)),
+        );
+        assert_eq!(postcard::from_bytes(&content), Ok(command));
+    }
+}
+
+/// A map that was within its size limit therefore still fits in a peer message.
+#[test]
+fn upgrade_to_cluster_version_4_adds_at_most_200_bytes() {
+    let [old_size, new_size] = [ClusterVersion::V3, ClusterVersion::V4].map(|version| {
+        let mut map = create_map(version);
+        let collection = map.collections.values().next().unwrap().clone();
+        map.collections
+            .extend((0..1000).map(|id| (CollectionId(id), collection.clone())));
+        count_serialized_bytes(&map)
+    });
+    assert!(new_size <= old_size + 200, "{old_size} to {new_size} bytes");
+}
