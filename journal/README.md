@@ -368,6 +368,7 @@ After you add an entry, run `python3 tools/index_journal.py`.
 - [The G7 checker accepted any error](bugs/tests/g7-checker-accepted-any-error.md)
 - [The G7 checker judged a write by an outdated map](bugs/tests/g7-checker-used-an-outdated-map.md)
 - [The power-loss test could keep the page cache](bugs/tests/power-loss-test-kept-page-cache.md)
+- [Two simulator tests had preconditions that depended on the schedule](bugs/tests/preconditions-depended-on-the-schedule.md)
 - [The simulation destroyed a disk beside an unmounted one](bugs/tests/simulation-lost-two-disks.md)
 - [A step of the random simulation began while a drained node rejoined](bugs/tests/simulation-step-began-during-a-rejoin.md)
 - [The test of a fall of recall became weaker](bugs/tests/weakened-recall-test.md)

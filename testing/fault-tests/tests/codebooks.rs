@@ -301,11 +301,17 @@ fn training_with_little_memory_uses_a_smaller_sample_and_keeps_the_recall() {
                 options.storage = StorageOptions::default();
             });
             let cluster = create_collection(cluster.await, Distance::Cosine).await;
-            (cluster.get_host(0).machine).set_available_memory_bytes(available_bytes);
+            let machine = cluster.get_host(0).machine;
+            machine.set_available_memory_bytes(available_bytes);
+            // A codebook of most of the vectors would not be outgrown by the rest.
+            let checks = machine
+                .get_failpoints()
+                .hold_failpoint("node.check_codebooks");
             for start in (0..VECTOR_COUNT).step_by(500) {
                 let create_vector = |id| generate_clustered_vector(id, 1.0);
                 upsert_vectors(&cluster, start..start + 500, create_vector).await;
             }
+            drop(checks);
             wait_until(Duration::from_secs(60), || {
                 let collection = cluster.get_collection(COLLECTION);
                 (collection.codebooks.values())

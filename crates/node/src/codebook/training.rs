@@ -63,6 +63,7 @@ pub(super) async fn run_trainer(context: Arc<Context>, collection_id: Collection
     };
     loop {
         sleep(trainer.check_interval).await;
+        context.runtime.pass_failpoint("node.check_codebooks").await;
         trainer.check_interval = MAX_CHECK_INTERVAL.min(2 * trainer.check_interval);
         let Some(collection) = context
             .cluster
