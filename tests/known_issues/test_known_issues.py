@@ -1,8 +1,7 @@
 """Runs the scripts that show the open bugs, as expected failures, and those of `fixed_bugs.toml`.
 Requires root and cgroup v1.
 
-LIVESHARD_BINARY names a release build, LIVESHARD_PREVIOUS_BINARY the previous release, and
-WEED_BINARY the server of SeaweedFS.
+LIVESHARD_BINARY names a release build, and LIVESHARD_PREVIOUS_BINARY the previous release.
 """
 
 import os
@@ -18,6 +17,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from harness.scenario import ExitStatus
 
 DIRECTORY = Path(__file__).absolute().parent
 SCRIPT_NAMES_BY_TITLE = tomllib.loads((DIRECTORY / "open_bugs.toml").read_text())
@@ -28,7 +28,6 @@ CPUS_PER_SCRIPT = 4
 JOB_COUNT = max(len(os.sched_getaffinity(0)) // 2, 1)
 TIMEOUT_SECONDS = 600
 MAX_SETUP_ATTEMPT_COUNT = 3
-BUG_ABSENT_STATUS, BUG_SHOWN_STATUS, SETUP_FAILED_STATUS = 0, 1, 2
 
 
 @dataclass
@@ -37,18 +36,20 @@ class ScriptResult:
     last_line: str
 
     def has_verdict(self) -> bool:
-        return self.exit_status in (BUG_ABSENT_STATUS, BUG_SHOWN_STATUS)
+        return self.exit_status in (ExitStatus.BUG_ABSENT, ExitStatus.BUG_SHOWN)
 
 
 def run_script(name: str, cpu_ids: list[int]) -> ScriptResult:
     # SIGINT lets the script remove its mounts and cgroups.
     command = ["timeout", "--signal=INT", "--kill-after=30", str(TIMEOUT_SECONDS)]
     command += ["taskset", "--cpu-list", ",".join(map(str, cpu_ids))]
-    command += [sys.executable, "-B", str(DIRECTORY / f"{name}.py")]
+    command += [sys.executable, "-B", "-m", name.replace("/", ".")]
     command += ["--binary", os.path.abspath(os.environ["LIVESHARD_BINARY"])]
     with tempfile.TemporaryFile("w+", errors="replace") as log:
         start_time = time.monotonic()
-        exit_status = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        exit_status = subprocess.call(
+            command, cwd=DIRECTORY, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+        )
         print(f"{name} exited with {exit_status} after {time.monotonic() - start_time:.0f} s")
         log.seek(0)
         return ScriptResult(exit_status, log.read().strip().rpartition("\n")[2])
@@ -58,7 +59,7 @@ def run_script_until_triggered(name: str, cpu_ids: list[int]) -> ScriptResult:
     """Repeats a setup that missed the race that it needs. A verdict or a timeout is final."""
     for _ in range(MAX_SETUP_ATTEMPT_COUNT):
         result = run_script(name, cpu_ids)
-        if result.exit_status != SETUP_FAILED_STATUS:
+        if result.exit_status != ExitStatus.SETUP_FAILED:
             break
         warnings.warn(f"the setup of {name} failed: {result.last_line}", stacklevel=1)
     return result
@@ -80,8 +81,12 @@ def run_selected_scripts(request: pytest.FixtureRequest) -> dict[str, ScriptResu
         finally:
             free_cpu_sets.put(cpu_set)
 
-    items = [item for item in request.session.items if "script_name" in item.fixturenames]
-    names = [item.callspec.params["script_name"] for item in items]
+    items = [item for item in request.session.items if isinstance(item, pytest.Function)]
+    names = [
+        str(item.callspec.params["script_name"])
+        for item in items
+        if "script_name" in item.fixturenames
+    ]
     with ThreadPoolExecutor(JOB_COUNT) as executor:
         return dict(zip(names, executor.map(run_job, names), strict=True))
 
@@ -98,7 +103,7 @@ def test_bug_is_absent(results: dict[str, ScriptResult], script_name: str) -> No
     result = results[script_name]
     if not result.has_verdict():
         pytest.fail(f"{script_name} timed out or could not run: {result}")
-    assert result.exit_status == BUG_ABSENT_STATUS, result.last_line
+    assert result.exit_status == ExitStatus.BUG_ABSENT, result.last_line
 
 
 def test_readme_describes_each_bug() -> None:
@@ -107,4 +112,5 @@ def test_readme_describes_each_bug() -> None:
 
 
 def test_each_script_exists() -> None:
-    assert [name for name in SCRIPT_NAMES if not (DIRECTORY / f"{name}.py").exists()] == []
+    names = SCRIPT_NAMES + FIXED_SCRIPT_NAMES
+    assert [name for name in names if not (DIRECTORY / f"{name}.py").exists()] == []

@@ -1,7 +1,8 @@
 """The scenario of `known_old_founder` on loopback, where a founder needs no `--join` to grow."""
 
-from cluster_harness import Cluster, run_scenario
-from known_old_founder import run_attempts
+from harness import Cluster, run_scenario
+
+from .known_old_founder import run_attempts
 
 
 def check_founder(cluster: Cluster, is_control: bool) -> str | None:

@@ -3,22 +3,9 @@
 The control stops the founder before it reaches its peers.
 """
 
-from __future__ import annotations
-
-import shutil
-import subprocess
 import time
 
-from cluster_harness import (
-    Cluster,
-    is_healthy,
-    require_upsert,
-    require_within,
-    run_scenario,
-    upsert_points,
-)
-
-PARAMETERS = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 1}
+from harness import Cluster, SetupError, heal_network, run_scenario, split_network, wait_until
 
 
 def check_forked_writes(cluster: Cluster, is_control: bool) -> str | None:
@@ -27,47 +14,49 @@ def check_forked_writes(cluster: Cluster, is_control: bool) -> str | None:
     founder.join_nodes = [founder]
     founder.start_process("--bootstrap")
     founder.wait_until_ready()
-    founder.fetch_result("PUT", "/collections/items", PARAMETERS)
-    require_upsert(founder, "items", range(10))
+    founder.create_collection("items", shard_number=1)
+    founder.upsert_ids("items", range(10))
     founder.stop_process()
-    image = shutil.copytree(directory, cluster.directory / "image")
+    founder.save_image()
     replica_id = next(directory.glob("replicas/*")).name
     for node in cluster.nodes:
         node.start_process()
         node.wait_until_ready()
-    require_within(lambda: is_healthy(founder), 30, "the shard has three replicas")
-    require_within(lambda: len(cluster.list_voter_ids(peer)) == 3, 30, "all nodes vote")
-    require_upsert(founder, "items", range(100))
+    wait_until(founder.is_cluster_healthy, 30, "the shard has three replicas")
+    wait_until(lambda: len(peer.list_voter_ids()) == 3, 30, "all nodes vote")
+    founder.upsert_ids("items", range(100))
     time.sleep(1)
 
     founder.stop_process()
     founder.clear_boot_record()
-    shutil.rmtree(directory)
-    image.rename(directory)
+    founder.restore_image()
     time.sleep(3)
-    cluster.isolate_nodes([founder])
+    split_network([founder], cluster.nodes[1:])
     founder.start_process("--bootstrap")
-    require_within(
-        lambda: upsert_points(founder, "items", range(1000, 1007), 2)[0] == 200,
+    wait_until(
+        lambda: founder.try_upsert_ids("items", range(1000, 1007), 2, wait=True),
         30,
         "the founder acknowledges a write alone",
     )
     if is_control:
         return None
-    cluster.block_links([])
+    heal_network()
 
     def has_released_old_files() -> bool:
         if not founder.is_running():
             founder.start_process("--bootstrap")
         old_paths = [directory / "replicas" / replica_id, directory / "outdated"]
-        return is_healthy(peer) and not any(path.exists() for path in old_paths)
+        return peer.is_cluster_healthy() and not any(path.exists() for path in old_paths)
 
-    require_within(has_released_old_files, 90, "the founder is rebuilt")
+    wait_until(has_released_old_files, 90, "the founder is rebuilt")
     manifest = next(directory.glob(f"orphaned/**/{replica_id}/manifest"), None)
     if manifest is None:
         return "the only copy of 7 acknowledged writes was deleted"
-    command = [cluster.binary, "export-orphan", manifest.parent, "--output", "items.snapshot"]
-    output = subprocess.check_output(command, cwd=cluster.directory, text=True)
+    exit_status, output = cluster.run_command(
+        "export-orphan", str(manifest.parent), "--output", "items.snapshot"
+    )
+    if exit_status != 0:
+        raise SetupError(f"export-orphan exited with {exit_status}: {output}")
     return None if ": 17 points" in output else f"expected an orphan with 17 points: {output}"
 
 

@@ -3,35 +3,27 @@
 The control ends the process with SIGKILL, which records no stop.
 """
 
-from __future__ import annotations
-
 import signal
 import time
 
-from cluster_harness import (
-    Cluster,
-    create_collection,
-    require_upsert,
-    run_scenario,
-    upsert_points,
-    wait_until,
-)
+from harness import Cluster, poll_until, run_scenario, wait_until
 
 POINT_COUNT = 100
 RECOVERY_TIMEOUT_SECONDS = 20
 
 
 def restart_replica(cluster: Cluster, is_control: bool) -> str | None:
-    nodes = cluster.start_nodes(["default"] * 9, "--rebuild-delay", "1h")
-    create_collection(nodes[0], "others", shard_count=9)
-    create_collection(nodes[0], "items", shard_count=1)
-    require_upsert(nodes[0], "items", range(POINT_COUNT))
+    nodes = cluster.start_nodes(9, "--rebuild-delay=1h")
+    time.sleep(1)
+    nodes[0].create_collection("others", shard_number=9, replication_factor=3)
+    wait_until(nodes[0].is_cluster_healthy, 30, "the cluster is healthy")
+    nodes[0].create_collection("items", shard_number=1, replication_factor=3)
+    wait_until(nodes[0].is_cluster_healthy, 30, "the cluster is healthy")
+    nodes[0].upsert_ids("items", range(POINT_COUNT))
     dead_node, running_node, restarted_node = (
-        node
-        for node in nodes
-        if node.fetch_result("GET", "/collections/items/cluster")["local_shards"]
+        node for node in nodes if node.list_local_shards("items")
     )
-    voter_ids = cluster.list_voter_ids(running_node)
+    voter_ids = running_node.list_voter_ids()
     other_voters = [
         node
         for node in nodes
@@ -43,8 +35,8 @@ def restart_replica(cluster: Cluster, is_control: bool) -> str | None:
     for node in [dead_node, *other_voters[:3]]:
         node.stop_process(signal.SIGKILL)
     restarted_node.start_process()
-    if wait_until(
-        lambda: upsert_points(running_node, "items", [0])[0] == 200, RECOVERY_TIMEOUT_SECONDS
+    if poll_until(
+        lambda: running_node.try_upsert_ids("items", [0], 20, wait=True), RECOVERY_TIMEOUT_SECONDS
     ):
         return None
     return (

@@ -1,33 +1,22 @@
-"""After the orderly reboot of one of three racks, the cluster waits for a node that died meanwhile (P79)."""
-
-from __future__ import annotations
+"""After the orderly reboot of one of three racks, the cluster waits for a node that died meanwhile."""
 
 import signal
 import time
 
-from cluster_harness import (
-    Cluster,
-    SetupError,
-    count_points,
-    create_collection,
-    log_message,
-    require_upsert,
-    require_within,
-    run_scenario,
-    upsert_points,
-    wait_until,
-)
+from harness import Cluster, SetupError, log_message, poll_until, run_scenario, wait_until
 
 POINT_COUNT = 100
 RECOVERY_TIMEOUT_SECONDS = 25
 
 
 def reboot_rack(cluster: Cluster, is_control: bool) -> str | None:
-    nodes = cluster.start_nodes(["a", "b", "c"] * 3, "--rebuild-delay", "10s")
+    nodes = cluster.start_nodes(9, "--rebuild-delay=10s", racks=["a", "b", "c"])
+    time.sleep(1)
     observer = nodes[2]
-    create_collection(observer, "items", shard_count=9)
-    require_upsert(observer, "items", range(POINT_COUNT))
-    voter_ids = cluster.list_voter_ids(observer)
+    observer.create_collection("items", shard_number=9, replication_factor=3)
+    wait_until(observer.is_cluster_healthy, 30, "the cluster is healthy")
+    observer.upsert_ids("items", range(POINT_COUNT))
+    voter_ids = observer.list_voter_ids()
     rebooted_nodes = [node for node in nodes if node.rack == "a"]
     if sum(node.number in voter_ids for node in rebooted_nodes) != 2:
         raise SetupError(f"the metadata voters are {voter_ids}, expected two in rack a")
@@ -56,14 +45,14 @@ def reboot_rack(cluster: Cluster, is_control: bool) -> str | None:
     def is_serving() -> bool:
         return (
             all(node.is_ready() for node in rebooted_nodes)
-            and count_points(observer, "items") == POINT_COUNT
-            and upsert_points(observer, "items", range(POINT_COUNT))[0] == 200
+            and observer.try_count_points("items", 20) == POINT_COUNT
+            and observer.try_upsert_ids("items", range(POINT_COUNT), 20, wait=True)
         )
 
-    require_within(lambda: count_reachable_nodes() == 8, 20, "8 of the 9 nodes are reachable")
-    if wait_until(is_serving, RECOVERY_TIMEOUT_SECONDS):
+    wait_until(lambda: count_reachable_nodes() == 8, 20, "8 of the 9 nodes are reachable")
+    if poll_until(is_serving, RECOVERY_TIMEOUT_SECONDS):
         return None
-    log_message(observer.run_command("status")[1])
+    log_message(observer.run_command("status").output)
     status, response = observer.send_request("POST", "/collections/items/points/count", {})
     ready_count = sum(node.is_ready() for node in rebooted_nodes)
     return (

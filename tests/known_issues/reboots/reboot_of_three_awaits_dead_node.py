@@ -3,31 +3,22 @@
 The control restarts only the process.
 """
 
-from __future__ import annotations
-
 import signal
 import time
 
-from cluster_harness import (
-    Cluster,
-    count_points,
-    create_collection,
-    log_message,
-    require_upsert,
-    run_scenario,
-    upsert_points,
-    wait_until,
-)
+from harness import Cluster, log_message, poll_until, run_scenario, wait_until
 
 REBUILD_DELAY_SECONDS = 10
 
 
 def check_reboots(cluster: Cluster, is_control: bool) -> str | None:
     rebooted_node, witness, dead_node = cluster.start_nodes(
-        ["a", "b", "c"], "--rebuild-delay", f"{REBUILD_DELAY_SECONDS}s"
+        3, f"--rebuild-delay={REBUILD_DELAY_SECONDS}s", racks=["a", "b", "c"]
     )
-    create_collection(witness, "items", shard_count=1)
-    require_upsert(witness, "items", range(10))
+    time.sleep(1)
+    witness.create_collection("items", shard_number=1, replication_factor=3)
+    wait_until(witness.is_cluster_healthy, 30, "the cluster is healthy")
+    witness.upsert_ids("items", range(10))
     dead_node.stop_process()
     for reboot_number in (1, 2):
         time.sleep(REBUILD_DELAY_SECONDS + 1 if reboot_number == 1 else 3)
@@ -35,14 +26,14 @@ def check_reboots(cluster: Cluster, is_control: bool) -> str | None:
         if not is_control:
             rebooted_node.clear_boot_record()
         rebooted_node.start_process()
-        if not wait_until(
+        if not poll_until(
             lambda: (
-                upsert_points(witness, "items", [0], 3)[0] == 200
-                and count_points(witness, "items") == 10
+                witness.try_upsert_ids("items", [0], 3, wait=True)
+                and witness.try_count_points("items", 20) == 10
             ),
             3 * REBUILD_DELAY_SECONDS,
         ):
-            log_message(f"status:\n{witness.run_command('status')[1]}")
+            log_message(f"status:\n{witness.run_command('status').output}")
             return f"nothing is served {3 * REBUILD_DELAY_SECONDS} s after orderly reboot {reboot_number}"
         rebooted_node.wait_until_ready()
         log_message(f"the cluster serves after orderly reboot {reboot_number}")

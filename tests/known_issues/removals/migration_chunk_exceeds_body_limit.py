@@ -5,15 +5,14 @@ The control changes only the large point.
 
 import os
 
-from release_harness import Cluster, log_message, run_scenario
+from harness import Cluster, log_message, run_scenario
 
 PAGE_COUNT = int(os.environ.get("PAGE_COUNT", "505"))
 
 
 def check_update(cluster: Cluster, is_control: bool) -> str | None:
     (node,) = cluster.start_nodes(1)
-    body = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 1}
-    node.fetch_result("PUT", "/collections/source", body)
+    node.create_collection("source", shard_number=1)
 
     def upsert_point(id_: int, character: str, page_count: int) -> None:
         payload = {"pages": [character * 64_000] * page_count}
@@ -31,7 +30,9 @@ def check_update(cluster: Cluster, is_control: bool) -> str | None:
     upsert_point(1, "b", PAGE_COUNT)
     if not is_control:
         upsert_point(2, "b", 30)
-    return "--update fails 3 times" if all(run_migration("--update") for _ in range(3)) else None
+    return (
+        "--update fails 3 times" if all(run_migration("--update") != 0 for _ in range(3)) else None
+    )
 
 
 if __name__ == "__main__":

@@ -11,21 +11,16 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
-from release_harness import Cluster, Node, get_binary, run_scenario, wait_until
+from harness import Cluster, Node, get_previous_binary, poll_until, run_scenario
 
 REFUSAL_TEXT = "Stop all nodes of the cluster"
-
-
-def upsert_point(node: Node, point_id: int) -> bool:
-    body = {"points": [{"id": point_id, "vector": [1, point_id]}]}
-    return node.send_request("PUT", "/collections/c/points", body, 5)[0] == 200
 
 
 @contextmanager
 def write_points(node: Node, acknowledged_ids: set[int]) -> Iterator[None]:
     def run_writer() -> None:
         for point_id in itertools.takewhile(lambda _: not is_stopped.is_set(), itertools.count(1)):
-            if upsert_point(node, point_id):
+            if node.try_upsert_ids("c", [point_id], 5):
                 acknowledged_ids.add(point_id)
 
     is_stopped, thread = threading.Event(), threading.Thread(target=run_writer)
@@ -41,8 +36,8 @@ def check_single_upgrade(node: Node) -> str | None:
     previous_binary = node.binary
     node.stop_process(signal.SIGTERM)
     node.start_process(binary=node.cluster.binary)
-    has_exited = wait_until(lambda: not node.is_running(), 20)
-    if not has_exited or REFUSAL_TEXT not in node.log_path.read_text():
+    has_exited = poll_until(lambda: not node.is_running(), 20)
+    if not has_exited or REFUSAL_TEXT not in node.read_log():
         return f"{node.name} runs beside the old cluster\n{node.read_log_tail()}"
     node.start_process(binary=previous_binary)
     node.wait_until_ready()
@@ -53,24 +48,23 @@ def check_nodes(nodes: Sequence[Node], version: int, acknowledged_ids: set[int])
     def list_states() -> list[tuple[bool, int | None]]:
         return [(node.is_ready(), node.get_cluster_version()) for node in nodes]
 
-    if not wait_until(lambda: set(list_states()) == {(True, version)}, 60):
+    if not poll_until(lambda: set(list_states()) == {(True, version)}, 60):
         return f"readiness and cluster versions are {list_states()}, expected version {version}"
     for node in nodes:
         body = {"filter": {"must": {"has_id": sorted(acknowledged_ids)}}}
         count = node.fetch_result("POST", "/collections/c/points/count", body)["count"]
         if count != len(acknowledged_ids):
             return f"{node.name} has {count} of {len(acknowledged_ids)} acknowledged points"
-        if not upsert_point(node, 0):
+        if not node.try_upsert_ids("c", [0], 5):
             return f"{node.name} refuses a write at cluster version {version}"
     return None
 
 
 def check_upgrade(cluster: Cluster, is_control: bool) -> str | None:
-    previous_binary = get_binary("LIVESHARD_PREVIOUS_BINARY")
+    previous_binary = get_previous_binary()
     nodes = cluster.start_nodes(3, "--max-cluster-version=1", binary=previous_binary)
     cluster.serve_arguments = ()
-    config = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 3}
-    nodes[0].fetch_result("PUT", "/collections/c", config)
+    nodes[0].create_collection("c", shard_number=3)
     *survivors, dead_node = nodes
     acknowledged_ids: set[int] = set()
     with write_points(nodes[0], acknowledged_ids):
@@ -92,7 +86,7 @@ def check_upgrade(cluster: Cluster, is_control: bool) -> str | None:
         dead_node.start_process()
         # Release 0.3.0 can adopt version 3 from the response to a probe.
         if (
-            wait_until(lambda: upsert_point(dead_node, 0), 5)
+            poll_until(lambda: dead_node.try_upsert_ids("c", [0], 5), 5)
             and dead_node.get_cluster_version() != 3
         ):
             return "the dead member accepts a write below cluster version 3"

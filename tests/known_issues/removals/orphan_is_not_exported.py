@@ -7,9 +7,18 @@ corrupt WAL; one of them is of cluster version 3. The control exports nothing.
 import time
 from pathlib import Path
 
-from release_harness import Cluster, JsonValue, Node, log_message, require_within, run_scenario
+from harness import (
+    VECTOR_CONFIG,
+    Cluster,
+    JsonValue,
+    Node,
+    log_message,
+    overwrite_bytes,
+    run_scenario,
+    wait_until,
+)
 
-CONFIG = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 2, "replication_factor": 2}
+CONFIG = VECTOR_CONFIG | {"shard_number": 2, "replication_factor": 2}
 SCROLL = {"limit": 10_000, "with_payload": True, "with_vector": True}
 
 
@@ -23,18 +32,12 @@ def write_collection(node: Node) -> list[JsonValue]:
     node.fetch_result("POST", "/collections/c/snapshots")
     node.upsert_points("c", create_points(range(250, 400), 2))
     node.fetch_result("POST", "/collections/c/points/delete?wait=true", {"points": [*range(20)]})
-    return node.fetch_result("POST", "/collections/c/points/scroll", SCROLL)["points"]
-
-
-def overwrite_bytes(path: Path, offset: int) -> None:
-    with path.open("r+b") as file:
-        file.seek(offset)
-        file.write(b"corrupt")
+    return list(node.fetch_result("POST", "/collections/c/points/scroll", SCROLL)["points"])
 
 
 def recover_group(node: Node, *arguments: str) -> None:
     command = ["recover", *arguments, "--accept-data-loss"]
-    require_within(lambda: node.run_command(*command)[0] == 0, 60, f"{command} succeeds")
+    wait_until(lambda: node.run_command(*command).exit_status == 0, 60, f"{command} succeeds")
 
 
 def lose_by_recovery(cluster: Cluster, *serve_arguments: str) -> tuple[Node, list[JsonValue]]:
@@ -75,8 +78,8 @@ def read_files(directory: Path) -> dict[Path, bytes]:
 
 def restore_orphans(cluster: Cluster, node: Node, has_origins: bool) -> str | None:
     directory = node.data_directory / "orphaned"
-    require_within(lambda: len([*directory.rglob("manifest")]) >= 2, 60, "the orphans exist")
-    require_within(lambda: not any(node.data_directory.glob("origins/*")), 60, "they have logs")
+    wait_until(lambda: len([*directory.rglob("manifest")]) >= 2, 60, "the orphans exist")
+    wait_until(lambda: not any(node.data_directory.glob("origins/*")), 60, "they have logs")
     original_files = read_files(directory)
     node.fetch_result("PUT", "/collections/restored", CONFIG)
     manifests = sorted(directory.rglob("manifest"), key=lambda path: int(path.parent.name))
@@ -93,12 +96,8 @@ def restore_orphans(cluster: Cluster, node: Node, has_origins: bool) -> str | No
             log_message(output.split("Stack backtrace")[0])
             if status != expected_status or expected_text not in output:
                 return f"{command + arguments} exited with {status}: {output}"
-        header = b'--boundary\r\nContent-Disposition: form-data; name="snapshot"\r\n\r\n'
-        json_headers = node.headers
-        node.headers = {"content-type": "multipart/form-data; boundary=boundary"}
-        body = header + archive.read_bytes() + b"\r\n--boundary--\r\n"
-        node.fetch_result("POST", f"/collections/restored/shards/{shard_id}/snapshots/upload", body)
-        node.headers = json_headers
+        path = f"/collections/restored/shards/{shard_id}/snapshots/upload"
+        node.fetch_result("POST", path, files={"snapshot": archive.read_bytes()})
     return None if read_files(directory) == original_files else "the export modified orphaned/"
 
 
@@ -115,8 +114,7 @@ def check_exports(cluster: Cluster, is_control: bool) -> str | None:
             result = node.fetch_result("POST", "/collections/restored/points/scroll", SCROLL)
             if result["points"] != expected_points:
                 return f"the restored points differ after {lose_collection.__name__}"
-        for server in cluster.servers:
-            server.stop_process()
+        cluster.stop_nodes()
     return None
 
 

@@ -3,15 +3,16 @@
 The control sends no update.
 """
 
-from release_harness import Cluster, Node, SetupError, run_scenario
-from restore_undoes_delete_by_filter import POINT_IDS, restore_after_write
+from harness import Cluster, Node, SetupError, run_scenario
+
+from .restore_undoes_delete_by_filter import POINT_IDS, restore_after_write
 
 
 def update_lost_point(node: Node) -> None:
     records = node.fetch_result("POST", "/collections/c/points", {"ids": list(POINT_IDS)})
     lost_id = min(set(POINT_IDS) - {record["id"] for record in records})
     body = {"points": [lost_id], "payload": {"price": 1}}
-    if (status := node.send_request("POST", "/collections/c/points/payload", body)[0]) != 404:
+    if (status := node.send_request("POST", "/collections/c/points/payload", body).status) != 404:
         raise SetupError(f"the update of point {lost_id} returned {status}, expected 404")
 
 

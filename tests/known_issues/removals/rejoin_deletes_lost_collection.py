@@ -5,31 +5,14 @@ The control does not start the nodes again.
 
 import time
 
-from release_harness import Cluster, log_message, require_within, run_scenario
+from harness import Cluster, log_message, run_scenario
+
+from .wal_corruption import lose_collection_by_recovery
 
 
 def check_last_copy(cluster: Cluster, is_control: bool) -> str | None:
-    *holders, survivor = cluster.start_nodes(3)
-    time.sleep(3)
-    survivor.stop_process()
-    time.sleep(5)
-    body = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 1, "replication_factor": 2}
-    holders[0].fetch_result("PUT", "/collections/c", body)
-    holders[0].upsert_points("c", [{"id": id_, "vector": [id_, 1]} for id_ in range(300)])
-    time.sleep(5)
-    replica_paths = {}
-    for holder in holders:
-        holder.stop_process()
-        directory = holder.data_directory
-        replica_paths[directory] = next(directory.glob("replicas/[0-9]*")).relative_to(directory)
-        for path in directory.glob("wal/*"):
-            with path.open("r+b") as file:
-                file.seek(16)
-                file.write(b"corrupt")
-    survivor.start_process()
-    time.sleep(5)
-    command = ["recover", "metadata", "--accept-data-loss"]
-    require_within(lambda: survivor.run_command(*command)[0] == 0, 40, "the metadata is recovered")
+    replica_paths = lose_collection_by_recovery(cluster)
+    holders = list(replica_paths)
     if not is_control:
         for holder in holders:
             holder.start_process("--rejoin-if-wal-corrupt")
@@ -37,7 +20,9 @@ def check_last_copy(cluster: Cluster, is_control: bool) -> str | None:
     time.sleep(15)
     log_message(holders[0].read_log_tail(15))
     kept_paths = [
-        kept for directory, path in replica_paths.items() for kept in directory.glob(f"**/{path}")
+        kept
+        for holder, path in replica_paths.items()
+        for kept in holder.data_directory.glob(f"**/{path}")
     ]
     log_message(f"kept: {kept_paths}")
     return None if kept_paths else "both copies of the collection were deleted"

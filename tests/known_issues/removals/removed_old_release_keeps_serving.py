@@ -6,20 +6,12 @@ They reach the survivor at its former address. The control holds the cluster ver
 import signal
 import time
 
-from release_harness import (
-    Cluster,
-    SetupError,
-    get_binary,
-    require_within,
-    run_scenario,
-    wait_until,
-)
+from harness import Cluster, SetupError, get_previous_binary, poll_until, run_scenario, wait_until
 
 
 def check_removed_nodes(cluster: Cluster, is_control: bool) -> str | None:
-    *lost_nodes, survivor = cluster.start_nodes(3, binary=get_binary("LIVESHARD_PREVIOUS_BINARY"))
-    body = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 1}
-    survivor.fetch_result("PUT", "/collections/c", body)
+    *lost_nodes, survivor = cluster.start_nodes(3, binary=get_previous_binary())
+    survivor.create_collection("c", shard_number=1)
     survivor.upsert_points("c", [{"id": 1, "vector": [1, 1]}])
     survivor.stop_process(signal.SIGTERM)
     arguments = ["--max-cluster-version=3"] if is_control else []
@@ -35,13 +27,13 @@ def check_removed_nodes(cluster: Cluster, is_control: bool) -> str | None:
         if status != 0:
             raise SetupError(f"recover {group} exited with {status}: {output}")
     if not is_control:
-        require_within(lambda: survivor.get_cluster_version() == 4, 10, "the cluster version is 4")
+        wait_until(lambda: survivor.get_cluster_version() == 4, 10, "the cluster version is 4")
     survivor.fetch_result("POST", "/collections/c/points/delete", {"points": [1]})
     time.sleep(3)
 
     for node in lost_nodes:
         node.start_process()
-    if wait_until(lambda: not any(node.is_running() for node in lost_nodes), 20):
+    if poll_until(lambda: not any(node.is_running() for node in lost_nodes), 20):
         return None
     node = lost_nodes[0]
     read = node.send_request("GET", "/collections/c/points/1", timeout_seconds=5)
@@ -49,8 +41,8 @@ def check_removed_nodes(cluster: Cluster, is_control: bool) -> str | None:
     write = node.send_request("PUT", "/collections/c/points", body, 5)
     return (
         f"the removed nodes run 20 s after their return. On {node.name}, is_ready is "
-        f"{node.is_ready()}, a read of the deleted point gets {read[0]}, and a write gets "
-        f"{write[0]}. The survivor has {survivor.count_points('c')} points\n{node.read_log_tail(4)}"
+        f"{node.is_ready()}, a read of the deleted point gets {read.status}, and a write gets "
+        f"{write.status}. The survivor has {survivor.count_points('c')} points\n{node.read_log_tail(4)}"
     )
 
 

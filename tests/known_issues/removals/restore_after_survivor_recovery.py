@@ -7,7 +7,7 @@ Node 3 is down while the collection is filled and backed up. Nodes 1 and 2 are t
 import os
 import time
 
-from release_harness import Cluster, log_message, require_within, run_scenario
+from harness import Cluster, log_message, run_scenario, wait_until
 
 POINT_COUNT = 1000
 SURVIVOR_POINT_COUNT = int(os.environ.get("SURVIVOR_POINT_COUNT", "0"))
@@ -17,8 +17,7 @@ def check_shard_restore(cluster: Cluster, is_control: bool) -> str | None:
     store = cluster.directory / "store"
     store.mkdir()
     *lost_nodes, survivor = cluster.start_nodes(3, f"--backup-store={store}")
-    body = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 1}
-    survivor.fetch_result("PUT", "/collections/c", body)
+    survivor.create_collection("c", shard_number=1)
     points = [{"id": index, "vector": [index, 1]} for index in range(POINT_COUNT)]
     survivor.upsert_points("c", points[: POINT_COUNT if is_control else SURVIVOR_POINT_COUNT])
     time.sleep(2)
@@ -38,8 +37,8 @@ def check_shard_restore(cluster: Cluster, is_control: bool) -> str | None:
         return status == 0
 
     time.sleep(5)
-    require_within(lambda: run_recovery("metadata"), 40, "the metadata is recovered")
-    require_within(lambda: run_recovery("shard", "c", "0"), 40, "the shard is recovered")
+    wait_until(lambda: run_recovery("metadata"), 40, "the metadata is recovered")
+    wait_until(lambda: run_recovery("shard", "c", "0"), 40, "the shard is recovered")
     status, response = survivor.send_request(
         "PUT",
         "/collections/c/shards/0/snapshots/recover",

@@ -4,45 +4,41 @@
 """
 
 import os
-import shutil
+import signal
 from collections.abc import Callable
-from pathlib import Path
 
-from release_harness import Cluster, log_message, run_scenario
+from harness import Cluster, Node, log_message, run_scenario
 
 REPLICA_COUNT = int(os.environ.get("REPLICA_COUNT", "3"))
 
 
-def check_restore(cluster: Cluster, is_control: bool) -> str | None:
+def check_restore(cluster: Cluster, is_control: bool, restart_count: int = 0) -> str | None:
     store = cluster.directory / "store"
     store.mkdir()
     nodes = cluster.start_nodes(REPLICA_COUNT, f"--backup-store={store}")
 
-    def reboot_nodes(change_disk: Callable[[Path, str], object]) -> None:
+    def reboot_nodes(change_disk: Callable[[Node], object]) -> None:
         for node in nodes:
-            node.send_signal(15)
+            node.send_signal(signal.SIGTERM)
         for node in nodes:
-            node.process.wait(60)
+            node.wait_for_exit()
             node.clear_boot_record()
-            change_disk(node.data_directory, f"{node.data_directory}-image")
+            change_disk(node)
         for node in nodes:
             node.start_process()
         for node in nodes:
             node.wait_until_ready()
 
-    def restore_image(directory: Path, image: str) -> None:
-        if not is_control:
-            shutil.rmtree(directory)
-            shutil.copytree(image, directory)
-
-    body = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 1}
-    nodes[0].fetch_result("PUT", "/collections/c", body)
+    nodes[0].create_collection("c", shard_number=1)
     points = [{"id": id_, "vector": [id_, 1]} for id_ in range(1000)]
     nodes[0].upsert_points("c", points[:100])
-    reboot_nodes(shutil.copytree)
+    reboot_nodes(Node.save_image)
     nodes[0].upsert_points("c", points)
     backup = nodes[0].fetch_result("POST", "/collections/c/backups")
-    reboot_nodes(restore_image)
+    reboot_nodes((lambda _: None) if is_control else Node.restore_image)
+    for _ in range(restart_count):
+        nodes[0].count_points("c")
+        reboot_nodes(lambda _: None)
     status, response = nodes[0].send_request(
         "PUT",
         "/collections/c/shards/0/snapshots/recover",

@@ -5,7 +5,7 @@ The control deletes the same points by id.
 
 from collections.abc import Callable
 
-from release_harness import Cluster, Node, log_message, require_within, run_scenario
+from harness import Cluster, Node, log_message, run_scenario, wait_until
 
 POINT_IDS = range(300)
 TENANT_FILTER = {"must": [{"key": "tenant", "match": {"value": 0}}]}
@@ -16,15 +16,14 @@ def restore_after_write(cluster: Cluster, send_write: Callable[[Node], None]) ->
     store = cluster.directory / "store"
     store.mkdir()
     node, _, lost_node = cluster.start_nodes(3, f"--backup-store={store}")
-    body = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 3, "replication_factor": 1}
-    node.fetch_result("PUT", "/collections/c", body)
+    node.create_collection("c", shard_number=3, replication_factor=1)
     points = [{"id": id_, "vector": [id_, 1], "payload": {"tenant": id_ % 2}} for id_ in POINT_IDS]
     node.upsert_points("c", points)
     backup_name = node.fetch_result("POST", "/collections/c/backups")["name"]
-    shard = lost_node.fetch_result("GET", "/collections/c/cluster")["local_shards"][0]
+    shard = lost_node.list_local_shards("c")[0]
     lost_node.stop_process()
     command = ["recover", "shard", "c", str(shard["shard_id"]), "--accept-data-loss"]
-    require_within(lambda: node.run_command(*command)[0] == 0, 40, "the shard is recovered")
+    wait_until(lambda: node.run_command(*command).exit_status == 0, 40, "the shard is recovered")
     send_write(node)
     status, response = node.send_request(
         "PUT",

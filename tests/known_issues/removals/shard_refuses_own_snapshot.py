@@ -4,9 +4,10 @@ The triggers are an orderly restart of an only replica, one move, and one `drop_
 The control leaves them out.
 """
 
+import signal
 import time
 
-from release_harness import Cluster, require_within, run_scenario
+from harness import Cluster, run_scenario, wait_until
 
 
 def check_restores(cluster: Cluster, is_control: bool) -> str | None:
@@ -14,15 +15,12 @@ def check_restores(cluster: Cluster, is_control: bool) -> str | None:
     refused_names = []
     for name, replica_count in [("restart", 1), ("move_shard", 2), ("drop_replica", 2)]:
         path = f"/collections/{name}"
-        body = {"vectors": {"size": 2, "distance": "Dot"}, "shard_number": 1}
-        nodes[0].fetch_result("PUT", path, {**body, "replication_factor": replica_count})
+        nodes[0].create_collection(name, shard_number=1, replication_factor=replica_count)
         nodes[0].upsert_points(name, [{"id": 1, "vector": [1, 1]}])
         snapshot = nodes[0].fetch_result("POST", f"{path}/shards/0/snapshots")["name"]
-        target, _, holder = sorted(
-            nodes, key=lambda node: len(node.fetch_result("GET", f"{path}/cluster")["local_shards"])
-        )
+        target, _, holder = sorted(nodes, key=lambda node: len(node.list_local_shards(name)))
         if not is_control and name == "restart":
-            holder.stop_process(15)
+            holder.stop_process(signal.SIGTERM)
             holder.start_process()
             holder.wait_until_ready()
         elif not is_control:
@@ -32,13 +30,13 @@ def check_restores(cluster: Cluster, is_control: bool) -> str | None:
             holder.fetch_result("POST", f"{path}/cluster", {name: {"shard_id": 0, **peer_ids}})
             target = holder
         time.sleep(1)
-        require_within(nodes[0].is_cluster_healthy, 30, "the cluster is healthy")
+        wait_until(nodes[0].is_cluster_healthy, 30, "the cluster is healthy")
         nodes[0].upsert_points(name, [{"id": 2, "vector": [1, 1]}])
         # A snapshot forces the checkpoint that otherwise follows within 80 s.
         nodes[0].fetch_result("POST", f"{path}/shards/0/snapshots")
         time.sleep(4)
         body = {"location": f"{target.url}{path}/shards/0/snapshots/{snapshot}"}
-        if target.send_request("PUT", f"{path}/shards/0/snapshots/recover", body)[0] != 200:
+        if target.send_request("PUT", f"{path}/shards/0/snapshots/recover", body).status != 200:
             refused_names.append(name)
     return f"the restore was refused after {refused_names}" if refused_names else None
 

@@ -3,7 +3,6 @@
 `--control` creates no snapshot.
 """
 
-import argparse
 import contextlib
 import os
 import random
@@ -12,11 +11,12 @@ import string
 import time
 from pathlib import Path
 
-from backup_harness import Cluster, mount_ext4, run_scenario
+from backups.sample_collection import create_collection
+from harness import Cluster, mount_ext4, run_scenario
 
 DISK_MIB = 256
 FULL_DISK_SECONDS = 20
-RECOVERY_TIMEOUT = 60
+RECOVERY_TIMEOUT_SECONDS = 60
 REMAINING_BYTES = 10 << 20
 
 
@@ -32,51 +32,50 @@ def occupy_free_space(path: Path) -> None:
     path.unlink()
 
 
-def check_promise(arguments: argparse.Namespace, directory: Path) -> str | None:
+def check_promise(cluster: Cluster, is_control: bool) -> str | None:
     generator = random.Random(1)
     words = ["".join(generator.choices(string.ascii_lowercase, k=24)) for _ in range(2000)]
-    with (
-        mount_ext4(directory / "node0", DISK_MIB) as mount_point,
-        Cluster(arguments.binary, directory, 1) as cluster,
-    ):
-        node = cluster.nodes[0]
-        for name in ("c", "other"):
-            node.create_collection(name, 4, 1, 1)
-        body = {"field_name": "text", "field_schema": {"type": "text", "tokenizer": "prefix"}}
-        node.fetch_result("PUT", "/collections/c/index?wait=true", body)
+    (node,) = cluster.start_nodes(
+        1, prepare_node=lambda node: mount_ext4(cluster, node.data_directory, DISK_MIB)
+    )
+    mount_point = node.data_directory
+    for name in ("c", "other"):
+        create_collection(node, name, 4, 1, 1)
+    index = {"field_name": "text", "field_schema": {"type": "text", "tokenizer": "prefix"}}
+    node.fetch_result("PUT", "/collections/c/index?wait=true", index)
 
-        def upsert_batch(first_id: int) -> None:
-            points = [
-                {
-                    "id": point_id,
-                    "vector": [1, 2, 3, 4],
-                    "payload": {"text": " ".join(generator.choices(words, k=200))},
-                }
-                for point_id in range(first_id, first_id + 100)
-            ]
-            node.fetch_result("PUT", "/collections/c/points", {"points": points})
+    def upsert_batch(first_id: int) -> None:
+        points = [
+            {
+                "id": point_id,
+                "vector": [1, 2, 3, 4],
+                "payload": {"text": " ".join(generator.choices(words, k=200))},
+            }
+            for point_id in range(first_id, first_id + 100)
+        ]
+        node.fetch_result("PUT", "/collections/c/points", {"points": points})
 
-        for first_id in range(0, 1500, 100):
-            upsert_batch(first_id)
-        # The idle checkpoint saves the index.
-        time.sleep(15)
-        if not arguments.control:
-            node.fetch_result("POST", "/collections/c/snapshots")
-        time.sleep(3)
-        print(f"{shutil.disk_usage(mount_point).free >> 20} MiB are free before the fault")
-        # The index files of these points need more than `REMAINING_BYTES`.
-        for first_id in (1500, 1600):
-            upsert_batch(first_id)
-        occupy_free_space(mount_point / "other-data")
-        time.sleep(RECOVERY_TIMEOUT)
-        body = {"points": [{"id": 1, "vector": [1, 2, 3, 4]}]}
-        response = node.send_request("PUT", "/collections/other/points", body)
-        if response.is_success:
-            return None
-        return (
-            f"{RECOVERY_TIMEOUT} s after the fault, with {shutil.disk_usage(mount_point).free >> 20}"
-            f" MiB free, an upsert got {response.status_code}: {response.text}"
-        )
+    for first_id in range(0, 1500, 100):
+        upsert_batch(first_id)
+    # The idle checkpoint saves the index.
+    time.sleep(15)
+    if not is_control:
+        node.fetch_result("POST", "/collections/c/snapshots")
+    time.sleep(3)
+    print(f"{shutil.disk_usage(mount_point).free >> 20} MiB are free before the fault")
+    # The index files of these points need more than `REMAINING_BYTES`.
+    for first_id in (1500, 1600):
+        upsert_batch(first_id)
+    occupy_free_space(mount_point / "other-data")
+    time.sleep(RECOVERY_TIMEOUT_SECONDS)
+    body = {"points": [{"id": 1, "vector": [1, 2, 3, 4]}]}
+    response = node.send_request("PUT", "/collections/other/points", body, 120)
+    if response.status == 200:
+        return None
+    return (
+        f"{RECOVERY_TIMEOUT_SECONDS} s after the fault, with {shutil.disk_usage(mount_point).free >> 20}"
+        f" MiB free, an upsert got {response.status}: {response.body}"
+    )
 
 
 if __name__ == "__main__":

@@ -1,1 +1,0 @@
-../consensus/cluster_harness.py
