@@ -71,6 +71,8 @@ def run_scenario(scenario: Scenario) -> NoReturn:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         enter_namespaces()
+        # A binary under /dev/shm is hidden from here on.
+        run_program(arguments.binary, "--version")
         violation = find_violation(scenario, arguments)
     except (Exception, KeyboardInterrupt) as error:  # noqa: BLE001
         traceback.print_exc()
