@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use liveshard_testkit::{ClusterOptions, LiveshardLauncher, LocalCluster, run_until_signal};
+use liveshard_local_cluster::{ClusterOptions, LiveshardLauncher, LocalCluster, run_until_signal};
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 

@@ -1,4 +1,4 @@
-//! Runs `liveshard dev` and a small version of the demo's scenario with real processes.
+//! Runs `liveshard dev` and small versions of the demo and the benchmark with real processes.
 
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use clap::Parser;
 use liveshard_bench::{RebuildOptions, Report, measure_rebuild};
-use liveshard_testkit::{ChildProcess, wait_until};
+use liveshard_load_generator::demo::{DemoOptions, measure_node_kill};
+use liveshard_testkit::{ChildProcess, LiveshardLauncher, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 
 const BINARY_PATH: &str = env!("CARGO_BIN_EXE_liveshard");
@@ -86,6 +87,19 @@ fn dev_ignores_the_membership_variables_of_another_node() {
     let _process = start_dev_cluster(directory.path(), 10_500, &variables);
     other_node.set_nonblocking(true).unwrap();
     other_node.accept().unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn demo_scenario_has_no_failed_request_or_violation() {
+    let arguments = "demo --nodes=4 --shards=4 --points=3000 --dimension=32 --queries=50 \
+        --search-rate=40 --warmup=0s --steady-duration=1s --request-timeout=2m";
+    let launcher = LiveshardLauncher {
+        binary_path: BINARY_PATH.into(),
+        extra_arguments: vec!["--rebuild-delay=2s".into()],
+    };
+    let options = DemoOptions::parse_from(arguments.split(' '));
+    let report = measure_node_kill(launcher, &options).await.unwrap();
+    assert!(report.check_success().is_ok(), "{report}");
 }
 
 async fn check_rebuild_scenario(fault_arguments: &[&str]) {

@@ -10,7 +10,9 @@ use std::{
 use clap::ValueEnum;
 use itertools::Itertools;
 use liveshard_bench::extreme::{ExtremeClient, Outcome, RequestKind};
-use liveshard_testkit::{ClusterOptions, LiveshardLauncher, LocalCluster, wait_until};
+use liveshard_testkit::{
+    ClusterOptions, EnvironmentOptions, FaultCluster, LiveshardLauncher, wait_until,
+};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -18,7 +20,7 @@ use tempfile::TempDir;
 
 const MEMORY_LIMIT_BYTES: u64 = 2 << 30;
 
-async fn start_cluster(node_count: usize, has_memory_cgroups: bool) -> (TempDir, LocalCluster) {
+async fn start_cluster(node_count: usize, has_memory_cgroups: bool) -> (TempDir, FaultCluster) {
     let directory = TempDir::new().unwrap();
     let launcher = LiveshardLauncher {
         binary_path: std::env::var("LIVESHARD_BINARY")
@@ -26,21 +28,23 @@ async fn start_cluster(node_count: usize, has_memory_cgroups: bool) -> (TempDir,
             .into(),
         extra_arguments: Vec::new(),
     };
-    let options = ClusterOptions {
+    let options = ClusterOptions::new(directory.path(), node_count);
+    let environment_options = EnvironmentOptions {
         has_memory_cgroups,
-        ..ClusterOptions::new(directory.path(), node_count)
+        ..EnvironmentOptions::default()
     };
     (
         directory,
-        LocalCluster::start_nodes(Arc::new(launcher), options)
+        FaultCluster::start_nodes_in_environments(Arc::new(launcher), options, environment_options)
             .await
             .unwrap(),
     )
 }
 
-fn limit_memory(cluster: &LocalCluster, limit_bytes: u64) {
+fn limit_memory(cluster: &FaultCluster, limit_bytes: u64) {
     for node in cluster.get_nodes() {
-        node.get_memory_cgroup()
+        node.get_environment()
+            .get_memory_cgroup()
             .unwrap()
             .limit_memory(limit_bytes)
             .unwrap();
@@ -62,7 +66,7 @@ async fn send_request(
 }
 
 /// Each task and job of a request keeps its reservation, so this also shows that all have ended.
-async fn wait_until_memory_is_released(cluster: &LocalCluster) {
+async fn wait_until_memory_is_released(cluster: &FaultCluster) {
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
     for node in cluster.get_nodes() {
         let url = format!("{}/metrics", node.get_http_url());

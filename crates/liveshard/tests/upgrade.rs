@@ -7,7 +7,9 @@ use std::{fs, process::Command, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use liveshard_model::ClusterVersion;
 use liveshard_process_faults::{UpgradeOptions, WorkloadOptions, run_upgrade};
-use liveshard_testkit::{ClusterOptions, LiveshardLauncher, LocalCluster, wait_until};
+use liveshard_testkit::{
+    ClusterOptions, EnvironmentOptions, FaultCluster, LiveshardLauncher, wait_until,
+};
 use serde_json::{Value, json};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -43,13 +45,16 @@ async fn entry_that_exhausted_the_memory_of_release_0_1_0_is_applied() -> Result
         binary_path: env!("CARGO_BIN_EXE_liveshard").into(),
         extra_arguments: Vec::new(),
     });
-    let options = ClusterOptions {
+    let options = ClusterOptions::new(directory.path(), 1);
+    let environment_options = EnvironmentOptions {
         has_memory_cgroups: true,
-        ..ClusterOptions::new(directory.path(), 1)
+        ..EnvironmentOptions::default()
     };
-    let mut cluster = LocalCluster::start_nodes(launcher, options).await?;
+    let mut cluster =
+        FaultCluster::start_nodes_in_environments(launcher, options, environment_options).await?;
     let node = &mut cluster.get_nodes_mut()[0];
-    node.get_memory_cgroup()
+    node.get_environment()
+        .get_memory_cgroup()
         .context("the node has no cgroup")?
         .limit_memory(2 << 30)?;
     node.kill_process();

@@ -5,23 +5,25 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use itertools::Itertools;
-use liveshard_testkit::{pin_current_thread, run_until_signal};
+use anyhow::{Context, Result};
+use liveshard_load_generator::admin::AdminClient;
+use liveshard_load_generator::catalog::{FilterKind, QueryPurpose};
+use liveshard_load_generator::client::Client;
+use liveshard_load_generator::ingest::{self, ingest_catalog};
+use liveshard_load_generator::load::Load;
+use liveshard_load_generator::queries::QuerySet;
+use liveshard_load_generator::reports::{RunReport, WindowReport};
+use liveshard_load_generator::requests::SearchEffort;
+use liveshard_load_generator::run::{CheckedRun, block_until_signal, prepare_workload};
+use liveshard_load_generator::workload::{Record, TrafficMix, Workload};
+use liveshard_testkit::pin_current_thread;
 use serde::Serialize;
+use serde_json::Map;
 
-use crate::catalog::{Catalog, FilterKind, QueryPurpose, Stream, create_rng};
-use crate::checker::{Recall, Violations, check_searches};
-use crate::client::Client;
 use crate::deployment::{Deployment, assign_cpus};
-use crate::ingest::{IngestReport, ingest_catalog, verify_catalog};
-use crate::load::Load;
-use crate::options::{CollectionOptions, CommonOptions};
-use crate::queries::QuerySet;
-use crate::requests::SearchEffort;
-use crate::statistics::WindowSummary;
+use crate::options::{CommonOptions, System};
+use crate::qdrant;
 use crate::tuning::{TUNING_QUERY_COUNT, tune_effort};
-use crate::workload::{Record, TrafficMix, Workload};
 
 /// The result of a scenario: a summary as text, and all figures as JSON.
 pub trait Report: fmt::Display + Serialize {
@@ -47,10 +49,7 @@ pub fn run_scenario<R: Report>(
         .map(create_file)
         .transpose()?;
 
-    let runtime = tokio::runtime::Runtime::new()?;
-    let result = runtime.block_on(run_until_signal(scenario));
-    runtime.shutdown_background();
-    let report = result?.context("interrupted by a signal")?;
+    let report = block_until_signal(scenario)?;
     if let Some(file) = output_file {
         serde_json::to_writer_pretty(file, &report)?;
     }
@@ -59,83 +58,13 @@ pub fn run_scenario<R: Report>(
     Ok(report)
 }
 
-#[derive(Serialize)]
-pub struct WindowReport {
-    pub recall: Recall,
-    #[serde(flatten)]
-    pub traffic: WindowSummary,
-}
-
-impl fmt::Display for WindowReport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            formatter,
-            "{} | recall {:.3}",
-            self.traffic.total, self.recall.mean
-        )?;
-        self.traffic
-            .error_examples
-            .iter()
-            .try_for_each(|(code, message)| write!(formatter, "\n  {code}: {message}"))
-    }
-}
-
-/// Figures that cover the whole run, including warmups.
-#[derive(Serialize)]
-pub struct RunReport {
-    dimension: usize,
-    ingest: IngestReport,
-    checked_search_count: usize,
-    checked_point_count: u64,
-    acknowledged_write_count: usize,
-    pub failed_request_count: usize,
-    violations: Violations,
-}
-
-impl RunReport {
-    pub fn check_violations(&self) -> Result<()> {
-        let violation_count = self.violations.get_total_count();
-        ensure!(
-            violation_count == 0,
-            "the checker found {violation_count} violations"
-        );
-        Ok(())
-    }
-}
-
-impl fmt::Display for RunReport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let IngestReport {
-            upload_seconds,
-            seconds_until_green,
-            ..
-        } = self.ingest;
-        writeln!(
-            formatter,
-            "Ingestion            uploaded in {upload_seconds:.1} s, green after {seconds_until_green:.1} s"
-        )?;
-        writeln!(
-            formatter,
-            "Checked              {} searches, and all {} points after {} acknowledged writes",
-            self.checked_search_count, self.checked_point_count, self.acknowledged_write_count
-        )?;
-        writeln!(
-            formatter,
-            "Failed requests      {}",
-            self.failed_request_count
-        )?;
-        write!(formatter, "Violations           {}", self.violations)
-    }
-}
-
 /// A cluster with a loaded collection, and the results of all checks so far.
 pub struct Benchmark {
     pub deployment: Deployment,
     options: CommonOptions,
     pub workload: Arc<Workload>,
     tuning_queries: Option<QuerySet>,
-    load_count: u64,
-    report: RunReport,
+    run: CheckedRun,
 }
 
 impl Benchmark {
@@ -146,29 +75,27 @@ impl Benchmark {
             options.deployment.api_key.as_deref(),
             options.deployment.rack_count,
         )?;
-        eprintln!(
-            "Computing the exact neighbors of {} queries",
-            options.traffic.query_count
-        );
-        let task_options = options.clone();
-        let workload =
-            tokio::task::spawn_blocking(move || prepare_workload(&task_options, client)).await??;
-        let report = RunReport {
-            dimension: workload.catalog.dimension,
-            ingest: ingest_catalog(&deployment, &workload, &options).await?,
-            checked_search_count: 0,
-            checked_point_count: workload.catalog.point_count,
-            acknowledged_write_count: 0,
-            failed_request_count: 0,
-            violations: Violations::default(),
+        let workload = prepare_workload(&options.collection, &options.traffic, client).await?;
+        let admins = &deployment.admins;
+        create_collection(&admins[0], workload.catalog.dimension, &options).await?;
+        let start_indexing = async {
+            if options.deployment.system == System::Qdrant {
+                admins[0]
+                    .set_optimizer_parameter("indexing_threshold", qdrant::INDEXING_THRESHOLD_KB)
+                    .await?;
+            }
+            Ok(())
         };
+        let mut ingest = ingest_catalog(admins, &workload, start_indexing).await?;
+        ingest.server_cpu_seconds = deployment
+            .read_resource_usage()?
+            .map(|usage| usage.cpu_time.as_secs_f64());
         Ok(Self {
+            run: CheckedRun::new(workload.clone(), options.collection.seed, ingest),
             deployment,
             options,
             workload,
             tuning_queries: None,
-            load_count: 0,
-            report,
         })
     }
 
@@ -203,14 +130,13 @@ impl Benchmark {
                     filter_kinds,
                     limit,
                     target_recall,
-                    &mut self.report.violations,
+                    &mut self.run.report.violations,
                 )
                 .await
             }
             None => Ok(SearchEffort {
                 limit,
-                hnsw_ef: traffic.hnsw_ef,
-                oversampling: traffic.oversampling,
+                ..SearchEffort::from_options(traffic)
             }),
         }
     }
@@ -227,14 +153,7 @@ impl Benchmark {
         warmup: Duration,
     ) -> Result<Load> {
         self.deployment.throttle_disks()?;
-        self.load_count += 1;
-        let rng = create_rng(
-            Stream::Requests,
-            &[self.options.collection.seed, self.load_count],
-        );
-        let mut load = Load::start_traffic(self.workload.clone(), mix, rng);
-        load.report_progress_for("warmup", warmup).await;
-        Ok(load)
+        Ok(self.run.start_load(mix, warmup).await)
     }
 
     /// Stops `load`, checks all its answers, and reports each of the consecutive `windows`.
@@ -249,12 +168,8 @@ impl Benchmark {
 
     /// Counts the failed requests of `load` against the run.
     pub async fn stop_load(&mut self, load: Load) -> Result<Vec<Record>> {
-        let records = load.stop_traffic().await;
+        let records = self.run.stop_load(load).await;
         self.deployment.check_processes()?;
-        self.report.failed_request_count += records
-            .iter()
-            .filter(|record| record.sample.error.is_some())
-            .count();
         Ok(records)
     }
 
@@ -264,18 +179,7 @@ impl Benchmark {
         records: &[Record],
         windows: [Range<Instant>; N],
     ) -> [WindowReport; N] {
-        let mut records_by_window = records
-            .iter()
-            .into_group_map_by(|record| record.sample.find_window(&windows));
-        self.check_records(&records_by_window.remove(&None).unwrap_or_default());
-        std::array::from_fn(|index| {
-            let records = records_by_window.remove(&Some(index)).unwrap_or_default();
-            let samples = records.iter().map(|record| &record.sample).collect_vec();
-            WindowReport {
-                recall: self.check_records(&records),
-                traffic: WindowSummary::from_samples(&samples, &windows[index]),
-            }
-        })
+        self.run.evaluate_records(records, windows)
     }
 
     /// Checks the final state of every point, and stops the cluster.
@@ -286,57 +190,30 @@ impl Benchmark {
 
     pub async fn verify_points(&mut self) -> Result<()> {
         self.deployment.unthrottle_disks()?;
-        self.report
-            .violations
-            .merge_violations(verify_catalog(&self.workload).await?);
-        self.report.acknowledged_write_count =
-            self.workload.ledger.read().count_acknowledged_writes();
-        Ok(())
+        self.run.verify_points().await
     }
 
     pub fn stop_cluster(mut self) -> Result<RunReport> {
         self.deployment.check_processes()?;
-        Ok(self.report)
-    }
-
-    fn check_records(&mut self, records: &[&Record]) -> Recall {
-        let Workload {
-            catalog,
-            ledger,
-            queries,
-            ..
-        } = &*self.workload;
-        let answers = records
-            .iter()
-            .filter_map(|record| record.answer.as_ref())
-            .collect_vec();
-        let (recall, violations) = check_searches(catalog, &ledger.read(), queries, &answers);
-        self.report.checked_search_count += answers.len();
-        self.report.violations.merge_violations(violations);
-        recall
+        Ok(self.run.report)
     }
 }
 
-fn prepare_workload(options: &CommonOptions, client: Client) -> Result<Arc<Workload>> {
-    let CommonOptions {
-        collection,
-        traffic,
-        ..
-    } = options;
-    let catalog = open_catalog(collection)?;
-    let queries = QuerySet::new(
-        &catalog,
-        QueryPurpose::Reporting,
-        traffic.query_count.get(),
-        traffic.limit.get(),
-    )?;
-    Ok(Arc::new(Workload::new(catalog, queries, client, traffic)?))
-}
-
-pub fn open_catalog(collection: &CollectionOptions) -> Result<Catalog> {
-    let point_count = collection.point_count.get();
-    Ok(match &collection.dataset_directory {
-        Some(directory) => Catalog::from_dataset(directory, point_count)?,
-        None => Catalog::from_seed(collection.seed, point_count, collection.dimension.get()),
-    })
+pub async fn create_collection(
+    admin: &AdminClient,
+    dimension: usize,
+    options: &CommonOptions,
+) -> Result<()> {
+    let system_settings = match options.deployment.system {
+        System::Liveshard => Map::new(),
+        System::Qdrant => Map::from_iter(qdrant::build_collection_settings(dimension)),
+    };
+    ingest::create_collection(
+        admin,
+        dimension,
+        &options.collection,
+        &options.traffic,
+        system_settings,
+    )
+    .await
 }

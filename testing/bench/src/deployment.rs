@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use liveshard_load_generator::admin::{AdminClient, connect_to_nodes};
 use liveshard_testkit::{
-    ClusterOptions, DiskOptions, DiskSpeed, DiskTraffic, Launcher, LiveshardLauncher, LocalCluster,
-    LocalNode, MemoryCgroup, ResourceUsage, ThrottledDisk, list_allowed_cpus, wait_until,
+    ClusterOptions, DiskOptions, DiskSpeed, DiskTraffic, EnvironmentOptions, FaultCluster,
+    FaultNode, Launcher, LiveshardLauncher, MemoryCgroup, ResourceUsage, ThrottledDisk,
+    list_allowed_cpus,
 };
 use tempfile::TempDir;
 
-use crate::admin::{AdminClient, Placement};
 use crate::options::{DeploymentOptions, System};
 use crate::qdrant::QdrantLauncher;
 
@@ -19,8 +19,6 @@ const DISK_OPTIONS: DiskOptions = DiskOptions {
     capacity_bytes: 100 << 30,
     write_cache_bytes: 0,
 };
-const JOIN_TIMEOUT: Duration = Duration::from_secs(60);
-pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The CPUs of this process, read before it pins itself.
 static ALLOWED_CPUS: std::sync::LazyLock<Vec<usize>> =
@@ -70,7 +68,7 @@ pub struct Deployment {
     /// One client per node, by node index.
     pub admins: Vec<AdminClient>,
     /// `None` for a cluster that was already running. Dropped before `_directory`.
-    pub cluster: Option<LocalCluster>,
+    pub cluster: Option<FaultCluster>,
     _directory: Option<TempDir>,
     options: DeploymentOptions,
 }
@@ -111,29 +109,25 @@ impl Deployment {
         let cluster_options = ClusterOptions {
             rack_count: options.rack_count,
             cpus_by_node: assign_cpus(&options)?.0,
+            ..ClusterOptions::new(directory.path(), node_count)
+        };
+        let environment_options = EnvironmentOptions {
             disk: options.disk_mib_per_second.map(|_| DISK_OPTIONS),
             has_memory_cgroups: options.page_cache_mib.is_some(),
             can_drop_packets: options.can_drop_packets,
-            ..ClusterOptions::new(directory.path(), node_count)
         };
-        let cluster = LocalCluster::start_nodes(launcher, cluster_options).await?;
-        let mut admins = Vec::new();
-        for node in cluster.get_nodes() {
-            let admin = AdminClient::new(&node.get_http_url(), options.api_key.as_deref())?;
-            wait_until(
-                "all nodes to join",
-                JOIN_TIMEOUT,
-                POLL_INTERVAL,
-                async || Ok(admin.list_peer_ids().await?.len() == node_count),
-            )
-            .await?;
-            admins.push(admin);
-        }
+        let cluster = FaultCluster::start_nodes_in_environments(
+            launcher,
+            cluster_options,
+            environment_options,
+        )
+        .await?;
+        let admins = connect_to_nodes(cluster.get_nodes(), options.api_key.as_deref()).await?;
         Ok(Self {
             grpc_urls: cluster
                 .get_nodes()
                 .iter()
-                .map(LocalNode::get_grpc_url)
+                .map(FaultNode::get_grpc_url)
                 .collect(),
             admins,
             cluster: Some(cluster),
@@ -157,18 +151,13 @@ impl Deployment {
         Ok(())
     }
 
-    pub fn get_cluster(&self) -> &LocalCluster {
+    pub fn get_cluster(&self) -> &FaultCluster {
         self.cluster.as_ref().expect("the options name a binary")
     }
 
-    pub fn get_node_mut(&mut self, node_index: usize) -> &mut LocalNode {
+    pub fn get_node_mut(&mut self, node_index: usize) -> &mut FaultNode {
         let cluster = self.cluster.as_mut().expect("the options name a binary");
         &mut cluster.get_nodes_mut()[node_index]
-    }
-
-    /// Returns each node's view of the collection, by node index.
-    pub async fn list_placements(&self) -> Result<Vec<Placement>> {
-        try_join_all(self.admins.iter().map(AdminClient::get_placement)).await
     }
 
     /// Limits the disks and their page caches. Writes dirty pages first, so that a window does not
@@ -221,7 +210,7 @@ impl Deployment {
 
     /// Returns the CPU time of each node's process, or zero if it is not running.
     pub fn list_cpu_times(&self) -> Result<Vec<Duration>> {
-        let read_cpu_time = |node: &LocalNode| match node.get_process() {
+        let read_cpu_time = |node: &FaultNode| match node.get_process() {
             Some(process) => Ok(process.read_resource_usage()?.cpu_time),
             None => Ok(Duration::ZERO),
         };
@@ -232,26 +221,28 @@ impl Deployment {
     pub fn check_processes(&mut self) -> Result<()> {
         self.cluster
             .as_mut()
-            .map_or(Ok(()), LocalCluster::check_processes)
+            .map_or(Ok(()), FaultCluster::check_processes)
     }
 
     pub fn read_resource_usage(&self) -> Result<Option<ResourceUsage>> {
         self.cluster
             .as_ref()
-            .map(LocalCluster::read_resource_usage)
+            .map(FaultCluster::read_resource_usage)
             .transpose()
     }
 
-    fn iter_nodes(&self) -> impl Iterator<Item = &LocalNode> {
-        self.cluster.iter().flat_map(LocalCluster::get_nodes)
+    fn iter_nodes(&self) -> impl Iterator<Item = &FaultNode> {
+        self.cluster.iter().flat_map(FaultCluster::get_nodes)
     }
 
     fn iter_disks(&self) -> impl Iterator<Item = &ThrottledDisk> {
-        self.iter_nodes().filter_map(LocalNode::get_disk)
+        self.iter_nodes()
+            .filter_map(|node| node.get_environment().get_disk())
     }
 
     fn iter_memory_cgroups(&self) -> impl Iterator<Item = &MemoryCgroup> {
-        self.iter_nodes().filter_map(LocalNode::get_memory_cgroup)
+        self.iter_nodes()
+            .filter_map(|node| node.get_environment().get_memory_cgroup())
     }
 
     fn copy_logs(&self) -> Result<()> {
@@ -259,7 +250,7 @@ impl Deployment {
             return Ok(());
         };
         std::fs::create_dir_all(directory)?;
-        for config in self.iter_nodes().map(LocalNode::get_config) {
+        for config in self.iter_nodes().map(FaultNode::get_config) {
             let destination = directory.join(format!("node-{}.log", config.index));
             std::fs::copy(&config.log_path, &destination)
                 .with_context(|| destination.display().to_string())?;

@@ -6,12 +6,13 @@ use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use liveshard_load_generator::reports::{RunReport, WindowReport};
+use liveshard_load_generator::workload::TrafficMix;
 use serde::Serialize;
 
-use crate::benchmark::{Benchmark, Report, RunReport, WindowReport};
+use crate::benchmark::{Benchmark, Report};
 use crate::extreme::{ExtremeClient, Outcome, RequestKind};
 use crate::options::CommonOptions;
-use crate::workload::TrafficMix;
 
 /// Followers apply a write after its response.
 const WRITE_TAIL_DURATION: Duration = Duration::from_secs(1);

@@ -3,28 +3,17 @@
 
 #![allow(clippy::disallowed_methods, reason = "never simulated")]
 
-mod admin;
 mod benchmark;
-mod catalog;
-mod checker;
-mod client;
 mod deployment;
 mod distributed;
 pub mod extreme;
-mod ingest;
 mod interference;
-mod ledger;
-mod load;
 mod operations;
 mod options;
 mod qdrant;
-mod queries;
 mod rebuild;
-mod requests;
-mod statistics;
 mod steady;
 mod tuning;
-mod workload;
 
 pub use benchmark::{Report, run_scenario};
 pub use distributed::{DistributedOptions, DistributedReport, measure_distributed_load};
@@ -32,6 +21,3 @@ pub use interference::{InterferenceOptions, InterferenceReport, measure_interfer
 pub use options::CommonOptions;
 pub use rebuild::{RebuildOptions, RebuildReport, measure_rebuild};
 pub use steady::{SteadyOptions, SteadyReport, measure_steady_state};
-
-/// The collection that a benchmark creates. It must not exist beforehand.
-const COLLECTION_NAME: &str = "benchmark_catalog";

@@ -9,6 +9,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use itertools::Itertools;
+use liveshard_load_generator::COLLECTION_NAME;
+use liveshard_load_generator::catalog::{FilterKind, Product, Stream, create_rng};
+use liveshard_load_generator::ingest::wait_until_green;
+use liveshard_load_generator::queries::QueryKey;
+use liveshard_load_generator::requests::SearchEffort;
 use qdrant_client::Payload;
 use qdrant_client::qdrant::{
     Condition, CountPoints, DeletePoints, Filter, QueryBatchPoints, ScrollPoints,
@@ -18,12 +23,7 @@ use reqwest::Method;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use crate::COLLECTION_NAME;
 use crate::benchmark::Benchmark;
-use crate::catalog::{FilterKind, Product, Stream, create_rng};
-use crate::ingest::wait_until_green;
-use crate::queries::QueryKey;
-use crate::requests::SearchEffort;
 
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 const PAGE_LEN: u64 = 100;
@@ -310,7 +310,7 @@ impl Meter<'_> {
             let started_at = Instant::now();
             change.await?;
             Ok(vec![
-                wait_until_green(&self.benchmark.deployment).await? - started_at,
+                wait_until_green(&self.benchmark.deployment.admins).await? - started_at,
             ])
         };
         self.measure_cost(name, apply_change).await

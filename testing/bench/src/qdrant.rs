@@ -5,11 +5,10 @@ use std::process::Command;
 
 use anyhow::Result;
 use itertools::Itertools;
+use liveshard_load_generator::admin::{AdminClient, Placement};
 use liveshard_testkit::{Launcher, NodeConfig};
 use reqwest::Method;
 use serde_json::{Value, json};
-
-use crate::admin::{AdminClient, Placement};
 
 /// Qdrant's default, restored after the upload.
 pub const INDEXING_THRESHOLD_KB: u64 = 10_000;

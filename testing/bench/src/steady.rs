@@ -5,17 +5,18 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use liveshard_load_generator::catalog::FilterKind;
+use liveshard_load_generator::ingest::{upload_points, wait_until_green};
+use liveshard_load_generator::queries::LARGE_LIMIT;
+use liveshard_load_generator::reports::{RunReport, WindowReport};
+use liveshard_load_generator::requests::SearchEffort;
+use liveshard_load_generator::workload::TrafficMix;
 use serde::Serialize;
 
-use crate::benchmark::{Benchmark, Report, RunReport, WindowReport};
-use crate::catalog::FilterKind;
-use crate::ingest::{upload_points, wait_until_green};
+use crate::benchmark::{Benchmark, Report};
 use crate::operations::{OperationReport, measure_operations};
 use crate::options::CommonOptions;
-use crate::queries::LARGE_LIMIT;
-use crate::requests::SearchEffort;
 use crate::tuning::iterate_effort_levels;
-use crate::workload::TrafficMix;
 
 const HIGH_RECALL: f64 = 0.99;
 /// `--server-cpus` adjusts the rate in steps of this duration, until it is within the tolerance.
@@ -152,7 +153,9 @@ async fn rewrite_points(benchmark: &Benchmark) -> Result<()> {
         "the mix `rewritten` must precede all mixes with writes"
     );
     upload_points(&benchmark.workload).await?;
-    wait_until_green(&benchmark.deployment).await.map(drop)
+    wait_until_green(&benchmark.deployment.admins)
+        .await
+        .map(drop)
 }
 
 /// Returns the filters and the effort of each kind of window in `mix`.

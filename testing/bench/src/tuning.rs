@@ -5,12 +5,11 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-
-use crate::catalog::FilterKind;
-use crate::checker::{SearchAnswer, Violations, check_searches};
-use crate::queries::{QueryKey, QuerySet};
-use crate::requests::{SearchEffort, parse_hits};
-use crate::workload::Workload;
+use liveshard_load_generator::catalog::FilterKind;
+use liveshard_load_generator::checker::{SearchAnswer, Violations, check_searches};
+use liveshard_load_generator::queries::{QueryKey, QuerySet};
+use liveshard_load_generator::requests::{SearchEffort, parse_hits};
+use liveshard_load_generator::workload::Workload;
 
 pub const TUNING_QUERY_COUNT: usize = 600;
 const CONCURRENT_SEARCH_COUNT: usize = 16;

@@ -13,8 +13,8 @@ use futures::future::join_all;
 use itertools::{Itertools, iproduct};
 use liveshard_history::Outcome;
 use liveshard_testkit::{
-    ClusterOptions, DiskOptions, DiskSpeed, Launcher, LiveshardLauncher, LocalCluster, LocalNode,
-    NodeConfig,
+    ClusterOptions, DiskOptions, DiskSpeed, EnvironmentOptions, FaultCluster, FaultNode, Launcher,
+    LiveshardLauncher, NodeConfig, cut_power,
 };
 use rand::{random_range, seq::SliceRandom};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -90,19 +90,25 @@ pub async fn run_faults(options: FaultOptions) -> Result<Report> {
         },
         proxy_addresses: proxies.addresses.clone(),
     };
-    let cluster_options = ClusterOptions {
+    let cluster_options = ClusterOptions::new(&options.directory, SERVER_COUNT);
+    let environment_options = EnvironmentOptions {
         disk: options.disk_speed.map(|_| DISK_OPTIONS),
-        ..ClusterOptions::new(&options.directory, SERVER_COUNT)
+        ..EnvironmentOptions::default()
     };
-    let mut cluster = LocalCluster::spawn_nodes(Arc::new(launcher), cluster_options).await?;
+    let mut cluster = FaultCluster::spawn_nodes_in_environments(
+        Arc::new(launcher),
+        cluster_options,
+        environment_options,
+    )
+    .await?;
     for node in cluster.get_nodes() {
         register_process(&proxies, node);
-        if let Some(disk) = node.get_disk() {
+        if let Some(disk) = node.get_environment().get_disk() {
             disk.set_speed(options.disk_speed);
         }
     }
     cluster.wait_until_ready().await?;
-    let urls = cluster.get_nodes().iter().map(LocalNode::get_http_url);
+    let urls = cluster.get_nodes().iter().map(FaultNode::get_http_url);
     let workload = Workload::create_collection(urls.collect(), options.workload.clone());
     let workload = Arc::new(workload.await?);
     let mut injector = Injector {
@@ -143,7 +149,7 @@ impl Launcher for ProxiedLauncher {
     }
 }
 
-fn register_process(proxies: &PeerProxies, node: &LocalNode) {
+fn register_process(proxies: &PeerProxies, node: &FaultNode) {
     let (config, process) = (
         node.get_config(),
         node.get_process().expect("the node is running"),
@@ -152,7 +158,7 @@ fn register_process(proxies: &PeerProxies, node: &LocalNode) {
 }
 
 struct Injector {
-    cluster: LocalCluster,
+    cluster: FaultCluster,
     proxies: PeerProxies,
     workload: Arc<Workload>,
     options: FaultOptions,
@@ -182,17 +188,17 @@ impl Injector {
         match fault {
             Fault::Kill { node_count } => {
                 // Pauses first, so that no node observes the exit of another.
-                self.apply_to_nodes(&indexes[..node_count], LocalNode::pause_process)?;
+                self.apply_to_nodes(&indexes[..node_count], FaultNode::pause_process)?;
                 for &index in &indexes[..node_count] {
                     self.get_node(index).kill_process();
                 }
             }
             Fault::PowerLoss { node_count } => {
-                self.apply_to_nodes(&indexes[..node_count], LocalNode::pause_process)?;
-                self.apply_to_nodes(&indexes[..node_count], LocalNode::cut_power)?;
+                self.apply_to_nodes(&indexes[..node_count], FaultNode::pause_process)?;
+                self.apply_to_nodes(&indexes[..node_count], cut_power)?;
             }
             Fault::Pause { node_count } => {
-                self.apply_to_nodes(&indexes[..node_count], LocalNode::pause_process)?;
+                self.apply_to_nodes(&indexes[..node_count], FaultNode::pause_process)?;
             }
             Fault::Terminate => {
                 // A process that has not installed its signal handler yet dies of the signal.
@@ -266,14 +272,14 @@ impl Injector {
         check_writes().await
     }
 
-    fn get_node(&mut self, index: usize) -> &mut LocalNode {
+    fn get_node(&mut self, index: usize) -> &mut FaultNode {
         &mut self.cluster.get_nodes_mut()[index]
     }
 
     fn apply_to_nodes(
         &mut self,
         indexes: &[usize],
-        action: fn(&mut LocalNode) -> Result<()>,
+        action: fn(&mut FaultNode) -> Result<()>,
     ) -> Result<()> {
         indexes
             .iter()
@@ -282,7 +288,7 @@ impl Injector {
 }
 
 /// Kills `node`, and replaces its data with `image_directory` or with nothing.
-fn replace_data(node: &mut LocalNode, image_directory: Option<&Path>) -> Result<()> {
+fn replace_data(node: &mut FaultNode, image_directory: Option<&Path>) -> Result<()> {
     node.kill_process();
     let data_directory = &node.get_config().data_directory;
     std::fs::remove_dir_all(data_directory)?;
@@ -290,7 +296,8 @@ fn replace_data(node: &mut LocalNode, image_directory: Option<&Path>) -> Result<
         Some(image_directory) => copy_directory(image_directory, data_directory)?,
         None => std::fs::create_dir(data_directory)?,
     }
-    node.get_disk()
+    node.get_environment()
+        .get_disk()
         .map_or(Ok(()), |disk| disk.sync_filesystem())
 }
 

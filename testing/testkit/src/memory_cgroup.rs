@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 
-use crate::cleanup::CleanupCommand;
+use crate::commands::CleanupCommand;
 
 /// Version 1 refuses a limit as soon as one pass of reclaim frees no page.
 const MAX_ATTEMPT_COUNT: usize = 50;

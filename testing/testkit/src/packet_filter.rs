@@ -8,8 +8,7 @@ use std::process::Command;
 use anyhow::Result;
 
 use crate::NodeConfig;
-use crate::cleanup::CleanupCommand;
-use crate::process::run_command;
+use crate::commands::{CleanupCommand, run_command};
 
 /// Above the ranges that distributions assign to accounts and containers.
 const FIRST_GROUP_ID: u32 = 2_000_000_000;

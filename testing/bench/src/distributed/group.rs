@@ -5,13 +5,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use liveshard_load_generator::admin::POLL_INTERVAL;
+use liveshard_load_generator::workload::Partition;
 use liveshard_testkit::wait_until;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-
-use crate::deployment::POLL_INTERVAL;
-use crate::workload::Partition;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(120);
 const CLOCK_SAMPLE_COUNT: usize = 32;

@@ -14,24 +14,27 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
+use liveshard_load_generator::catalog::{FilterKind, QueryPurpose, Stream, create_rng};
+use liveshard_load_generator::checker::{Violations, check_searches};
+use liveshard_load_generator::client::Client;
+use liveshard_load_generator::ingest::{upload_points, verify_catalog, wait_until_green};
+use liveshard_load_generator::ledger::Ledger;
+use liveshard_load_generator::load::Load;
+use liveshard_load_generator::queries::{Neighbor, QuerySet};
+use liveshard_load_generator::requests::SearchEffort;
+use liveshard_load_generator::run::open_catalog;
+use liveshard_load_generator::statistics::{
+    Sample, TrafficSummary, WindowSummary, to_milliseconds,
+};
+use liveshard_load_generator::workload::{Partition, TrafficMix, Workload};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use self::group::ClientGroup;
 use self::redundancy::{EndCondition, RedundancyHistory, observe_redundancy};
-use crate::benchmark::{Report, open_catalog};
-use crate::catalog::{FilterKind, QueryPurpose, Stream, create_rng};
-use crate::checker::{Violations, check_searches};
-use crate::client::Client;
+use crate::benchmark::{Report, create_collection};
 use crate::deployment::Deployment;
-use crate::ingest::{create_collection, upload_points, verify_catalog, wait_until_green};
-use crate::ledger::Ledger;
-use crate::load::Load;
 use crate::options::CommonOptions;
-use crate::queries::{Neighbor, QuerySet};
-use crate::requests::SearchEffort;
-use crate::statistics::{Sample, TrafficSummary, WindowSummary, to_milliseconds};
-use crate::workload::{Partition, TrafficMix, Workload};
 
 #[derive(Clone, clap::Args, Serialize)]
 pub struct DistributedOptions {
@@ -195,7 +198,7 @@ async fn prepare_workload(
         return Ok(workload);
     }
     if partition.index == 0 {
-        create_collection(deployment, workload.catalog.dimension, common).await?;
+        create_collection(&deployment.admins[0], workload.catalog.dimension, common).await?;
     }
     group.exchange_values(()).await?;
     let started_at = Instant::now();
@@ -205,7 +208,7 @@ async fn prepare_workload(
     if partition.index == 0 {
         eprintln!(
             "Green after {:.1?}",
-            wait_until_green(deployment).await? - started_at
+            wait_until_green(&deployment.admins).await? - started_at
         );
     }
     Ok(workload)

@@ -6,12 +6,11 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use liveshard_load_generator::admin::AdminClient;
+use liveshard_load_generator::changes::CollectionChanger;
+use liveshard_load_generator::options::CollectionOptions;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout, timeout_at};
-
-use crate::admin::AdminClient;
-use crate::options::CollectionOptions;
-use crate::rebuild::changes::CollectionChanger;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);

@@ -61,7 +61,9 @@ pub struct ExtremeClient {
 }
 
 impl ExtremeClient {
-    pub fn new(cluster: &liveshard_testkit::LocalCluster) -> Result<Self> {
+    pub fn new(
+        cluster: &liveshard_testkit::LocalCluster<impl liveshard_testkit::NodeEnvironment>,
+    ) -> Result<Self> {
         let _context = EXECUTOR.enter();
         let nodes = cluster.get_nodes().iter().map(|node| {
             let client =

@@ -5,10 +5,9 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use liveshard_load_generator::admin::AdminClient;
 use reqwest::Method;
 use serde_json::json;
-
-use crate::admin::AdminClient;
 
 /// Not measured, because buffered chunks are still being written.
 const SETTLING_DURATION: Duration = Duration::from_secs(1);

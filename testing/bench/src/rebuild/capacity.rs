@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use liveshard_load_generator::workload::TrafficMix;
 
 use crate::benchmark::Benchmark;
-use crate::workload::TrafficMix;
 
 const MAX_SEARCH_P99_MS: f64 = 50.0;
 const TRIAL_DURATION: Duration = Duration::from_secs(2);

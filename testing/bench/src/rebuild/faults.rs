@@ -1,20 +1,19 @@
 //! Prepares and performs each kind of fault.
 
-use std::cmp::Reverse;
-
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
-use liveshard_testkit::LocalNode;
+use liveshard_load_generator::COLLECTION_NAME;
+use liveshard_load_generator::admin::{find_fullest_node, list_placements};
+use liveshard_load_generator::ingest::wait_until_green;
+use liveshard_testkit::FaultNode;
 use qdrant_client::qdrant::{PointStruct, UpsertPointsBuilder};
 use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::monitor::RebuildMonitor;
 use super::options::{Fault, RebuildOptions};
-use crate::COLLECTION_NAME;
 use crate::benchmark::Benchmark;
 use crate::deployment::Deployment;
-use crate::ingest::wait_until_green;
 
 const RESTORED_SHARD_ID: u32 = 0;
 const GROWTH_BATCH_POINT_COUNT: u64 = 1_000;
@@ -43,14 +42,10 @@ impl FaultPlan {
         options: &RebuildOptions,
         deployment: &mut Deployment,
     ) -> Result<Self> {
-        let placements = deployment.list_placements().await?;
-        let fullest_index = placements.iter().position_min_by_key(|placement| {
-            Reverse(placement.count_peer_replicas(placement.peer_id))
-        });
+        let placements = list_placements(&deployment.admins).await?;
         let failed_index = options
             .failed_node_index
-            .or(fullest_index)
-            .expect("the cluster has nodes");
+            .unwrap_or_else(|| find_fullest_node(&placements));
         let rack = deployment
             .get_node_mut(failed_index)
             .get_config()
@@ -133,7 +128,10 @@ impl FaultPlan {
                 for index in node_indexes {
                     monitor.exclude_failed_node(index).await;
                     eprintln!("Dropping the packets of node {index}");
-                    deployment.get_node_mut(index).drop_packets()?;
+                    deployment
+                        .get_node_mut(index)
+                        .get_environment_mut()
+                        .drop_packets()?;
                 }
             }
             Self::Drain(node_indexes) => {
@@ -169,14 +167,14 @@ impl FaultPlan {
             }
             Self::Retrain => {
                 changer.work_started.notify_one();
-                wait_until_green(deployment).await?;
+                wait_until_green(&deployment.admins).await?;
             }
         }
         monitor.wait_for_redundancy(deployment).await
     }
 }
 
-async fn restart_node(node: &mut LocalNode) -> Result<()> {
+async fn restart_node(node: &mut FaultNode) -> Result<()> {
     let index = node.get_config().index;
     eprintln!("Restarting node {index}");
     let exit_status = node.terminate_process().await?;

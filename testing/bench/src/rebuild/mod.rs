@@ -3,7 +3,6 @@
 
 mod alternation;
 mod capacity;
-pub(crate) mod changes;
 mod faults;
 mod monitor;
 mod options;
@@ -15,10 +14,13 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use liveshard_load_generator::catalog::FilterKind;
+use liveshard_load_generator::changes::CollectionChanger;
+use liveshard_load_generator::statistics::TrafficSummary;
+use liveshard_load_generator::workload::{Record, TrafficMix};
 use tempfile::TempDir;
 
 use self::capacity::measure_capacity;
-use self::changes::CollectionChanger;
 use self::faults::{FaultPlan, grow_collection};
 use self::monitor::RebuildMonitor;
 use self::options::Fault;
@@ -27,10 +29,7 @@ pub use self::report::RebuildReport;
 use self::report::{DiskReport, PhaseReports, TargetReport};
 use self::write_probe::WriteProbe;
 use crate::benchmark::Benchmark;
-use crate::catalog::FilterKind;
 use crate::options::System;
-use crate::statistics::TrafficSummary;
-use crate::workload::{Record, TrafficMix};
 
 pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> {
     options.validate_options()?;

@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use itertools::Itertools;
+use liveshard_load_generator::admin::{AdminClient, POLL_INTERVAL, Transfer, list_placements};
+use liveshard_load_generator::changes::CollectionChanger;
 
 use super::alternation::TransferAlternation;
-use super::changes::CollectionChanger;
 use super::options::{Fault, RebuildOptions, TransferFault};
-use crate::admin::{AdminClient, Transfer};
-use crate::deployment::{Deployment, POLL_INTERVAL};
+use crate::deployment::Deployment;
 use crate::options::System;
 use crate::qdrant;
 
@@ -60,7 +60,7 @@ impl<'a> RebuildMonitor<'a> {
         changer: &'a CollectionChanger,
         status: &'a RefCell<String>,
     ) -> Result<Self> {
-        let placements = deployment.list_placements().await?;
+        let placements = list_placements(&deployment.admins).await?;
         Ok(Self {
             options,
             changer,
@@ -155,18 +155,8 @@ impl<'a> RebuildMonitor<'a> {
 
         let missing_count =
             placement.count_missing_replicas(&common.collection, &self.excluded_peer_ids);
-        let progress = transfers.iter().find_map(|transfer| {
-            Some(format!(
-                " (shard {}: {})",
-                transfer.shard_id,
-                transfer.comment.as_ref()?
-            ))
-        });
-        self.status.replace(format!(
-            "{missing_count} replicas missing, {} transfers{}",
-            transfers.len(),
-            progress.unwrap_or_default()
-        ));
+        self.status
+            .replace(placement.format_progress(missing_count));
         if common.deployment.system == System::Qdrant && polled_at >= rebuild_at {
             qdrant::advance_repair(
                 admin,

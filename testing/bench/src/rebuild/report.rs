@@ -3,16 +3,19 @@
 use std::fmt;
 
 use anyhow::{Result, ensure};
+use liveshard_load_generator::reports::{
+    RunReport, WindowReport, write_slowest_change, write_worst_moments,
+};
+use liveshard_load_generator::requests::SearchEffort;
+use liveshard_load_generator::statistics::{TrafficSummary, WindowSummary};
 use liveshard_testkit::DiskTraffic;
 use serde::Serialize;
 
 use super::monitor::{DISK_SLOWDOWN_FACTOR, TargetHistory};
 use super::options::RebuildOptions;
 use super::write_probe::WriteProbeReport;
-use crate::benchmark::{Report, RunReport, WindowReport};
+use crate::benchmark::Report;
 use crate::deployment::Deployment;
-use crate::requests::SearchEffort;
-use crate::statistics::{TrafficSummary, WindowSummary};
 
 const MIB: f64 = (1 << 20) as f64;
 
@@ -158,11 +161,7 @@ pub struct RebuildReport {
 
 impl RebuildReport {
     pub fn get_failed_request_count(&self) -> usize {
-        let failed_changes = self
-            .collection_change_ms
-            .iter()
-            .filter(|duration| duration.is_infinite());
-        self.run.failed_request_count + failed_changes.count()
+        self.run.count_failures(&self.collection_change_ms)
     }
 }
 
@@ -197,16 +196,7 @@ impl fmt::Display for RebuildReport {
             "Search p99 ratio     {:.2}x",
             self.search_p99_ratio
         )?;
-        writeln!(
-            formatter,
-            "Worst 1-second p99   {:.1} ms ({:.1} ms before the fault)",
-            rebuild.worst_second_search_p99_ms, steady.worst_second_search_p99_ms
-        )?;
-        writeln!(
-            formatter,
-            "Longest stall        {:.1} ms ({:.1} ms before the fault)",
-            rebuild.longest_search_stall_ms, steady.longest_search_stall_ms
-        )?;
+        write_worst_moments(formatter, steady, rebuild)?;
         writeln!(
             formatter,
             "Time to redundancy   {:.1} s, with up to {} concurrent transfers",
@@ -223,13 +213,7 @@ impl fmt::Display for RebuildReport {
                 target.node_index
             )?;
         }
-        if let Some(slowest_ms) = self.collection_change_ms.iter().copied().reduce(f64::max) {
-            let change_count = self.collection_change_ms.len();
-            writeln!(
-                formatter,
-                "Collection change    on all live nodes in {slowest_ms:.1} ms (slowest of {change_count})"
-            )?;
-        }
+        write_slowest_change(formatter, &self.collection_change_ms)?;
         write!(formatter, "{}", self.run)
     }
 }

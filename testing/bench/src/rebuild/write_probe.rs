@@ -8,13 +8,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use itertools::Itertools;
+use liveshard_load_generator::statistics::{LatencySummary, Operation, Sample, TrafficSummary};
+use liveshard_load_generator::workload::Workload;
 use qdrant_client::qdrant::{DeletePoints, PointId};
 use serde::Serialize;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-
-use crate::statistics::{LatencySummary, Operation, Sample, TrafficSummary};
-use crate::workload::Workload;
 
 /// The probability that no id belongs to a given shard is under 0.01%.
 const IDS_PER_SHARD: u64 = 10;

@@ -17,8 +17,7 @@ use parking_lot::Mutex;
 use self::device::Device;
 pub use self::device::{DiskSpeed, DiskTraffic};
 use self::fuse::DeviceFilesystem;
-use crate::cleanup::CleanupCommand;
-use crate::process::run_command;
+use crate::commands::{CleanupCommand, run_command};
 
 #[derive(Clone, Copy, Debug)]
 pub struct DiskOptions {

@@ -9,9 +9,7 @@ use rustix::process::Signal;
 
 use crate::node::wait_until_nodes_ready;
 use crate::ports::PortReservation;
-use crate::{
-    DiskOptions, Launcher, LocalNode, MemoryCgroup, NodeConfig, ResourceUsage, ThrottledDisk,
-};
+use crate::{Launcher, LocalNode, NodeConfig, NodeEnvironment, ResourceUsage};
 
 const PORT_STRIDE: usize = 10;
 
@@ -27,12 +25,6 @@ pub struct ClusterOptions {
     pub base_port: Option<u16>,
     /// The CPUs of each node. Nodes beyond the end of the list are not pinned.
     pub cpus_by_node: Vec<Vec<usize>>,
-    /// Gives each node its own throttled disk, which requires root.
-    pub disk: Option<DiskOptions>,
-    /// Gives each node its own [`MemoryCgroup`], which requires root.
-    pub has_memory_cgroups: bool,
-    /// Enables [`LocalNode::drop_packets`], which requires root.
-    pub can_drop_packets: bool,
 }
 
 impl ClusterOptions {
@@ -43,9 +35,6 @@ impl ClusterOptions {
             rack_count: 0,
             base_port: None,
             cpus_by_node: Vec::new(),
-            disk: None,
-            has_memory_cgroups: false,
-            can_drop_packets: false,
         }
     }
 
@@ -65,9 +54,10 @@ impl ClusterOptions {
     }
 }
 
-/// Dropping a cluster kills its processes and removes its throttled disks.
-pub struct LocalCluster {
-    nodes: Vec<LocalNode>,
+/// Dropping a cluster kills its processes and then drops their environments.
+pub struct LocalCluster<E: NodeEnvironment = ()> {
+    nodes: Vec<LocalNode<E>>,
+    environment_options: E::Options,
     options: ClusterOptions,
     launcher: Arc<dyn Launcher>,
 }
@@ -75,17 +65,39 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Starts `options.node_count` nodes, on their existing data if any, and waits until all are ready.
     pub async fn start_nodes(launcher: Arc<dyn Launcher>, options: ClusterOptions) -> Result<Self> {
-        let mut cluster = Self::spawn_nodes(launcher, options).await?;
-        cluster.wait_until_ready().await?;
-        Ok(cluster)
+        Self::start_nodes_in_environments(launcher, options, ()).await
     }
 
     /// Like `start_nodes`, but waits only if the launcher's startup is sequential.
     pub async fn spawn_nodes(launcher: Arc<dyn Launcher>, options: ClusterOptions) -> Result<Self> {
+        Self::spawn_nodes_in_environments(launcher, options, ()).await
+    }
+}
+
+impl<E: NodeEnvironment> LocalCluster<E> {
+    /// Like `start_nodes`, and gives each node an environment created from `environment_options`.
+    pub async fn start_nodes_in_environments(
+        launcher: Arc<dyn Launcher>,
+        options: ClusterOptions,
+        environment_options: E::Options,
+    ) -> Result<Self> {
+        let mut cluster =
+            Self::spawn_nodes_in_environments(launcher, options, environment_options).await?;
+        cluster.wait_until_ready().await?;
+        Ok(cluster)
+    }
+
+    /// Like `spawn_nodes`, and gives each node an environment created from `environment_options`.
+    pub async fn spawn_nodes_in_environments(
+        launcher: Arc<dyn Launcher>,
+        options: ClusterOptions,
+        environment_options: E::Options,
+    ) -> Result<Self> {
         let node_count = options.node_count;
         ensure!(node_count > 0, "node_count is 0, expected at least 1");
         let mut cluster = Self {
             nodes: Vec::new(),
+            environment_options,
             options,
             launcher,
         };
@@ -115,19 +127,10 @@ impl LocalCluster {
             let directory = std::path::absolute(options.directory.join(format!("node-{index}")))?;
             std::fs::create_dir_all(&directory)
                 .with_context(|| format!("cannot create {}", directory.display()))?;
-            let disk = options
-                .disk
-                .map(|disk| ThrottledDisk::new(&directory, disk))
-                .transpose()?;
-            // A subdirectory, because the root of an ext4 file system is never empty.
-            let data_directory = disk.as_ref().map_or(directory.clone(), |disk| {
-                disk.get_mount_point().join("data")
-            });
-            std::fs::create_dir_all(&data_directory)?;
-            configs.push(NodeConfig {
+            let mut config = NodeConfig {
                 index,
-                data_directory,
                 log_path: directory.with_extension("log"),
+                data_directory: directory,
                 http_address: ports[0].address,
                 grpc_address: ports[1].address,
                 peer_address: ports[2].address,
@@ -135,22 +138,17 @@ impl LocalCluster {
                     .checked_rem(options.rack_count)
                     .map(|rack| format!("rack-{rack}"))),
                 cpus: options.cpus_by_node.get(index).cloned().unwrap_or_default(),
-            });
-            resources.push((index, ports, disk));
+            };
+            let environment = E::from_options(&self.environment_options, &mut config)?;
+            configs.push(config);
+            resources.push((index, ports, environment));
         }
 
         let cluster_nodes: Arc<[NodeConfig]> = configs.into();
-        for (index, ports, disk) in resources {
-            let cgroup_name = format!("liveshard-{}", ports[2].address.port());
+        for (index, ports, environment) in resources {
             let mut node = LocalNode {
                 process: None,
-                disk,
-                memory_cgroup: options
-                    .has_memory_cgroups
-                    .then(|| MemoryCgroup::new(&cgroup_name))
-                    .transpose()?,
-                can_drop_packets: options.can_drop_packets,
-                packet_filter: None,
+                environment,
                 config: cluster_nodes[index].clone(),
                 cluster_nodes: cluster_nodes.clone(),
                 launcher: self.launcher.clone(),
@@ -166,11 +164,11 @@ impl LocalCluster {
     }
 
     /// Returns all nodes by index, including stopped ones.
-    pub fn get_nodes(&self) -> &[LocalNode] {
+    pub fn get_nodes(&self) -> &[LocalNode<E>] {
         &self.nodes
     }
 
-    pub fn get_nodes_mut(&mut self) -> &mut [LocalNode] {
+    pub fn get_nodes_mut(&mut self) -> &mut [LocalNode<E>] {
         &mut self.nodes
     }
 
@@ -207,7 +205,7 @@ impl LocalCluster {
         Ok(total)
     }
 
-    fn iter_running_nodes(&mut self) -> impl Iterator<Item = &mut LocalNode> {
+    fn iter_running_nodes(&mut self) -> impl Iterator<Item = &mut LocalNode<E>> {
         self.nodes.iter_mut().filter(|node| node.process.is_some())
     }
 }

@@ -6,7 +6,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal};
 use rustix::thread::CpuSet;
 
@@ -122,20 +122,6 @@ fn build_cpu_set(cpus: &[usize]) -> CpuSet {
     let mut cpu_set = CpuSet::new();
     cpus.iter().for_each(|&cpu| cpu_set.set(cpu));
     cpu_set
-}
-
-/// Runs `command` to completion. A nonzero exit status is an error that includes its stderr.
-pub(crate) fn run_command(command: &mut Command) -> Result<()> {
-    let output = command
-        .output()
-        .with_context(|| format!("cannot run {command:?}"))?;
-    ensure!(
-        output.status.success(),
-        "{command:?} failed with {}: {}",
-        output.status,
-        String::from_utf8_lossy(&output.stderr).trim()
-    );
-    Ok(())
 }
 
 #[cfg(test)]

@@ -1,9 +1,12 @@
 //! REST requests that manage and observe the benchmark's collection.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use itertools::Itertools;
+use liveshard_local_cluster::{LocalNode, NodeEnvironment, wait_until};
 use reqwest::Method;
 use serde::Deserialize;
 use serde_json::Value;
@@ -12,6 +15,8 @@ use crate::COLLECTION_NAME;
 use crate::options::CollectionOptions;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(60);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize)]
 pub struct Replica {
@@ -84,11 +89,59 @@ impl Placement {
             .sum()
     }
 
+    pub fn format_progress(&self, missing_count: usize) -> String {
+        let transfers = &self.shard_transfers;
+        let progress = transfers.iter().find_map(|transfer| {
+            Some(format!(
+                " (shard {}: {})",
+                transfer.shard_id,
+                transfer.comment.as_ref()?
+            ))
+        });
+        format!(
+            "{missing_count} replicas missing, {} transfers{}",
+            transfers.len(),
+            progress.unwrap_or_default()
+        )
+    }
+
     pub fn count_peer_replicas(&self, peer_id: u64) -> usize {
         self.iter_replicas()
             .filter(|replica| replica.peer_id == peer_id)
             .count()
     }
+}
+
+/// Returns each node's view of the collection, by node index.
+pub async fn list_placements(admins: &[AdminClient]) -> Result<Vec<Placement>> {
+    try_join_all(admins.iter().map(AdminClient::get_placement)).await
+}
+
+/// Returns the index of the first node with the most replicas.
+pub fn find_fullest_node(placements: &[Placement]) -> usize {
+    (placements.iter())
+        .position_min_by_key(|placement| Reverse(placement.count_peer_replicas(placement.peer_id)))
+        .expect("the cluster has nodes")
+}
+
+/// Returns one client per node, once every node lists all `nodes` as its peers.
+pub async fn connect_to_nodes(
+    nodes: &[LocalNode<impl NodeEnvironment>],
+    api_key: Option<&str>,
+) -> Result<Vec<AdminClient>> {
+    let mut admins = Vec::new();
+    for node in nodes {
+        let admin = AdminClient::new(&node.get_http_url(), api_key)?;
+        wait_until(
+            "all nodes to join",
+            JOIN_TIMEOUT,
+            POLL_INTERVAL,
+            async || Ok(admin.list_peer_ids().await?.len() == nodes.len()),
+        )
+        .await?;
+        admins.push(admin);
+    }
+    Ok(admins)
 }
 
 /// The REST interface of one node.

@@ -1,7 +1,6 @@
-//! One node of a local cluster: its process, its ports and its disk.
+//! One node of a local cluster: its process, its ports and its environment.
 
 use std::fs::File;
-use std::os::unix::process::CommandExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,22 +8,19 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 
-use crate::packet_filter::{PacketFilter, compute_group_id};
 use crate::ports::PortReservation;
-use crate::{ChildProcess, Launcher, MemoryCgroup, NodeConfig, ThrottledDisk, wait_until};
+use crate::{ChildProcess, Launcher, NodeConfig, NodeEnvironment, wait_until};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const LOG_TAIL_LINE_COUNT: usize = 20;
 
-/// Dropping a node kills its process. Fields drop in order: the process exits before the unmount.
-pub struct LocalNode {
+/// Dropping a node kills its process. Fields drop in order: the process exits before its
+/// environment is removed.
+pub struct LocalNode<E = ()> {
     pub(crate) process: Option<ChildProcess>,
-    pub(crate) disk: Option<ThrottledDisk>,
-    pub(crate) memory_cgroup: Option<MemoryCgroup>,
-    pub(crate) can_drop_packets: bool,
-    pub(crate) packet_filter: Option<PacketFilter>,
+    pub(crate) environment: E,
     pub(crate) config: NodeConfig,
     /// The nodes that existed when this one was created.
     pub(crate) cluster_nodes: Arc<[NodeConfig]>,
@@ -32,7 +28,7 @@ pub struct LocalNode {
     pub(crate) _ports: [PortReservation; 3],
 }
 
-impl LocalNode {
+impl<E: NodeEnvironment> LocalNode<E> {
     pub fn get_config(&self) -> &NodeConfig {
         &self.config
     }
@@ -45,12 +41,12 @@ impl LocalNode {
         format!("http://{}", self.config.grpc_address)
     }
 
-    pub fn get_disk(&self) -> Option<&ThrottledDisk> {
-        self.disk.as_ref()
+    pub fn get_environment(&self) -> &E {
+        &self.environment
     }
 
-    pub fn get_memory_cgroup(&self) -> Option<&MemoryCgroup> {
-        self.memory_cgroup.as_ref()
+    pub fn get_environment_mut(&mut self) -> &mut E {
+        &mut self.environment
     }
 
     /// Returns `None` once the process has been killed or its exit has been observed.
@@ -75,12 +71,7 @@ impl LocalNode {
             .launcher
             .build_command(&self.config, &self.cluster_nodes);
         command.stdout(log_file.try_clone()?).stderr(log_file);
-        if let Some(cgroup) = &self.memory_cgroup {
-            cgroup.configure_command(&mut command)?;
-        }
-        if self.can_drop_packets {
-            command.gid(compute_group_id(&self.config));
-        }
+        self.environment.configure_command(&mut command)?;
         self.process = Some(ChildProcess::spawn_command(command, &self.config.cpus)?);
         Ok(())
     }
@@ -104,13 +95,6 @@ impl LocalNode {
         self.require_process()?.send_signal(Signal::CONT)
     }
 
-    /// Drops all packets from and to the node, which keeps running.
-    pub fn drop_packets(&mut self) -> Result<()> {
-        assert!(self.can_drop_packets, "can_drop_packets is not set");
-        self.packet_filter = Some(PacketFilter::new(&self.config)?);
-        Ok(())
-    }
-
     /// Sends SIGTERM, resumes the process if it is paused, and waits for the exit.
     pub async fn terminate_process(&mut self) -> Result<ExitStatus> {
         self.stop_process(Signal::TERM).await
@@ -129,22 +113,6 @@ impl LocalNode {
         .await?;
         self.process = None;
         Ok(exit_status.expect("the wait ends only with an exit status"))
-    }
-
-    /// Kills the process, discards the writes that its throttled disk has not made durable, and
-    /// mounts the disk again. The node can then be restarted.
-    pub fn cut_power(&mut self) -> Result<()> {
-        let index = self.config.index;
-        let disk = self
-            .disk
-            .as_ref()
-            .with_context(|| format!("node {index} has no throttled disk"))?;
-        if let Some(process) = &mut self.process {
-            process.send_signal(Signal::KILL)?;
-        }
-        disk.cut_power()?;
-        self.process = None;
-        disk.restore_power()
     }
 
     /// Returns an error with the end of the node's log if the process has exited by itself.
@@ -178,7 +146,9 @@ impl LocalNode {
 }
 
 /// Watches all of `nodes` for an exit, because one node's readiness can depend on the others.
-pub(crate) async fn wait_until_nodes_ready(mut nodes: Vec<&mut LocalNode>) -> Result<()> {
+pub(crate) async fn wait_until_nodes_ready(
+    mut nodes: Vec<&mut LocalNode<impl NodeEnvironment>>,
+) -> Result<()> {
     let client = reqwest::Client::builder()
         .no_proxy()
         .tls_certs_only([])

@@ -7,16 +7,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
-use liveshard_testkit::wait_until;
+use liveshard_local_cluster::wait_until;
 use reqwest::Method;
 use serde::Serialize;
-use serde_json::{Map, json};
+use serde_json::{Map, Value, json};
 
+use crate::admin::{AdminClient, POLL_INTERVAL};
 use crate::catalog::INDEXED_FIELDS;
 use crate::checker::{Violations, check_retrieval};
-use crate::deployment::{Deployment, POLL_INTERVAL};
-use crate::options::{CommonOptions, System};
-use crate::qdrant;
+use crate::options::{CollectionOptions, TrafficOptions};
 use crate::workload::Workload;
 
 const BATCH_BYTES: usize = 2 << 20;
@@ -34,29 +33,23 @@ pub struct IngestReport {
     pub server_cpu_seconds: Option<f64>,
 }
 
+/// Uploads all points, awaits `start_indexing`, and waits until the collection is green.
 pub async fn ingest_catalog(
-    deployment: &Deployment,
+    admins: &[AdminClient],
     workload: &Arc<Workload>,
-    options: &CommonOptions,
+    start_indexing: impl Future<Output = Result<()>>,
 ) -> Result<IngestReport> {
-    create_collection(deployment, workload.catalog.dimension, options).await?;
     let started_at = Instant::now();
     upload_points(workload).await?;
     let upload_seconds = started_at.elapsed().as_secs_f64();
 
     eprintln!("Waiting for indexing to finish");
-    if options.deployment.system == System::Qdrant {
-        deployment.admins[0]
-            .set_optimizer_parameter("indexing_threshold", qdrant::INDEXING_THRESHOLD_KB)
-            .await?;
-    }
-    let green_at = wait_until_green(deployment).await?;
+    start_indexing.await?;
+    let green_at = wait_until_green(admins).await?;
     Ok(IngestReport {
         upload_seconds,
         seconds_until_green: (green_at - started_at).as_secs_f64(),
-        server_cpu_seconds: deployment
-            .read_resource_usage()?
-            .map(|usage| usage.cpu_time.as_secs_f64()),
+        server_cpu_seconds: None,
     })
 }
 
@@ -83,20 +76,15 @@ pub async fn upload_points(workload: &Arc<Workload>) -> Result<()> {
 }
 
 /// Returns the time since which every node has reported the status `green`.
-pub async fn wait_until_green(deployment: &Deployment) -> Result<Instant> {
+pub async fn wait_until_green(admins: &[AdminClient]) -> Result<Instant> {
     let mut green_since = None;
     wait_until(
         "the status green on all nodes",
         INDEXING_TIMEOUT,
         5 * POLL_INTERVAL,
         async || {
-            let infos = try_join_all(
-                deployment
-                    .admins
-                    .iter()
-                    .map(|admin| admin.get_collection_info()),
-            )
-            .await?;
+            let infos =
+                try_join_all(admins.iter().map(|admin| admin.get_collection_info())).await?;
             if infos.iter().any(|info| info["status"] != "green") {
                 green_since = None;
                 return Ok(false);
@@ -108,12 +96,14 @@ pub async fn wait_until_green(deployment: &Deployment) -> Result<Instant> {
     Ok(green_since.expect("the wait ends only when green"))
 }
 
+/// `system_settings` are added to the request, unless `collection.collection_config` replaces them.
 pub async fn create_collection(
-    deployment: &Deployment,
+    admin: &AdminClient,
     dimension: usize,
-    options: &CommonOptions,
+    collection: &CollectionOptions,
+    traffic: &TrafficOptions,
+    system_settings: Map<String, Value>,
 ) -> Result<()> {
-    let collection = &options.collection;
     let mut config = Map::from_iter([
         (
             "vectors".into(),
@@ -125,18 +115,15 @@ pub async fn create_collection(
             json!(collection.replication_factor),
         ),
     ]);
-    if options.traffic.is_strongly_consistent {
+    if traffic.is_strongly_consistent {
         config.insert(
             "write_consistency_factor".into(),
             json!(collection.replication_factor.get() / 2 + 1),
         );
     }
-    if options.deployment.system == System::Qdrant {
-        config.extend(qdrant::build_collection_settings(dimension));
-    }
+    config.extend(system_settings);
     config.extend(collection.collection_config.clone());
 
-    let admin = &deployment.admins[0];
     admin
         .send_collection_request(Method::PUT, "?timeout=100", Some(config.into()))
         .await?;

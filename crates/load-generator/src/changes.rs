@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use futures::FutureExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
-use liveshard_testkit::wait_until;
+use liveshard_local_cluster::wait_until;
 use tokio::sync::{Mutex, Notify};
 
 use crate::admin::AdminClient;

@@ -15,6 +15,7 @@ use tonic::{Response, Status};
 use crate::COLLECTION_NAME;
 use crate::catalog::{Catalog, Product};
 use crate::checker::Hit;
+use crate::options::TrafficOptions;
 use crate::queries::{QueryKey, QuerySet};
 
 /// Search parameters; `None` leaves the server's default.
@@ -23,6 +24,16 @@ pub struct SearchEffort {
     pub limit: usize,
     pub hnsw_ef: Option<u64>,
     pub oversampling: Option<f64>,
+}
+
+impl SearchEffort {
+    pub fn from_options(traffic: &TrafficOptions) -> Self {
+        Self {
+            limit: traffic.limit.get(),
+            hnsw_ef: traffic.hnsw_ef,
+            oversampling: traffic.oversampling,
+        }
+    }
 }
 
 /// Builds the same requests for both systems. Writes wait until they are applied.
