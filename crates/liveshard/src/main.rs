@@ -11,16 +11,12 @@ mod dev;
 mod directory_store;
 mod export_orphan;
 mod logging;
-mod migrate;
 mod operator;
-mod progress;
 mod recover;
-mod rest_client;
 mod security;
 mod serve;
 mod settings;
 mod signals;
-mod terminal;
 
 use clap::Parser;
 
@@ -34,7 +30,7 @@ enum Command {
     #[command(flatten)]
     Operator(operator::OperatorCommand),
     /// Copy a collection from a running Qdrant, or update and compare an earlier copy
-    Migrate(Box<migrate::MigrateOptions>),
+    Migrate(Box<liveshard_migrate::MigrateOptions>),
     /// Continue a shard or the metadata group that has permanently lost its majority
     Recover(recover::RecoverOptions),
     /// Write a replica from orphaned/ as a shard snapshot, without a running node
@@ -55,7 +51,7 @@ fn main() -> anyhow::Result<()> {
     match settings::parse_command()? {
         Command::Serve(options) => serve::run_server(*options),
         Command::Operator(command) => operator::run_operator_command(command),
-        Command::Migrate(options) => migrate::run_migration(*options),
+        Command::Migrate(options) => liveshard_migrate::run_migration(*options),
         Command::Recover(options) => recover::run_recovery(options),
         Command::ExportOrphan(options) => export_orphan::run_export(options),
         Command::Dev(options) => dev::run_dev_cluster(options),

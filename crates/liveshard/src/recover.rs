@@ -1,10 +1,9 @@
 //! `liveshard recover`: continues a group that has lost its majority.
 
 use anyhow::Result;
+use liveshard_cli_support::{rest_client::ClientOptions, terminal::OutputOptions};
 use reqwest::Method;
 use serde_json::Value;
-
-use crate::{rest_client::ClientOptions, terminal::OutputOptions};
 
 #[derive(clap::Args)]
 pub struct RecoverOptions {

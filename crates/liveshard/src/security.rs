@@ -4,10 +4,11 @@ use std::{num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use liveshard_api::{ApiKeys, ServerOptions, TlsIdentity};
+use liveshard_cli_support::arguments::{parse_duration, validate_secret};
 use liveshard_peer_tls::TlsNetwork;
 use liveshard_runtime::Runtime;
 
-use crate::{serve::resolve_address, settings::parse_duration};
+use crate::serve::resolve_address;
 
 // Secrets are validated after parsing, because clap quotes a value that a value parser rejects.
 #[derive(clap::Args)]
@@ -161,17 +162,4 @@ impl SecurityOptions {
             .context("invalid --cluster-secret")?;
         Ok(runtime.with_network(Arc::new(network)))
     }
-}
-
-/// Rejects the non-printing characters that a secret gets from the file in which it was saved.
-pub fn validate_secret(secret: &str) -> Result<()> {
-    ensure!(
-        !secret.contains('\u{feff}'),
-        "the value contains a byte order mark (U+FEFF); save its file as UTF-8 without one"
-    );
-    ensure!(
-        !secret.contains(['\r', '\n']),
-        "the value contains a line ending (CR or LF); save its file without CRLF or a final newline"
-    );
-    Ok(())
 }

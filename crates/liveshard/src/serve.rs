@@ -13,6 +13,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use liveshard_api::{Server, ServerOptions};
+use liveshard_cli_support::arguments::parse_duration;
 use liveshard_model::{ClusterVersion, Service};
 use liveshard_node::{BackupOptions, BackupStore, ClusterOptions, Exit, Node, NodeOptions};
 use liveshard_runtime::{Pool, Runtime};
@@ -26,7 +27,6 @@ use crate::{
     cpu_monitor::monitor_cpu,
     logging::{LogFormat, install_logger},
     security::SecurityOptions,
-    settings::parse_duration,
     signals::Signals,
 };
 

@@ -4,7 +4,6 @@
 use std::{
     ffi::OsString,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -19,8 +18,6 @@ use toml::{Table, Value, de::DeTable};
 
 const SUBCOMMAND_NAME: &str = "serve";
 const CONFIG_FLAG: &str = "config";
-/// 100 years. A deadline after a much longer duration would overflow `Instant`.
-const MAX_DURATION: Duration = Duration::from_hours(100 * 8_766);
 
 /// Like `Parser::parse`, with the settings of the environment and the configuration file.
 /// Call it before the process starts a thread, because it changes the environment.
@@ -83,13 +80,6 @@ fn redact_error(mut error: clap::Error, arguments: &[OsString]) -> clap::Error {
         error.remove(ContextKind::Suggested);
     }
     error
-}
-
-/// Reduces a longer duration to `MAX_DURATION`. The errors of `humantime` would quote parts of `text`.
-pub fn parse_duration(text: &str) -> Result<humantime::Duration, &'static str> {
-    let duration = humantime::parse_duration(text)
-        .map_err(|_| "expected a duration with a unit, such as 30s, 5m or 12h")?;
-    Ok(duration.min(MAX_DURATION).into())
 }
 
 /// `name` is a flag or an environment variable.

@@ -5,15 +5,15 @@ use std::{convert::Infallible, time::Duration};
 use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use itertools::Itertools;
+use liveshard_cli_support::{
+    progress::{Progress, Unit},
+    terminal::{escape_text, format_bytes, format_table},
+};
 use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::{Session, transfers::POLL_INTERVAL};
-use crate::{
-    progress::{Progress, Unit},
-    terminal::{escape_text, format_bytes, format_table},
-};
 
 /// For a request that reads or writes a whole backup.
 const BACKUP_TIMEOUT: Duration = Duration::from_hours(24);

@@ -7,13 +7,12 @@ mod tables;
 mod transfers;
 
 use anyhow::{Result, ensure};
-use liveshard_model::{ClusterOperation, ClusterOverview, TransferPlan};
-use reqwest::Method;
-
-use crate::{
+use liveshard_cli_support::{
     rest_client::{ClientOptions, RestClient},
     terminal::OutputOptions,
 };
+use liveshard_model::{ClusterOperation, ClusterOverview, TransferPlan};
+use reqwest::Method;
 
 /// Differs from that of a failed request (1) and that of invalid arguments (2).
 const UNAVAILABLE_EXIT_STATUS: i32 = 3;

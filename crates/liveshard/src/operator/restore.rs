@@ -3,6 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use liveshard_cli_support::{
+    progress::{Progress, Unit},
+    rest_client::{RestClient, is_temporary},
+    terminal::escape_text,
+};
 use liveshard_model::{limits, validate_name};
 use liveshard_runtime::Backoff;
 use reqwest::Method;
@@ -13,11 +18,6 @@ use super::{
     Session,
     backups::{fetch_backups, format_backups},
     transfers::{MoveOptions, POLL_INTERVAL},
-};
-use crate::{
-    progress::{Progress, Unit},
-    rest_client::{RestClient, is_temporary},
-    terminal::escape_text,
 };
 
 /// A restore continues through a metadata outage, during which it cannot be listed.

@@ -8,14 +8,13 @@ use std::{
 };
 
 use itertools::Itertools;
+use liveshard_cli_support::terminal::{escape_text, format_bytes, format_table};
 use liveshard_model::{
     ClusterOverview, ClusterVersion, DiskWait, MajorityLoss, MapVersion, NodeId, NodeOverview,
     PlacementProblem, PlannedTransfer, Remedy, ReplicaCondition, ShardHealth, ShardOverview,
     TransferOverview, TransferPlan,
 };
 use serde::Serialize;
-
-use crate::terminal::{escape_text, format_bytes, format_table};
 
 #[derive(Serialize)]
 pub struct ClusterStatus {

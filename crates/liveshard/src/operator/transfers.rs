@@ -8,15 +8,15 @@ use std::{
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
+use liveshard_cli_support::{
+    progress::{Progress, Unit},
+    terminal::format_bytes,
+};
 use liveshard_model::{ClusterOperation, ClusterOverview, TransferId, TransferProgress};
 
 use super::{
     Session,
     tables::{format_plan, format_problems, format_transfers},
-};
-use crate::{
-    progress::{Progress, Unit},
-    terminal::format_bytes,
 };
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(500);

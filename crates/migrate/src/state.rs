@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tempfile::NamedTempFile;
 
-use super::{
+use crate::{
     collection::{Consistency, PointId, RemoteCollection},
     digest::{Digest, EMPTY_DIGEST, compute_digest},
     marker::Marker,

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
-use super::{
+use crate::{
     marker::Marker,
     pass::Migration,
     schema::{IndexSchemas, collect_index_schemas, list_index_changes},

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use reqwest::Url;
 use serde_json::Value;
 
-use super::collection::{Consistency, RemoteCollection};
+use crate::collection::{Consistency, RemoteCollection};
 
 pub struct Source {
     /// Through `--source-url`.

@@ -7,10 +7,11 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use liveshard_cli_support::progress::{Progress, Unit};
 use serde_json::Value;
 use tokio::sync::Mutex;
 
-use super::{
+use crate::{
     collection::{Consistency, PointId, RemoteCollection},
     compatibility::report_incompatible_points,
     digest::{Digest, EMPTY_DIGEST, compute_digest, predict_digest},
@@ -22,7 +23,6 @@ use super::{
     state::{PassState, PendingWrite},
     summary::Summary,
 };
-use crate::progress::{Progress, Unit};
 
 /// The ids that a pass may write.
 pub enum WriteScope {

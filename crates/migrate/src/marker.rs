@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{collection::RemoteCollection, digest::Digest, schema::IndexSchemas};
+use crate::{collection::RemoteCollection, digest::Digest, schema::IndexSchemas};
 
 const METADATA_KEY: &str = "liveshard_migration";
 

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use futures::{Stream, stream};
 use liveshard_model::VectorSchema;
 
-use super::{
+use crate::{
     collection::{Point, PointId, RemoteCollection},
     comparison::are_points_equal,
     digest::{Digest, EMPTY_DIGEST, compute_digest},

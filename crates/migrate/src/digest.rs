@@ -5,7 +5,7 @@ use std::num::Wrapping;
 use anyhow::Result;
 use liveshard_model::{Distance, VectorSchema, compute_norm, normalize_vector};
 
-use super::collection::Point;
+use crate::collection::Point;
 
 /// The digest of a set is the sum of the digests of its points, so an absent point has `EMPTY_DIGEST`.
 /// It is signed because collection metadata has no unsigned integers.

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use itertools::Itertools;
 use liveshard_api::dry_run::{check_collection_creation, check_index_creation, check_upsert};
+use liveshard_cli_support::terminal::escape_text;
 use liveshard_model::{VectorSchema, limits, validate_name};
 use serde_json::{Value, json};
 
-use super::{
+use crate::{
     collection::Point,
     schema::{list_entries, list_index_changes, list_vectors, parse_dense_vectors},
 };
-use crate::terminal::escape_text;
 
 /// Covers all but the points. `creation_request` matters only if `target_info` is `None`.
 pub fn list_incompatibilities(

@@ -5,7 +5,7 @@ use std::iter::zip;
 use liveshard_model::{Distance, VectorSchema, compute_norm};
 use serde_json::Value;
 
-use super::collection::Point;
+use crate::collection::Point;
 
 /// The relative change of a component that repeating a normalization can cause.
 const COSINE_TOLERANCE: f32 = 1e-5;

@@ -4,8 +4,9 @@ use std::{pin::pin, sync::Arc};
 
 use anyhow::Result;
 use futures::TryStreamExt;
+use liveshard_cli_support::progress::{Progress, Unit};
 
-use super::{
+use crate::{
     collection::PointId,
     compatibility::report_incompatible_points,
     digest::Digest,
@@ -14,7 +15,6 @@ use super::{
     source_reader::IdRange,
     summary::Summary,
 };
-use crate::progress::{Progress, Unit};
 
 #[derive(Default)]
 pub struct Plan {

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use liveshard_runtime::Backoff;
 use serde_json::{Value, json, value::to_raw_value};
 
-use super::{
+use crate::{
     collection::{Consistency, Point, PointId},
     comparison::{are_replicas_equal, merge_payloads},
     schema::{list_entries, list_vectors, parse_dense_vectors},

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, num::NonZeroUsize, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use liveshard_cli_support::rest_client::{RestClient, ServerError};
 use liveshard_model::{MigrationLock, MigrationToken};
 use liveshard_runtime::Backoff;
 use reqwest::{Method, RequestBuilder, StatusCode};
@@ -12,8 +13,6 @@ use serde_json::{
     value::{RawValue, to_raw_value},
 };
 use uuid::Uuid;
-
-use crate::rest_client::{RestClient, ServerError};
 
 /// An upsert request holds one point, or as many as fit in this size.
 const MAX_UPSERT_BYTES: usize = 16 << 20;

@@ -12,7 +12,7 @@ use reqwest::{
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
 
-use crate::{security::validate_secret, terminal::escape_text};
+use crate::{arguments::validate_secret, terminal::escape_text};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the server's own timeouts, whose errors name the cause.

@@ -3,9 +3,10 @@
 use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use liveshard_cli_support::terminal::escape_text;
 use serde_json::Value;
 
-use super::{
+use crate::{
     collection::{Consistency, RemoteCollection},
     compatibility::list_incompatibilities,
     identity::check_distinct_collections,
@@ -16,7 +17,6 @@ use super::{
     staleness::wait_for_current_source,
     summary::Summary,
 };
-use crate::terminal::escape_text;
 
 pub const SOURCE_FAILURE: &str = "cannot read the source collection";
 
@@ -52,7 +52,7 @@ pub struct PassOptions {
     #[arg(long, value_name = "COUNT", default_value = "4")]
     pub concurrency: NonZeroUsize,
     /// How long to wait for a source that makes no progress in applying acknowledged writes
-    #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = |text: &str| crate::settings::parse_duration(text).map(Duration::from))]
+    #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = |text: &str| liveshard_cli_support::arguments::parse_duration(text).map(Duration::from))]
     source_lag_timeout: Duration,
     /// Records the position of an unfinished copy, from which the same command resumes
     #[arg(long, value_name = "FILE", default_value = "liveshard-migrate.json")]

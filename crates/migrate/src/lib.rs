@@ -3,6 +3,8 @@
 //! Every pass scrolls both sides in id order and writes their differences, so the first copy, an
 //! update and a verification are one algorithm. See `journal/decisions/migration.md`.
 
+#![allow(clippy::disallowed_methods, reason = "never simulated")]
+
 mod collection;
 mod comparison;
 mod compatibility;
@@ -25,6 +27,10 @@ mod writer;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use liveshard_cli_support::{
+    rest_client::{ClientOptions, RestClient},
+    terminal::OutputOptions,
+};
 use reqwest::Url;
 
 use self::{
@@ -33,10 +39,6 @@ use self::{
     lock::check_lock_support,
     pass::{Migration, PassOptions, SOURCE_FAILURE},
     source::Source,
-};
-use crate::{
-    rest_client::{ClientOptions, RestClient},
-    terminal::OutputOptions,
 };
 
 #[derive(clap::Args)]

@@ -3,7 +3,7 @@
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::staleness::Staleness;
+use crate::staleness::Staleness;
 
 /// What a pass found in the target, and the sizes of both sides at its end.
 #[derive(Default, Serialize, Deserialize)]

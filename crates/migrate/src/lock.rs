@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use liveshard_model::{ClusterOverview, ClusterVersion, MigrationLock};
 use liveshard_runtime::Backoff;
 
-use super::{collection::RemoteCollection, pass::Migration};
+use crate::{collection::RemoteCollection, pass::Migration};
 
 /// The cluster version rises only some time after the last upgraded node has become ready.
 const UPGRADE_BACKOFF: Backoff = Backoff::for_foreground().with_timeout(Duration::from_secs(10));

@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
-use super::{collection::Consistency, source::Source};
+use crate::{collection::Consistency, source::Source};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 

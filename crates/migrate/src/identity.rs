@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
-use super::{collection::RemoteCollection, marker::Marker, schema::list_entries};
+use crate::{collection::RemoteCollection, marker::Marker, schema::list_entries};
 
 pub async fn check_target_server(target: &RemoteCollection) -> Result<()> {
     let client = target.get_client();
