@@ -74,14 +74,20 @@ def get_steady_p99_ms(report: Report) -> float:
     return float(report["steady"]["searches"]["p99_ms"] or math.inf)
 
 
+def get_baseline_p99_ms(report: Report) -> float:
+    return float(report["baseline"]["search_p99_ms"] or math.inf)
+
+
 def compute_worst_second_ratio(report: Report) -> float:
-    return (report["worst_second_after_failover_ms"] or math.inf) / get_steady_p99_ms(report)
+    return (report["worst_second_after_failover_ms"] or math.inf) / get_baseline_p99_ms(report)
 
 
 def list_phase_ratios(report: Report, name: str) -> list[float]:
-    """Return the phase's search p99 as a ratio to the steady p99, if the run had that phase."""
+    """Return the phase's search p99 as a ratio to the baseline, if the run had that phase."""
     phase = report["phases"][name]
-    return [(phase["searches"]["p99_ms"] or math.inf) / get_steady_p99_ms(report)] if phase else []
+    if not phase:
+        return []
+    return [(phase["searches"]["p99_ms"] or math.inf) / get_baseline_p99_ms(report)]
 
 
 def list_alternation_ratios(report: Report) -> Iterable[float]:
@@ -103,6 +109,7 @@ Column = tuple[Callable[[Iterable[float]], float], str, Callable[[Report], Itera
 COLUMNS: dict[str, Column] = {
     "Searches/s": (min, ",.0f", lambda run: [run["searches_per_second"]]),
     "Steady p99, ms": (max, ".1f", lambda run: [get_steady_p99_ms(run)]),
+    "Baseline p99, ms": (max, ".1f", lambda run: [get_baseline_p99_ms(run)]),
     "Search p99": (max, ".2f", lambda run: [run["search_p99_ratio"]]),
     "Control": (max, ".2f", lambda run: list_phase_ratios(run, "control")),
     "Transfers": (max, ".2f", lambda run: list_phase_ratios(run, "transfers")),

@@ -7,10 +7,11 @@ use std::process::Command;
 use std::time::Duration;
 
 use clap::Parser;
-use liveshard_bench::{RebuildOptions, Report, measure_rebuild};
+use liveshard_bench::{RebuildOptions, RebuildReport, Report, measure_rebuild};
 use liveshard_load_generator::demo::{DemoOptions, measure_node_kill};
 use liveshard_testkit::{ChildProcess, LiveshardLauncher, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 
 const BINARY_PATH: &str = env!("CARGO_BIN_EXE_liveshard");
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -102,7 +103,7 @@ async fn demo_scenario_has_no_failed_request_or_violation() {
     assert!(report.check_success().is_ok(), "{report}");
 }
 
-async fn check_rebuild_scenario(fault_arguments: &[&str]) {
+async fn check_rebuild_scenario(fault_arguments: &[&str]) -> RebuildReport {
     let arguments = "rebuild --nodes=4 --shards=4 --points=3000 --dimension=32 --queries=50 \
         --search-rate=40 --warmup=0s --steady-duration=1s \
         --rebuild-timeout=3m --request-timeout=2m --binary";
@@ -111,6 +112,7 @@ async fn check_rebuild_scenario(fault_arguments: &[&str]) {
     let report = measure_rebuild(&options).await.unwrap();
     assert!(report.check_success().is_ok(), "{report}");
     assert_eq!(report.get_failed_request_count(), 0, "{report}");
+    report
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -138,6 +140,30 @@ async fn dropped_packets_under_a_memory_limit_cause_no_failed_request_or_violati
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn probed_and_alternating_drain_has_no_failed_request_or_violation() {
     check_rebuild_scenario(&["--fault=drain", "--probe-writes", "--alternate-transfers"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_is_compared_with_the_lowest_p99_of_three_windows() {
+    let report =
+        check_rebuild_scenario(&["--fault=restore-backup", "--recovered-duration=1s"]).await;
+    let report = serde_json::to_value(report).unwrap();
+    let get_number = |pointer: &str| {
+        report
+            .pointer(pointer)
+            .and_then(Value::as_f64)
+            .expect(pointer)
+    };
+    let get_p99_ms = |window: &str| get_number(&format!("{window}/searches/p99_ms"));
+    let windows = ["/phases/before_backup", "/steady", "/phases/recovered"];
+    let lowest_p99_ms = windows
+        .map(get_p99_ms)
+        .into_iter()
+        .fold(f64::INFINITY, f64::min);
+    assert_eq!(get_number("/baseline/search_p99_ms"), lowest_p99_ms);
+    assert_eq!(
+        get_number("/search_p99_ratio"),
+        get_p99_ms("/rebuild") / lowest_p99_ms
+    );
 }
 
 #[tokio::test]

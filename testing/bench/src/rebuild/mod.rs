@@ -2,6 +2,7 @@
 //! full redundancy again.
 
 mod alternation;
+mod baseline;
 mod capacity;
 mod faults;
 mod monitor;
@@ -20,6 +21,7 @@ use liveshard_load_generator::statistics::TrafficSummary;
 use liveshard_load_generator::workload::{Record, TrafficMix};
 use tempfile::TempDir;
 
+use self::baseline::Baseline;
 use self::capacity::measure_capacity;
 use self::faults::{FaultPlan, grow_collection};
 use self::monitor::RebuildMonitor;
@@ -68,6 +70,17 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
         let capacity = measure_capacity(&mut benchmark, &mix).await?;
         mix.searches_per_second = (capacity * f64::from(load_percent) / 100.0).ceil() as u32;
         capacity_searches_per_second = Some(capacity);
+    }
+    let mut before_backup = None;
+    if options.fault == Fault::RestoreBackup {
+        let mut load = benchmark.start_load(mix.clone()).await?;
+        let started_at = Instant::now();
+        load.report_progress_for("before the backup", options.steady_duration)
+            .await;
+        let [window] = benchmark
+            .evaluate_load(load, [started_at..Instant::now()])
+            .await?;
+        before_backup = Some(window.traffic.total);
     }
     let plan = FaultPlan::prepare_fault(options, &mut benchmark.deployment).await?;
     let changer = CollectionChanger::new(&benchmark.deployment.admins);
@@ -131,6 +144,7 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
     let first_transfer_at = monitor.first_transfer_at.unwrap_or(failed_at);
     let summarize_phase = |interval| summarize_intervals(&records, &[interval]);
     let phases = PhaseReports {
+        before_backup,
         control: summarize_phase(failover_end..first_transfer_at)
             .filter(|_| failover_end > failed_at),
         transfers: summarize_phase(first_transfer_at..ended_at),
@@ -142,6 +156,7 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
     let [steady, rebuild] =
         benchmark.evaluate_records(&records, [steady_window, failed_at..ended_at]);
     let (before, after) = (&steady.traffic, &rebuild.traffic);
+    let baseline = Baseline::from_windows(options.fault, &before.total, &phases);
     let targets = monitor.targets.iter().map(|(&node_index, history)| {
         let disk = steady_disks.get(node_index).zip(disks.get(node_index));
         TargetReport::new(options, node_index, history, disk, [before, after])
@@ -158,8 +173,9 @@ pub async fn measure_rebuild(options: &RebuildOptions) -> Result<RebuildReport> 
         } else {
             f64::INFINITY
         },
-        search_p99_ratio: after.total.searches.p99_ms / before.total.searches.p99_ms,
-        write_p99_ratio: after.total.writes.p99_ms / before.total.writes.p99_ms,
+        search_p99_ratio: after.total.searches.p99_ms / baseline.search_p99_ms,
+        write_p99_ratio: after.total.writes.p99_ms / baseline.write_p99_ms,
+        baseline,
         worst_second_after_failover_ms: seconds_after_failover
             .map(|second| second.searches.p99_ms)
             .fold(0.0, f64::max),

@@ -50,8 +50,9 @@ pub struct RebuildOptions {
     /// Instead of --search-rate, measure the capacity and then send this percentage of it
     #[arg(long, overrides_with = "search_rate", value_parser = clap::value_parser!(u32).range(1..=100))]
     pub(super) load_percent: Option<u32>,
-    /// Duration of the window after redundancy is restored
+    /// Duration of the window after redundancy is restored; 10s by default with restore-backup
     #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    #[arg(default_value_if("fault", "restore-backup", "10s"))]
     pub(super) recovered_duration: Duration,
     /// Pause all transfers for 3 s of every 6 s, and compare the latencies of both states
     #[arg(long = "alternate-transfers")]
@@ -112,6 +113,10 @@ impl RebuildOptions {
             "--racks is {}, expected at least 2 with --whole-rack",
             deployment.rack_count
         );
+        ensure!(
+            self.fault != Fault::RestoreBackup || !self.recovered_duration.is_zero(),
+            "--recovered-duration is 0s, but the baseline of --fault restore-backup needs that window"
+        );
         let is_node_failure = self.is_node_failure();
         ensure!(
             deployment.system == System::Liveshard
@@ -139,5 +144,23 @@ impl RebuildOptions {
 
     fn is_node_failure(&self) -> bool {
         matches!(self.fault, Fault::Kill | Fault::Pause | Fault::DropPackets)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[test]
+    fn restore_of_a_backup_always_has_a_recovered_window() {
+        let arguments = ["rebuild", "--binary=liveshard", "--fault=restore-backup"];
+        let options = RebuildOptions::parse_from(arguments);
+        assert_eq!(options.recovered_duration, Duration::from_secs(10));
+        let options =
+            RebuildOptions::parse_from([&arguments[..], &["--recovered-duration=0s"]].concat());
+        let message = options.validate_options().unwrap_err().to_string();
+        assert!(message.contains("--recovered-duration is 0s"), "{message}");
     }
 }

@@ -11,6 +11,7 @@ use liveshard_load_generator::statistics::{TrafficSummary, WindowSummary};
 use liveshard_testkit::DiskTraffic;
 use serde::Serialize;
 
+use super::baseline::Baseline;
 use super::monitor::{DISK_SLOWDOWN_FACTOR, TargetHistory};
 use super::options::RebuildOptions;
 use super::write_probe::WriteProbeReport;
@@ -116,8 +117,10 @@ impl fmt::Display for TargetReport {
 }
 
 /// Parts of the run. A part that did not occur is `None`.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub(super) struct PhaseReports {
+    /// With `--fault=restore-backup`, a window of `--steady-duration` before the backup is taken.
+    pub before_backup: Option<TrafficSummary>,
     /// From the end of the failover until the first transfer: the fault without a rebuild.
     pub control: Option<TrafficSummary>,
     /// From the first transfer until redundancy.
@@ -142,6 +145,7 @@ pub struct RebuildReport {
     pub(super) searches_per_second: u32,
     /// From the fault, including the rebuild delay. Infinite after a timeout.
     pub(super) seconds_until_redundancy: f64,
+    pub(super) baseline: Baseline,
     pub(super) search_p99_ratio: f64,
     pub(super) write_p99_ratio: f64,
     pub(super) worst_second_after_failover_ms: f64,
@@ -180,6 +184,9 @@ impl Report for RebuildReport {
 impl fmt::Display for RebuildReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (steady, rebuild) = (&self.steady.traffic, &self.rebuild.traffic);
+        if let Some(phase) = &self.phases.before_backup {
+            writeln!(formatter, "Before the backup    {phase}")?;
+        }
         writeln!(formatter, "Before the fault     {}", self.steady)?;
         writeln!(formatter, "Fault to redundancy  {}", self.rebuild)?;
         for (label, phase) in [
@@ -193,8 +200,8 @@ impl fmt::Display for RebuildReport {
         }
         writeln!(
             formatter,
-            "Search p99 ratio     {:.2}x",
-            self.search_p99_ratio
+            "Search p99 ratio     {:.2}x of {:.1} ms",
+            self.search_p99_ratio, self.baseline.search_p99_ms
         )?;
         write_worst_moments(formatter, steady, rebuild)?;
         writeln!(
