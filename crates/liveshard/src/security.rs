@@ -147,6 +147,11 @@ impl SecurityOptions {
         let (Some(certificate_path), Some(key_path)) = (&self.tls_cert, &self.tls_key) else {
             return Ok(None);
         };
+        // The value may be the PEM text of a key, so it is quoted only if it is a path.
+        for (flag, path) in [("--tls-cert", certificate_path), ("--tls-key", key_path)] {
+            path.metadata()
+                .with_context(|| format!("cannot load {flag}; expected the path of a PEM file"))?;
+        }
         let identity = TlsIdentity::from_pem_files(certificate_path, key_path);
         identity.map(Some).with_context(|| {
             format!("cannot load --tls-cert {certificate_path:?} with --tls-key {key_path:?}")

@@ -155,6 +155,11 @@ fn misplaced_secret_is_not_printed() {
         (&["--http-addr", SECRET], "expected HOST:PORT"),
         (&["--peer-addr", SECRET], "expected HOST:PORT"),
         (&["--advertise-addr", SECRET], "expected HOST:PORT"),
+        (&["--tls-cert=node.toml", "--tls-key", SECRET], "--tls-key;"),
+        (
+            &["--tls-key=node.toml", "--tls-cert", SECRET],
+            "--tls-cert;",
+        ),
         (&["--backup-store=gs://id:confidential@b"], "s3://BUCKET"),
     ] {
         let output = run_failing_server("", &[], flags);
