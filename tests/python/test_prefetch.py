@@ -170,6 +170,23 @@ def test_large_group_does_not_displace_other_groups(client: QdrantClient, name: 
         assert [hit.payload for hit in hits] == [{"price": hit.id} for hit in hits]
 
 
+def test_grouped_formula_of_a_fusion_keeps_its_value(client: QdrantClient, name: str) -> None:
+    client.create_collection(name, models.VectorParams(size=1, distance="Dot"))
+    ids = list(range(120))
+    payloads = [{"brand": point_id // 40, "boost": point_id // 40 * 10} for point_id in ids]
+    vectors = [[1000 - point_id] for point_id in ids]
+    client.upsert(name, models.Batch(ids=ids, vectors=vectors, payloads=payloads))
+    inner = models.Prefetch(query=[1.0], limit=3)
+    fused = models.Prefetch(prefetch=inner, query=RANK_FUSION, limit=3)
+    formula = models.FormulaQuery(formula=models.SumExpression(sum=["$score", "boost"]))
+    groups = client.query_points_groups(
+        name, "brand", formula, prefetch=fused, limit=3, group_size=2, with_payload=True
+    ).groups
+    assert [group.id for group in groups] == [2, 1, 0]
+    for group in groups:
+        assert all(0 < hit.score - hit.payload["boost"] <= 0.5 for hit in group.hits), group
+
+
 def test_samples_vary_and_cover_all_matches(client: QdrantClient, name: str) -> None:
     collection = MirroredCollection(client, name)
     expected, _ = collection.reference.scroll(name, IS_ON_SALE, limit=POINT_COUNT)

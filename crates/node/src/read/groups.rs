@@ -16,7 +16,7 @@ use liveshard_query::{compare_ordered_records, compare_scored_records, reserve_p
 use liveshard_runtime::request_scope::{get_reserved_bytes, reserve_memory};
 
 use super::{
-    prefetch::execute_prefetches,
+    prefetch::{ScoreCeilings, execute_prefetches},
     queries::{execute_queries, release_memory_above, resolve_inputs},
 };
 use crate::{
@@ -73,15 +73,6 @@ fn compare_hits(
     compare_scored_records(distance, left, right)
 }
 
-/// Whether the score of a hit depends on the other hits of the prefetches.
-fn has_relative_scores(query: &QueryRequest) -> bool {
-    match query.target {
-        QueryTarget::Fusion(_) => true,
-        QueryTarget::Formula(_) => query.prefetches.iter().any(has_relative_scores),
-        _ => false,
-    }
-}
-
 fn double_hit_count(hit_count: &mut usize) {
     if *hit_count < MAX_DOUBLED_HIT_COUNT {
         *hit_count *= 2;
@@ -117,26 +108,16 @@ impl Grouping {
         request: &mut GroupRequest,
     ) -> TargetResult<()> {
         let initial_bytes = get_reserved_bytes();
-        let mut last_relative_score: Option<f32> = None;
+        let mut ceilings = ScoreCeilings::default();
         while let Some(mut query) = self.plan_round(request, request.query.limit) {
             let previous_count = self.excluded_ids.len();
-            let score_threshold = query.score_threshold.take();
-            if let Some(mut hits) = execute_prefetches(context, target, &mut query).await? {
-                // The ranks of each pass start at 0, but its hits rank below those of earlier passes.
-                if let Some(mut previous_score) = last_relative_score {
-                    for hit in &mut hits {
-                        hit.score = hit.score.min(previous_score.next_down()).max(f32::MIN);
-                        previous_score = hit.score;
-                    }
-                }
-                last_relative_score = (hits.last().map(|hit| hit.score))
-                    .filter(|_| has_relative_scores(&request.query));
-                hits.retain(|hit| score_threshold.is_none_or(|threshold| hit.score >= threshold));
+            if let Some(hits) =
+                execute_prefetches(context, target, &mut query, &mut ceilings).await?
+            {
                 self.add_hits(request, hits).await?;
             } else {
                 let rescoring = GroupRequest {
                     query: QueryRequest {
-                        score_threshold,
                         projection: request.query.projection.clone(),
                         ..query
                     },

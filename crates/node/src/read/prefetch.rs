@@ -1,6 +1,8 @@
 //! Queries with prefetches. Each stage ranks the merged hits of all shards, so the result does not
 //! depend on the sharding. See `journal/decisions/application-features.md`.
 
+use std::collections::BTreeMap;
+
 use futures::future::BoxFuture;
 use liveshard_model::{
     Condition, Filter, PayloadSelector, Projection, QueryRequest, QueryTarget, ScoredRecord,
@@ -25,12 +27,40 @@ const TERM_COST_NS: f64 = 50.0;
 /// The approximate cost of one term per byte of a payload, of which most terms read a small part.
 const BYTE_COST_NS: f64 = 0.1;
 
+/// The lowest score of each fused ranking in the earlier passes of a grouped query, by the ranking's
+/// index. The ranks of each pass start at 0, but its hits rank below those of earlier passes.
+#[derive(Default)]
+pub(super) struct ScoreCeilings(BTreeMap<usize, f32>);
+
+impl ScoreCeilings {
+    fn cap_scores(&mut self, ranking_index: usize, hits: &mut [ScoredRecord]) {
+        if let Some(mut previous_score) = self.0.get(&ranking_index).copied() {
+            for hit in &mut *hits {
+                hit.score = hit.score.min(previous_score.next_down()).max(f32::MIN);
+                previous_score = hit.score;
+            }
+        }
+        self.0
+            .extend(hits.last().map(|hit| (ranking_index, hit.score)));
+    }
+}
+
+/// Whether the score of a hit depends on the other hits of the prefetches.
+fn has_relative_scores(query: &QueryRequest) -> bool {
+    match query.target {
+        QueryTarget::Fusion(_) => true,
+        QueryTarget::Formula(_) => query.prefetches.iter().any(has_relative_scores),
+        _ => false,
+    }
+}
+
 /// Executes and removes the prefetches of `request`. For a fusion or a formula, returns all hits
 /// that meet the score threshold, best first. Otherwise restricts `request` to the prefetched points.
 pub(super) fn execute_prefetches<'a>(
     context: &'a Context,
     target: &'a Target,
     request: &'a mut QueryRequest,
+    ceilings: &'a mut ScoreCeilings,
 ) -> BoxFuture<'a, TargetResult<Option<Vec<ScoredRecord>>>> {
     Box::pin(async move {
         let inherited_bytes = estimate_copy_bytes(&request.filter, &request.projection);
@@ -38,16 +68,24 @@ pub(super) fn execute_prefetches<'a>(
             request.prefetches.len() * inherited_bytes + estimate_prefetch_bytes(request);
         let _copies = reserve_temporary_memory(byte_count).await?;
         let filters = Vec::from_iter(request.prefetches.iter().map(build_stage_filter));
-        let rankings = execute_queries(context, target, take_prefetches(request), false).await?;
+        let is_fused = Vec::from_iter(request.prefetches.iter().map(has_relative_scores));
+        let mut rankings =
+            execute_queries(context, target, take_prefetches(request), false).await?;
         let hit_count: usize = rankings.iter().map(Vec::len).sum();
         let score_bytes = hit_count * rankings.len() * size_of::<Option<f32>>();
         let _scores = reserve_temporary_memory(score_bytes).await?;
         let mut hits = match request.target.clone() {
             QueryTarget::Fusion(fusion) => {
                 let job = move || fuse_rankings(rankings, &fusion);
-                context.runtime.run_blocking(Pool::Query, job).await?
+                let mut hits = context.runtime.run_blocking(Pool::Query, job).await?;
+                ceilings.cap_scores(0, &mut hits);
+                hits
             }
             QueryTarget::Formula(formula) => {
+                // Only `$score` depends on the pass, so the formula's result keeps its value.
+                for index in (0..rankings.len()).filter(|&index| is_fused[index]) {
+                    ceilings.cap_scores(index, &mut rankings[index]);
+                }
                 let payloads = Vec::from_iter(
                     rankings
                         .iter()

@@ -19,7 +19,7 @@ use super::{
     joined_hits::{HitVersions, JoinedHits},
     mmr::MmrReranking,
     operations::{OrderPoints, Sample, SearchByExamples},
-    prefetch::execute_prefetches,
+    prefetch::{ScoreCeilings, execute_prefetches},
     read_all_shards,
     requests::read_page,
     retrieve_points,
@@ -106,7 +106,9 @@ pub(super) async fn execute_queries(
             Ok(())
         };
         if !request.prefetches.is_empty()
-            && let Some(hits) = execute_prefetches(context, target, &mut request).await?
+            && let Some(hits) =
+                execute_prefetches(context, target, &mut request, &mut ScoreCeilings::default())
+                    .await?
         {
             results[index].extend(hits.into_iter().skip(request.offset).take(request.limit));
             retain_hits(&results[index])?;
