@@ -3,6 +3,7 @@
 use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use liveshard_api::dry_run::find_creation_warning;
 use liveshard_cli_support::terminal::escape_text;
 use serde_json::Value;
 
@@ -139,6 +140,9 @@ impl Migration {
         )? {
             eprintln!("Incompatible {}", escape_text(&description));
             schema_summary.incompatibility_count += 1;
+        }
+        if !has_target && let Some(warning) = find_creation_warning(&creation_request) {
+            eprintln!("Warning: {warning}.");
         }
         if !options.dry_run {
             schema_summary.check_compatibility()?;

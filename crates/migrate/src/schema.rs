@@ -32,11 +32,7 @@ pub fn build_creation_request(
     // A shard needs a majority of its replicas, so fewer than 3 tolerate no failure.
     let source_factor = request["replication_factor"].as_u64().unwrap_or(0);
     let default_factor = source_factor.max(DEFAULT_REPLICATION_FACTOR.into());
-    let replica_count = replication_factor.map_or(default_factor, u64::from);
-    request["replication_factor"] = replica_count.into();
-    if let Some(factor) = request["write_consistency_factor"].as_u64() {
-        request["write_consistency_factor"] = factor.min(replica_count / 2 + 1).into();
-    }
+    request["replication_factor"] = replication_factor.map_or(default_factor, u64::from).into();
     request
 }
 
@@ -119,16 +115,6 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-
-    #[test]
-    fn write_consistency_factor_is_at_most_a_majority() {
-        let params = json!({"replication_factor": 3, "write_consistency_factor": 3});
-        let info = json!({"config": {"params": params}});
-        for (replication_factor, expected_factor) in [(None, 2), (Some(7), 3)] {
-            let request = build_creation_request(&info, None, replication_factor);
-            assert_eq!(request["write_consistency_factor"], expected_factor);
-        }
-    }
 
     #[test]
     fn null_index_parameter_equals_an_absent_one() {

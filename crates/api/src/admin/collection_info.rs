@@ -31,6 +31,10 @@ pub fn describe_collection(info: &CollectionInfo) -> Result<proto::CollectionInf
         CollectionStatus::Yellow => proto::CollectionStatus::Yellow,
         CollectionStatus::Red => proto::CollectionStatus::Red,
     };
+    let config = describe_config(&info.config)?;
+    let consistency_factor =
+        (config.params.as_ref()).and_then(|params| params.write_consistency_factor);
+    let warning = describe_ignored_consistency(consistency_factor, info.config.replication_factor);
     Ok(proto::CollectionInfo {
         status: status.into(),
         optimizer_status: Some(proto::OptimizerStatus {
@@ -40,9 +44,28 @@ pub fn describe_collection(info: &CollectionInfo) -> Result<proto::CollectionInf
         segments_count: statistics.map_or(0, |totals| totals.segment_count),
         points_count: statistics.map(|totals| totals.point_count),
         indexed_vectors_count: statistics.map(|totals| totals.indexed_vector_count),
-        config: Some(describe_config(&info.config)?),
+        config: Some(config),
         payload_schema,
+        warnings: Vec::from_iter(warning.map(|message| proto::CollectionWarning { message })),
         ..Default::default()
+    })
+}
+
+/// Returns a warning if `consistency_factor` demands more replicas than a write waits for. As in
+/// Qdrant, one above `replication_factor` demands all. See `journal/decisions/ignored-request-fields.md`.
+pub fn describe_ignored_consistency(
+    consistency_factor: Option<u32>,
+    replication_factor: u32,
+) -> Option<String> {
+    let (factor, majority) = (consistency_factor?, replication_factor / 2 + 1);
+    let demanded_count = factor.min(replication_factor);
+    (demanded_count > majority).then(|| {
+        format!(
+            "`write_consistency_factor` is {factor}, but a write waits for {majority} of \
+             {replication_factor} replicas. Every later read sees it. To store it on \
+             {demanded_count} disks before its acknowledgement, set `replication_factor` to {}",
+            2 * demanded_count - 1
+        )
     })
 }
 

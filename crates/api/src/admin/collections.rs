@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use liveshard_model::{
     CreateCollection, Distance, Error, Result, Service, UpdateCollection, VectorParams,
-    VectorSchema, limits::DEFAULT_REPLICATION_FACTOR,
+    VectorSchema,
 };
 use qdrant_client::qdrant::{
     self as proto, quantization_config, quantization_config_diff, vectors_config,
@@ -12,12 +12,9 @@ use qdrant_client::qdrant::{
 };
 
 use super::tuning::{
-    CollectionTuning, Metadata, StoredQuantization, VectorTuning, decode_tuning, encode_metadata,
-    encode_tuning,
+    CollectionTuning, Metadata, StoredQuantization, VectorTuning, encode_metadata, encode_tuning,
 };
-use crate::errors::{
-    MULTI_VECTORS, SHARD_KEYS, SPARSE_VECTORS, build_unsupported_error, reject_feature,
-};
+use crate::errors::{MULTI_VECTORS, SHARD_KEYS, SPARSE_VECTORS, reject_feature};
 
 /// `metadata` replaces `request.metadata`, here and in [`update_collection`].
 pub fn convert_creation(
@@ -77,12 +74,6 @@ pub async fn create_collection(
     metadata: Metadata,
 ) -> Result<()> {
     let name = request.collection_name.clone();
-    check_write_consistency(
-        request.write_consistency_factor,
-        request
-            .replication_factor
-            .unwrap_or(DEFAULT_REPLICATION_FACTOR),
-    )?;
     let creation = convert_creation(request, metadata)?;
     match service.create_collection(&name, creation).await {
         // VectorDBBench and LlamaIndex search the error text for "already exists!".
@@ -122,15 +113,6 @@ pub async fn update_collection(
     let replication_factor = params
         .as_mut()
         .and_then(|params| params.replication_factor.take());
-    let consistency_factor = params.and_then(|params| params.write_consistency_factor);
-    if consistency_factor.or(replication_factor).is_some() {
-        let config = service.get_collection_config(&name).await?;
-        let stored_params = decode_tuning::<CollectionTuning>(&config.tuning)?.params;
-        check_write_consistency(
-            consistency_factor.or(stored_params.and_then(|params| params.write_consistency_factor)),
-            replication_factor.unwrap_or(config.replication_factor),
-        )?;
-    }
     let tuning_patch = encode_tuning(&CollectionTuning {
         vectors: vector_diffs
             .into_iter()
@@ -162,20 +144,6 @@ pub async fn has_collection(service: &dyn Service, name: &str) -> Result<bool> {
         Ok(_) => Ok(true),
         Err(Error::NotFound(_)) => Ok(false),
         Err(error) => Err(error),
-    }
-}
-
-/// As in Qdrant, a `consistency_factor` above `replication_factor` demands all replicas.
-fn check_write_consistency(consistency_factor: Option<u32>, replication_factor: u32) -> Result<()> {
-    let majority = replication_factor / 2 + 1;
-    match consistency_factor {
-        Some(factor) if factor.min(replication_factor) > majority => {
-            Err(build_unsupported_error(format_args!(
-                "a `write_consistency_factor` of {factor} with a `replication_factor` of \
-                 {replication_factor}: a write waits for a majority, so set it to at most {majority}"
-            )))
-        }
-        _ => Ok(()),
     }
 }
 

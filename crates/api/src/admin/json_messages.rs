@@ -48,6 +48,7 @@ map_messages! {
         status in COLLECTION_STATUS, optimizer_status, indexed_vectors_count, points_count,
         segments_count, config, payload_schema,
     }
+    proto::CollectionWarning { message }
     proto::CollectionConfig {
         params, hnsw_config, optimizer_config, wal_config, quantization_config,
         rescoring_strategy in RESCORING_STRATEGY,

@@ -27,9 +27,11 @@ pub async fn get_collection(call: Call) -> Result<impl Serialize> {
         .service
         .get_collection_info(call.get_collection_name())
         .await?;
-    let mut json = collection_info::describe_collection(&info)?
-        .to_json()
-        .unwrap_or_default();
+    let description = collection_info::describe_collection(&info)?;
+    let mut json = description.to_json().unwrap_or_default();
+    if !description.warnings.is_empty() {
+        json["warnings"] = description.warnings.to_json().into();
+    }
     if !info.estimated_recalls.is_empty() {
         json["estimated_recall"] = json!(info.estimated_recalls);
     }

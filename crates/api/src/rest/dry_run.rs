@@ -1,6 +1,10 @@
 //! Runs the conversion and the validation of REST requests without a server.
 
-use liveshard_model::{CollectionConfig, Result, VectorSchema, limits::Limit};
+use liveshard_model::{
+    CollectionConfig, Result, VectorSchema,
+    limits::{DEFAULT_REPLICATION_FACTOR, Limit},
+};
+use qdrant_client::qdrant::CreateCollection;
 use serde_json::Value;
 
 use super::{
@@ -9,8 +13,8 @@ use super::{
     points::UpsertBody,
 };
 use crate::admin::{
-    collections::convert_creation, json_form::JsonForm, payload_indexes::convert_index,
-    tuning::convert_metadata,
+    collection_info::describe_ignored_consistency, collections::convert_creation,
+    json_form::JsonForm, payload_indexes::convert_index, tuning::convert_metadata,
 };
 
 const BODY_BYTE_COUNT: Limit = Limit {
@@ -22,6 +26,15 @@ const BODY_BYTE_COUNT: Limit = Limit {
 pub fn check_collection_creation(body: &Value) -> Result<()> {
     let request = JsonForm::from_json(body, "body")?;
     convert_creation(request, convert_metadata(&body["metadata"])?)?.validate()
+}
+
+/// Returns the warning in the description of the collection that `body` creates.
+pub fn find_creation_warning(body: &Value) -> Option<String> {
+    let request = CreateCollection::from_json(body, "body").ok()?;
+    describe_ignored_consistency(
+        request.write_consistency_factor,
+        (request.replication_factor).unwrap_or(DEFAULT_REPLICATION_FACTOR),
+    )
 }
 
 pub fn check_index_creation(field_name: &str, field_schema: &Value) -> Result<()> {

@@ -152,27 +152,31 @@ async fn undocumented_aliases_of_parameters_are_read() {
 }
 
 #[tokio::test]
-async fn write_consistency_above_a_majority_is_refused() {
+async fn write_consistency_above_a_majority_is_stored_with_a_warning() {
     let harness = Harness::new().await;
-    let unsupported = json!({"write_consistency_factor": 3});
-    harness
-        .assert_rejection("PUT C", &unsupported, "at most 2")
-        .await;
-    let creation = json!({"replication_factor": 5, "write_consistency_factor": 3});
-    harness.fetch_result("PUT C", creation).await;
-    for (params, expected_text) in [
-        (json!({"write_consistency_factor": 4}), "at most 3"),
-        (json!({"replication_factor": 3}), "at most 2"),
+    let creation = json!({"replication_factor": 3, "write_consistency_factor": 3});
+    let build_update = |key: &str, value: u32| json!({"params": {key: value}});
+    for (route, body, expected_factor, expected_counts) in [
+        ("PUT C", creation, 3, Some("2 of 3")),
+        ("PATCH C", build_update("replication_factor", 5), 3, None),
+        (
+            "PATCH C",
+            build_update("write_consistency_factor", 4),
+            4,
+            Some("3 of 5"),
+        ),
+        ("PATCH C", build_update("replication_factor", 2), 4, None),
     ] {
-        let (status, envelope) = harness
-            .send_request("PATCH C", json!({"params": params}))
-            .await;
-        assert_eq!(status, 400);
-        assert!(envelope.to_string().contains(expected_text), "{envelope}");
+        harness.fetch_result(route, &body).await;
+        let info = harness.fetch_result("GET C", "").await;
+        let params = &info["config"]["params"];
+        assert_eq!(params["write_consistency_factor"], expected_factor);
+        let message = info["warnings"][0]["message"].as_str();
+        match expected_counts {
+            Some(counts) => assert!(message.is_some_and(|text| text.contains(counts)), "{info}"),
+            None => assert_eq!(info.get("warnings"), None),
+        }
     }
-    harness
-        .fetch_result("PATCH C", json!({"params": {"replication_factor": 2}}))
-        .await;
 }
 
 #[tokio::test]

@@ -185,3 +185,23 @@ async fn copy_outlasts_the_rate_limit_of_the_source() {
         .await;
     assert_eq!(run_pass(&harness, &command).await, [0, 5, 0, 0]);
 }
+
+#[tokio::test]
+async fn write_consistency_above_a_majority_is_copied_with_a_warning() {
+    let harness = Harness::start_cluster(1).await;
+    let mut source = MockQdrant::new(&[1]);
+    source.info["config"]["params"]["write_consistency_factor"] = 3.into();
+    let command = source.start_server().await;
+    for flags in [" --dry-run", ""] {
+        let output = harness.collect_output(&format!("{command}{flags}")).await;
+        let text = String::from_utf8(output.stderr).unwrap();
+        assert!(
+            output.status.success() && text.contains("`write_consistency_factor` is 3"),
+            "{text}"
+        );
+    }
+    let info = harness
+        .fetch_result("GET /collections/copy", Value::Null)
+        .await;
+    assert_eq!(info["config"]["params"]["write_consistency_factor"], 3);
+}
