@@ -10,7 +10,7 @@ use liveshard_model::{
 use liveshard_shard_map::CodebookInfo;
 use liveshard_storage::{FileDescriptor, Manifest};
 
-use crate::format::{INDEX_FORMAT, decode_file, encode_file};
+use crate::format::INDEX_FORMAT;
 
 /// The index, a manifest and a chunk are each buffered whole.
 pub(crate) const MAX_INDEX_BYTES: u64 = 16 << 20;
@@ -42,7 +42,8 @@ impl SnapshotIndex {
     /// Validates what a request to create the collection would have to satisfy, except the limits
     /// that a collection of an earlier release can exceed.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let index: Self = decode_file(INDEX_FORMAT, bytes)
+        let index: Self = INDEX_FORMAT
+            .decode_extensible_value(bytes)
             .map_err(|error| build_format_error(format!("cannot decode the index: {error}")))?;
         let config = &index.config;
         let field_tunings = config.payload_schema.values().map(|schema| &schema.tuning);
@@ -71,7 +72,7 @@ impl SnapshotIndex {
     }
 
     pub fn to_bytes(&self) -> Bytes {
-        encode_file(INDEX_FORMAT, self)
+        INDEX_FORMAT.encode_extensible_value(self)
     }
 
     pub fn get_codebook_hashes(&self) -> BTreeMap<VectorName, ContentHash> {

@@ -6,10 +6,7 @@ use bytes::Bytes;
 use liveshard_model::{BackupInfo, ContentHash, NodeId, ShardId};
 use liveshard_shard_map::{FileLocation, SnapshotContents};
 
-use crate::{
-    SnapshotIndex,
-    format::{PLAN_FORMAT, decode_file, encode_file},
-};
+use crate::{SnapshotIndex, format::PLAN_FORMAT};
 
 #[derive(Clone, Debug)]
 pub struct BackupPlan {
@@ -24,11 +21,11 @@ pub struct BackupPlan {
 
 impl BackupPlan {
     pub fn from_bytes(bytes: &[u8]) -> io::Result<Self> {
-        decode_file(PLAN_FORMAT, bytes)
+        PLAN_FORMAT.decode_extensible_value(bytes)
     }
 
     pub fn to_bytes(&self) -> Bytes {
-        encode_file(PLAN_FORMAT, self)
+        PLAN_FORMAT.encode_extensible_value(self)
     }
 
     pub fn is_uploader(&self, hash: ContentHash) -> bool {

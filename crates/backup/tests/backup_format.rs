@@ -50,6 +50,8 @@ fn create_plan() -> BackupPlan {
 
 const INDEX_V1: &[u8] = include_bytes!("golden/index_v1.bin");
 const PLAN_V1: &[u8] = include_bytes!("golden/plan_v1.bin");
+const INDEX_V2: &[u8] = include_bytes!("golden/index_v2.bin");
+const PLAN_V2: &[u8] = include_bytes!("golden/plan_v2.bin");
 
 #[test]
 fn index_and_plan_have_their_golden_bytes() {
@@ -58,17 +60,23 @@ fn index_and_plan_have_their_golden_bytes() {
 }
 
 #[test]
-fn both_format_versions_decode() {
+fn format_version_2_has_its_golden_bytes() {
     let create_format = |magic| FileFormat { magic, version: 2 };
     let tagged_index = create_format(*b"LSSNAPSH").encode_value(&Tagged(create_plan().index));
-    for content in [INDEX_V1, &tagged_index] {
+    assert_eq!(tagged_index, INDEX_V2);
+    let tagged_plan = create_format(*b"LSBACKUP").encode_value(&Tagged(create_plan()));
+    assert_eq!(tagged_plan, PLAN_V2);
+}
+
+#[test]
+fn both_format_versions_decode() {
+    for content in [INDEX_V1, INDEX_V2] {
         assert_eq!(
             SnapshotIndex::from_bytes(content).unwrap().to_bytes(),
             INDEX_V1
         );
     }
-    let tagged_plan = create_format(*b"LSBACKUP").encode_value(&Tagged(create_plan()));
-    for content in [PLAN_V1, &tagged_plan] {
+    for content in [PLAN_V1, PLAN_V2] {
         assert_eq!(BackupPlan::from_bytes(content).unwrap().to_bytes(), PLAN_V1);
     }
 }

@@ -11,7 +11,11 @@ use crate::selection::to_sort_key;
 use crate::space::{QuantizedVectors, Query};
 use crate::tolerance::is_within_tolerance;
 
+/// Codebooks and probe plans store it as a varint, which a wider type leaves unchanged.
 pub type ListId = u16;
+
+/// A list id in the fixed-width layouts of an `EncodedVector` and a segment. It never changes.
+pub type StoredListId = u16;
 
 /// A list, or a group of lists, with the score of its centroid.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

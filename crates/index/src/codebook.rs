@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use liveshard_model::VectorParams;
+use liveshard_model::format::{TAGGED_FILE_VERSION, decode_file_body, select_file_body};
 use serde::{Deserialize, Serialize};
 
 use crate::FormatError;
@@ -13,7 +14,6 @@ use crate::space::{Query, Space};
 use crate::training::Distortion;
 
 const MAGIC: [u8; 4] = *b"LSCB";
-const FORMAT_VERSION: u32 = 1;
 
 /// Enough for most unfiltered searches. A node that needs more lists ranks them itself.
 const PLANNED_LIST_COUNT: usize = 96;
@@ -84,11 +84,12 @@ impl Codebook {
 
     /// A complete file: magic, format version, checksum of the body, and body.
     pub fn to_bytes(&self) -> Bytes {
-        let body = postcard::to_stdvec(self).expect("every codebook field is serializable");
+        let (version, body) = select_file_body(self);
+        let body = postcard::to_stdvec(&body).expect("every codebook field is serializable");
         let checksum = crc32fast::hash(&body);
         [
             &MAGIC,
-            &FORMAT_VERSION.to_le_bytes(),
+            &version.to_le_bytes(),
             &checksum.to_le_bytes(),
             &body[..],
         ]
@@ -102,9 +103,13 @@ impl Codebook {
         })?;
         let [magic, version, checksum]: [u32; 3] = bytemuck::cast(*header);
         FormatError::check_equal("codebook magic", magic.to_le_bytes(), MAGIC)?;
-        FormatError::check_equal("codebook format version", version, FORMAT_VERSION)?;
+        if !(1..=TAGGED_FILE_VERSION).contains(&version) {
+            return Err(FormatError(format!(
+                "codebook format version is {version}, expected 1 to {TAGGED_FILE_VERSION}"
+            )));
+        }
         FormatError::check_equal("codebook checksum", crc32fast::hash(body), checksum)?;
-        let mut codebook: Self = postcard::from_bytes(body)
+        let mut codebook: Self = decode_file_body(version, body)
             .map_err(|error| FormatError(format!("codebook body: {error}")))?;
         FormatError::check_consistency("codebook array sizes", codebook.has_valid_sizes())?;
         codebook.is_consistent =

@@ -14,7 +14,7 @@
 use bytemuck::{Pod, Zeroable, bytes_of, pod_read_unaligned};
 use liveshard_rows::Row;
 
-use crate::centroids::ListId;
+use crate::centroids::{ListId, StoredListId};
 use crate::kernels::compute_dot;
 
 /// The error variance of a sign code is this times `scale² * |q - a|²`.
@@ -32,7 +32,7 @@ const GAUSSIAN_STEPS: [f32; 3] = [0.9957, 0.5860, 0.3352];
 pub struct EntryTrailer {
     pub scale: f32,
     pub bias: f32,
-    pub list: ListId,
+    pub list: StoredListId,
     /// The upper half of the `f32` length of the tail that the projection removed.
     tail_length_bits: u16,
     /// Set when the entry is copied into a segment.

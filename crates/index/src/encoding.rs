@@ -7,7 +7,7 @@ use liveshard_rows::Row;
 use serde::{Deserialize, Serialize};
 
 use crate::Codebook;
-use crate::centroids::{CentroidTable, ListId, ScoredList};
+use crate::centroids::{CentroidTable, ListId, ScoredList, StoredListId};
 use crate::codes::{CodeLayout, Residual};
 use crate::kernels::compute_dot;
 use crate::ranking::ListRanker;
@@ -20,7 +20,8 @@ const NEAREST_LIST_COUNT: usize = 12;
 const SOAR_WEIGHT: f32 = 2.0;
 
 /// The two lists and the codes of one vector under one codebook.
-// The bytes are a `Header`, the primary entry, the secondary entry and the refinement.
+// The bytes are a `Header`, the primary entry, the secondary entry and the refinement. Logs treat
+// them as opaque. A later layout sets a high bit of `CodeLayout`, which no released one uses.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EncodedVector(Bytes);
 
@@ -28,7 +29,7 @@ pub struct EncodedVector(Bytes);
 #[repr(C)]
 struct Header {
     layout: CodeLayout,
-    lists: [ListId; 2],
+    lists: [StoredListId; 2],
 }
 
 /// The codes of one row, borrowed from an `EncodedVector` or a segment. The primary list is first.

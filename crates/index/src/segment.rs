@@ -13,7 +13,7 @@ use bytes::Bytes;
 use liveshard_rows::{CACHE_LINE_BYTES, Row, prefetch_address, prefetch_slice};
 use memmap2::{Advice, MmapMut};
 
-use crate::centroids::ListId;
+use crate::centroids::{ListId, StoredListId};
 use crate::codes::CodeLayout;
 use crate::kernels::BLOCK_DIMENSION;
 use crate::{EncodedVector, FormatError};
@@ -50,7 +50,7 @@ impl Header {
             size_of::<u32>() * (run_count + 1),
             size_of::<Row>() * 2 * row_count,
             size_of::<u32>() * row_count,
-            size_of::<ListId>() * run_count,
+            size_of::<StoredListId>() * run_count,
             self.refinement_bytes as usize * row_count,
         ]
     }
@@ -106,7 +106,7 @@ pub struct Sections<'a> {
     pub entry_rows: &'a [Row],
     /// By ordinal.
     pub primary_entries: &'a [u32],
-    pub run_lists: &'a [ListId],
+    pub run_lists: &'a [StoredListId],
     pub entries: &'a [u8],
     /// By ordinal.
     refinements: &'a [u8],

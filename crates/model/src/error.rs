@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Each variant tells the caller what to do. The text names the cause and the values involved.
+///
+/// Deduplication tables and peer messages contain it, so the variant order is part of the stored format.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum Error {
     /// The request is malformed or contradicts the collection. Nothing changed; correct it.

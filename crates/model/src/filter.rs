@@ -88,6 +88,7 @@ pub enum Predicate {
     /// gives the same result on every replica.
     MatchText {
         text: String,
+        #[serde(with = "crate::format::extensible_option")]
         params: Option<TextParams>,
         mode: TextMode,
     },

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, ops::Deref, sync::Arc};
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::Payload;
@@ -45,14 +45,9 @@ impl fmt::Display for PointId {
     }
 }
 
-/// A dense vector that is cheap to clone. It is serialized as one little-endian byte string.
+/// A dense vector that is cheap to clone. `format/vector.rs` has its stored layout.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Vector(Arc<[f32]>);
-
-const _: () = assert!(
-    cfg!(target_endian = "little"),
-    "stored formats are little-endian"
-);
 
 impl Deref for Vector {
     type Target = [f32];
@@ -77,22 +72,6 @@ impl From<&[f32]> for Vector {
 impl FromIterator<f32> for Vector {
     fn from_iter<I: IntoIterator<Item = f32>>(components: I) -> Self {
         Self(components.into_iter().collect())
-    }
-}
-
-impl Serialize for Vector {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(bytemuck::cast_slice(&self.0))
-    }
-}
-
-impl<'de> Deserialize<'de> for Vector {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let bytes = <&[u8]>::deserialize(deserializer)?;
-        match bytes.as_chunks() {
-            (chunks, []) => Ok(chunks.iter().copied().map(f32::from_le_bytes).collect()),
-            _ => Err(de::Error::invalid_length(bytes.len(), &"a multiple of 4")),
-        }
     }
 }
 

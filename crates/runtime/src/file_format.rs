@@ -6,6 +6,7 @@
 use std::{io, path::Path, time::Duration};
 
 use bytes::Bytes;
+use liveshard_model::format::{decode_file_body, select_file_body};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Backoff, Runtime, disk::add_path_to_error};
@@ -33,6 +34,16 @@ impl FileFormat {
     /// Decodes a format whose versions differ only by appended enum variants.
     pub fn decode_value<T: DeserializeOwned>(&self, content: &[u8]) -> io::Result<T> {
         self.decode_by_version(content, |_, body| postcard::from_bytes(body))
+    }
+
+    /// Encodes a value that may have tagged fields. `self.version` is `TAGGED_FILE_VERSION`.
+    pub fn encode_extensible_value<T: Serialize>(&self, value: &T) -> Bytes {
+        let (version, body) = select_file_body(value);
+        self.with_version(version).encode_value(&body)
+    }
+
+    pub fn decode_extensible_value<T: DeserializeOwned>(&self, content: &[u8]) -> io::Result<T> {
+        self.decode_by_version(content, decode_file_body)
     }
 
     /// Calls `decode_body` with the stored version, which is between 1 and `self.version`.

@@ -122,7 +122,7 @@ impl From<Point> for PointWrite {
 }
 
 /// The same on every replica.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum WriteOutcome {
     Applied,
     /// An update without a filter named this unknown id. Nothing changed.

@@ -235,3 +235,27 @@ impl StateMachine for MapStateMachine {
         Box::pin(async move { checkpoint.write_file(&runtime).await })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use liveshard_model::Error;
+
+    use super::*;
+
+    /// Deduplication tables store these bytes.
+    #[test]
+    fn command_outcome_has_its_golden_bytes() {
+        let version = MapVersion(300);
+        for (result, expected) in [
+            (Ok(()), &b"\xac\x02\x00"[..]),
+            (
+                Err(Error::NotFound("text".into())),
+                b"\xac\x02\x01\x03\x04text",
+            ),
+        ] {
+            let outcome: CommandOutcome = postcard::from_bytes(expected).unwrap();
+            assert_eq!((outcome.version, &outcome.result), (version, &result));
+            assert_eq!(postcard::to_stdvec(&outcome).unwrap(), expected);
+        }
+    }
+}

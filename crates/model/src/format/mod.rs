@@ -1,13 +1,17 @@
 //! Stored layouts, and the means to extend them. See `journal/decisions/tagged-metadata.md`.
 //!
 //! postcard encodes fields by position, so a released layout never changes. A struct that may gain
-//! fields derives no encoding. Its crate declares one in `src/format/` with [`define_format!`].
+//! fields derives no encoding. Its crate declares one with [`define_format!`].
 
 mod collection;
+pub(crate) mod extensible_option;
+mod file_body;
 mod tagged;
 #[cfg(test)]
 mod tests;
+mod vector;
 
+pub use file_body::{TAGGED_FILE_VERSION, decode_file_body, select_file_body};
 use serde::Serialize;
 pub use tagged::{Compact, Tagged};
 

@@ -1,6 +1,7 @@
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::*;
+use super::{vector::StoredVector, *};
+use crate::Vector;
 
 #[derive(Debug, PartialEq)]
 struct ReleasedParams {
@@ -96,4 +97,58 @@ fn added_and_widened_fields_decode_earlier_bytes() {
         convert_value((Tagged(EarlierRecord { point_count: 7 }), "suffix")),
         Ok((Tagged(expected), "suffix".to_owned()))
     );
+}
+
+#[test]
+fn file_has_version_2_only_if_a_tagged_field_is_set() {
+    for (params, expected_version) in [(UNSET, 1), (SET, 2)] {
+        let (version, body) = select_file_body(&params);
+        assert_eq!(version, expected_version);
+        let content = postcard::to_stdvec(&body).unwrap();
+        assert_eq!(decode_file_body(version, &content), Ok(params));
+    }
+}
+
+#[test]
+fn extensible_option_is_an_option_until_a_tagged_field_is_set() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Request(#[serde(with = "extensible_option")] Option<ExtendedParams>);
+
+    for (params, expected) in [
+        (None, &b"\x00"[..]),
+        (Some(UNSET), b"\x01\x07"),
+        (
+            Some(SET),
+            b"\x02\x17\x92\x91\x81\xa1p\xc4\x01\x07\x81\xacelement_bits\x10",
+        ),
+    ] {
+        assert_eq!(postcard::to_stdvec(&Request(params)).unwrap(), expected);
+        assert_eq!(postcard::from_bytes(expected), Ok(Request(params)));
+    }
+}
+
+#[test]
+fn later_vector_kinds_share_a_container_with_released_vectors() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum LaterKind<'a> {
+        Float16(&'a [u8]),
+        Sparse { indexes: Vec<u32>, values: &'a [u8] },
+    }
+
+    let released_vector = Vector::from(vec![1.0]);
+    let (indexes, values) = (vec![300], &1f32.to_le_bytes());
+    let vectors = [
+        StoredVector::Other(LaterKind::Float16(&[0, 0x3c])),
+        StoredVector::Other(LaterKind::Sparse { indexes, values }),
+        StoredVector::Float32(&[]),
+        StoredVector::Float32(values),
+    ];
+    let expected = b"\x01\0\0\x02\0\x3c\
+        \x01\0\x01\x01\xac\x02\x04\0\0\x80\x3f\
+        \0\
+        \x04\0\0\x80\x3f";
+    assert_eq!(postcard::to_stdvec(&vectors).unwrap(), expected);
+    assert!(convert_value::<Vector>(&vectors[0]).is_err());
+    assert_eq!(convert_value(&vectors[3]), Ok(released_vector));
+    assert_eq!(postcard::from_bytes(expected), Ok(vectors));
 }

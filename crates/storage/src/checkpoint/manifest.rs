@@ -6,7 +6,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use liveshard_model::{ContentHash, Error, FieldType, JsonPath, Result, VectorSchema};
+use liveshard_model::{
+    ContentHash, Error, FieldType, JsonPath, Result, VectorSchema,
+    format::{TAGGED_FILE_VERSION, define_format},
+};
 use liveshard_runtime::FileFormat;
 use roaring::{RoaringBitmap, RoaringTreemap};
 use serde::{Deserialize, Serialize};
@@ -19,10 +22,10 @@ pub const MANIFEST_FILE_NAME: &str = "manifest";
 
 const FORMAT: FileFormat = FileFormat {
     magic: *b"LSMANIFE",
-    version: 1,
+    version: TAGGED_FILE_VERSION,
 };
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Manifest {
     pub(super) log_index: u64,
     pub(super) replication_state: Bytes,
@@ -37,7 +40,7 @@ pub struct Manifest {
     pub(super) row_tables: BTreeMap<TableKey, Vec<(ContentHash, RoaringBitmap)>>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct LogEntry {
     /// Each file with the offset of its footer, in sequence order.
     pub files: Vec<(ContentHash, u64)>,
@@ -55,6 +58,32 @@ pub(super) enum ExtentContent {
     /// Compaction has yet to write these sequences to one file.
     Planned(Arc<RoaringTreemap>),
 }
+
+define_format!(Manifest {
+    positional {
+        log_index: u64,
+        replication_state: Bytes,
+        point_count: u64,
+        schema: VectorSchema,
+        files: Vec<FileDescriptor>,
+        codebooks: Vec<FileDescriptor>,
+        indexed_fields: BTreeMap<JsonPath, FieldType>,
+        logs: Vec<LogEntry>,
+        row_tables: BTreeMap<TableKey, Vec<(ContentHash, RoaringBitmap)>>,
+    }
+    tagged {}
+});
+
+define_format!(LogEntry {
+    positional {
+        files: Vec<(ContentHash, u64)>,
+        extents: Vec<(ExtentContent, u64)>,
+        tail_sequence: u64,
+        tail_bytes: u64,
+        next_sequence: u64,
+    }
+    tagged {}
+});
 
 impl Manifest {
     /// The manifest of an empty replica.
@@ -75,13 +104,13 @@ impl Manifest {
     /// Verifies the magic, the format version, the checksum and the references between fields.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         FORMAT
-            .decode_value(bytes)
+            .decode_extensible_value(bytes)
             .and_then(|manifest| validate_manifest(&manifest).map(|()| manifest))
             .map_err(|error| Error::Internal(format!("invalid manifest: {error}")))
     }
 
     pub fn to_bytes(&self) -> Bytes {
-        FORMAT.encode_value(self)
+        FORMAT.encode_extensible_value(self)
     }
 
     /// Returns the same points as the initial state of a new log.
@@ -146,5 +175,66 @@ impl Manifest {
     /// The total size of [`Self::get_files`].
     pub fn get_size_bytes(&self) -> u64 {
         self.files.iter().map(|file| file.size_bytes).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liveshard_model::{Distance, Tagged, VectorParams};
+
+    use super::*;
+
+    /// Release 0.3.0 wrote the first. Never regenerate them.
+    const MANIFEST_V1: &[u8] = include_bytes!("golden/manifest_v1.bin");
+    const MANIFEST_V2: &[u8] = include_bytes!("golden/manifest_v2.bin");
+
+    fn create_manifest() -> Manifest {
+        let file = FileDescriptor::from_content(b"content", 4);
+        let codebook = FileDescriptor::from_content(b"codebook", 5);
+        let path: JsonPath = "key".parse().unwrap();
+        let params = VectorParams {
+            dimension: 768,
+            distance: Distance::Dot,
+        };
+        let log = LogEntry {
+            files: vec![(file.hash, 3)],
+            extents: vec![
+                (ExtentContent::File(0), 4),
+                (ExtentContent::Planned(Arc::new([5, 6].into())), 7),
+            ],
+            tail_sequence: 8,
+            tail_bytes: 9,
+            next_sequence: 10,
+        };
+        let postings_key = TableKey::Postings {
+            column_index: 0,
+            codebook_hash: codebook.hash,
+        };
+        let keys = [
+            TableKey::Points,
+            TableKey::Field(path.clone()),
+            postings_key,
+        ];
+        Manifest {
+            log_index: 1,
+            replication_state: Bytes::from_static(b"state"),
+            point_count: 2,
+            schema: [("image".into(), params)].into(),
+            row_tables: keys.map(|key| (key, vec![(file.hash, [11].into())])).into(),
+            files: vec![file],
+            codebooks: vec![codebook],
+            indexed_fields: [(path, FieldType::Geo)].into(),
+            logs: vec![log, LogEntry::default()],
+        }
+    }
+
+    #[test]
+    fn both_format_versions_have_their_golden_bytes() {
+        assert_eq!(create_manifest().to_bytes(), MANIFEST_V1);
+        assert_eq!(FORMAT.encode_value(&Tagged(create_manifest())), MANIFEST_V2);
+        for content in [MANIFEST_V1, MANIFEST_V2] {
+            let manifest: Manifest = FORMAT.decode_extensible_value(content).unwrap();
+            assert_eq!(manifest.to_bytes(), MANIFEST_V1);
+        }
     }
 }

@@ -1,0 +1,91 @@
+//! The stored layout of a vector, which the shard log and the peer messages share.
+//!
+//! | Kind | Encoding |
+//! | --- | --- |
+//! | Dense `f32` | A byte string of little-endian components |
+//! | Any other, since cluster version 4 | The byte string `KIND_MARKER`, then a `VectorKind` |
+
+use std::{fmt, marker::PhantomData};
+
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{Error, SeqAccess, Visitor},
+};
+
+use crate::Vector;
+
+/// Its length is no multiple of 4, so every earlier release refuses it.
+const KIND_MARKER: &[u8] = &[0];
+
+const _: () = assert!(
+    cfg!(target_endian = "little"),
+    "stored formats are little-endian"
+);
+
+/// The stored kinds other than dense `f32`. Append a variant for each, which borrows its arrays.
+#[derive(Serialize, Deserialize)]
+enum VectorKind {}
+
+impl Serialize for Vector {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        StoredVector::<VectorKind>::Float32(bytemuck::cast_slice(self)).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Vector {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let StoredVector::Float32(bytes) = StoredVector::<VectorKind>::deserialize(deserializer)?;
+        match bytes.as_chunks() {
+            (chunks, []) => Ok(chunks.iter().copied().map(f32::from_le_bytes).collect()),
+            _ => Err(Error::invalid_length(bytes.len(), &"a multiple of 4")),
+        }
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) enum StoredVector<'a, K> {
+    Float32(&'a [u8]),
+    Other(K),
+}
+
+/// A plain slice would be serialized one byte at a time.
+struct ByteString<'a>(&'a [u8]);
+
+impl Serialize for ByteString<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+impl<K: Serialize> Serialize for StoredVector<'_, K> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Float32(bytes) => (ByteString(bytes),).serialize(serializer),
+            Self::Other(kind) => (ByteString(KIND_MARKER), kind).serialize(serializer),
+        }
+    }
+}
+
+impl<'de, K: Deserialize<'de>> Deserialize<'de> for StoredVector<'de, K> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, VectorVisitor(PhantomData))
+    }
+}
+
+struct VectorVisitor<K>(PhantomData<K>);
+
+impl<'de, K: Deserialize<'de>> Visitor<'de> for VectorVisitor<K> {
+    type Value = StoredVector<'de, K>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a vector")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Self::Value, A::Error> {
+        let vector = match elements.next_element::<&[u8]>()? {
+            Some(KIND_MARKER) => elements.next_element()?.map(StoredVector::Other),
+            bytes => bytes.map(StoredVector::Float32),
+        };
+        vector.ok_or_else(|| Error::custom("the vector is truncated"))
+    }
+}

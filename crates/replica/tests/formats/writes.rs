@@ -1,0 +1,132 @@
+use liveshard_model::*;
+use liveshard_replica::{ShardCommand, ShardResponse, SnapshotHashChange};
+use liveshard_storage::{PointWrite, ShardWrite, VectorWrite};
+use serde_json::json;
+
+use crate::{
+    filters::{create_filter, create_path},
+    golden::{assert_golden_value, assert_golden_variants, convert_json},
+};
+
+pub const POINT_ID: PointId = PointId::Integer(300);
+
+pub fn create_payload() -> Payload {
+    Payload::from_object(&convert_json(json!({"key": [1, "a"]})))
+}
+
+pub fn create_vector(first_component: f32) -> Vector {
+    vec![first_component, -2.5].into()
+}
+
+fn create_points() -> Vec<PointWrite> {
+    let create_write = |encoding| VectorWrite {
+        vector: create_vector(1.0),
+        encoding,
+    };
+    let encoding = (ContentHash([0xab; 32]), convert_json(json!([1, 2, 3])));
+    vec![PointWrite {
+        id: POINT_ID,
+        vectors: vec![
+            ("".into(), create_write(None)),
+            ("image".into(), create_write(Some(encoding))),
+        ],
+        payload: create_payload(),
+    }]
+}
+
+#[test]
+fn commands_have_their_golden_bytes() {
+    assert_golden_variants([
+        ShardCommand::Write {
+            map_version: MapVersion(1),
+            write: ShardWrite::Upsert(create_points()),
+        },
+        ShardCommand::RaiseMinimumMapVersion(MapVersion(2)),
+        ShardCommand::Seal(MapVersion(3)),
+        ShardCommand::Unseal(MapVersion(4)),
+        ShardCommand::TryWrite {
+            map_version: MapVersion(5),
+            write: ShardWrite::Batch(Vec::new()),
+        },
+        ShardCommand::ChangeSnapshotHashes(Tagged(SnapshotHashChange::Insert {
+            name: "name".into(),
+            manifest_hash: ContentHash([0xab; 32]),
+        })),
+    ]);
+    let names = ["name".into()].into();
+    assert_golden_value(
+        "snapshot_hash_removal",
+        Tagged(SnapshotHashChange::Remove { names }),
+    );
+}
+
+#[test]
+fn writes_have_their_golden_bytes() {
+    assert_golden_variants([
+        ShardWrite::Upsert(create_points()),
+        ShardWrite::Change {
+            ids: vec![POINT_ID],
+            filter: Some(create_filter()),
+            change: PointChange::Delete,
+        },
+        ShardWrite::ConditionalUpsert {
+            points: create_points(),
+            condition: UpsertCondition {
+                allows_insert: false,
+                update_filter: Some(create_filter()),
+            },
+        },
+        ShardWrite::UpdateVectors {
+            points: create_points(),
+            filter: Some(create_filter()),
+        },
+        ShardWrite::Batch(vec![ShardWrite::Upsert(Vec::new())]),
+        ShardWrite::ChangeVersions {
+            points: vec![(POINT_ID, 1)],
+            read_index: 2,
+            change: PointChange::Delete,
+        },
+        ShardWrite::WithValueLimit(ShardWrite::Upsert(Vec::new()).into()),
+    ]);
+    assert_golden_variants([
+        PointChange::Delete,
+        PointChange::UpdatePayload(PayloadUpdate::Replace(create_payload())),
+        PointChange::DeleteVectors(vec!["image".into()]),
+    ]);
+    assert_golden_variants([
+        PayloadUpdate::Merge {
+            payload: create_payload(),
+            key: Some(create_path()),
+        },
+        PayloadUpdate::Replace(create_payload()),
+        PayloadUpdate::DeleteKeys(vec![create_path()]),
+    ]);
+    let uuid = "00112233-4455-6677-8899-aabbccddeeff".parse().unwrap();
+    assert_golden_variants([POINT_ID, PointId::Uuid(uuid)]);
+}
+
+#[test]
+fn responses_and_errors_have_their_golden_bytes() {
+    assert_golden_variants([
+        ShardResponse::Applied,
+        ShardResponse::PointNotFound(POINT_ID),
+        ShardResponse::Rejected(Error::OutOfRange("text".into())),
+        ShardResponse::StaleMap {
+            minimum_version: MapVersion(1),
+        },
+        ShardResponse::Skipped(vec![POINT_ID]),
+    ]);
+    let constructors = [
+        Error::InvalidInput,
+        Error::OutOfRange,
+        Error::Unsupported,
+        Error::NotFound,
+        Error::AlreadyExists,
+        Error::Overloaded,
+        Error::Unavailable,
+        Error::UnknownOutcome,
+        Error::Internal,
+        Error::DiskFull,
+    ];
+    assert_golden_variants(constructors.map(|create_error| create_error("text".into())));
+}
