@@ -2,46 +2,57 @@
 
 use std::sync::Arc;
 
+use liveshard_cluster::Cluster;
 use liveshard_model::{
     AliasOperation, Error, FieldSchema, JsonPath, MapVersion, MigrationToken, Result,
     UpdateCollection,
 };
+use liveshard_routing::{resolve_current_collection, wait_for_stored_update};
 use liveshard_shard_map::{Collection, Command, MigrationCommand};
+use liveshard_snapshot::find_restore_of_index;
+use liveshard_transport::Transport;
+use liveshard_write::{Proposer, fence_collection, rebind_names};
 
-use crate::{
-    context::Context, descriptions::wait_for_stored_update, map_fences::fence_collection,
-    rebind::rebind_names, snapshot::find_restore_of_index,
-};
+/// Commits a change to the map, and makes it effective on all nodes.
+pub(crate) struct Catalog {
+    pub transport: Transport,
+    pub cluster: Cluster,
+    pub proposer: Arc<Proposer>,
+}
 
 pub(crate) async fn update_collection(
-    context: &Context,
+    catalog: &Catalog,
     name: &str,
     update: UpdateCollection,
 ) -> Result<()> {
     update.validate()?;
-    let collection = context.resolve_current_target(name).await?.collection;
+    let collection = resolve_current_collection(&catalog.cluster, name)
+        .await?
+        .collection;
     let command = Command::UpdateCollection {
         collection_id: collection.id,
         update,
     };
-    let version = context.cluster.submit_command(command).await?;
-    wait_for_stored_update(context, version).await
+    let version = catalog.cluster.submit_command(command).await?;
+    wait_for_stored_update(&catalog.transport, &catalog.cluster, version).await
 }
 
 pub(crate) async fn set_payload_index(
-    context: &Context,
+    catalog: &Catalog,
     name: &str,
     key: JsonPath,
     schema: Option<FieldSchema>,
     token: Option<MigrationToken>,
 ) -> Result<()> {
-    let collection = context.resolve_current_target(name).await?.collection;
+    let collection = resolve_current_collection(&catalog.cluster, name)
+        .await?
+        .collection;
     if let Some(schema) = &schema {
         collection.config.validate_payload_index(&key, schema)?;
     }
     let (collection_id, is_deletion) = (collection.id, schema.is_none());
     let find_conflict = || {
-        let id = find_restore_of_index(&context.cluster.load_map(), collection_id, &key)?;
+        let id = find_restore_of_index(&catalog.cluster.load_map(), collection_id, &key)?;
         is_deletion.then(|| {
             format!(
                 "Restore {id} would add the index of `{key}` again. Delete it after that restore"
@@ -59,25 +70,25 @@ pub(crate) async fn set_payload_index(
             schema,
         },
         Some(token) => {
-            context.cluster.load_map().check_migration_support()?;
+            catalog.cluster.load_map().check_migration_support()?;
             let command = MigrationCommand::SetPayloadIndex { token, key, schema };
             Command::Migration(collection_id, command)
         }
     };
-    commit_index_command(context, collection, command).await?;
+    commit_index_command(catalog, collection, command).await?;
     // A restore may have begun meanwhile.
     find_conflict().map_or(Ok(()), |message| Err(Error::UnknownOutcome(message)))
 }
 
 /// Returns once no new request can use the previous payload schema.
 async fn commit_index_command(
-    context: &Context,
+    catalog: &Catalog,
     collection: Arc<Collection>,
     command: Command,
 ) -> Result<()> {
-    let command_version = context.cluster.submit_command(command).await?;
+    let command_version = catalog.cluster.submit_command(command).await?;
     // The recorded version is that of the latest real change, so repetitions refuse no request.
-    let version = match context
+    let version = match catalog
         .cluster
         .load_map()
         .get_minimum_map_version(collection.id)
@@ -87,17 +98,20 @@ async fn commit_index_command(
     };
     // Coordinators copy the schema into requests, so none may keep using an older map. A request
     // that changes nothing fences too, because it may be the retry of one that could not.
-    fence_change(context, collection, version, "index").await
+    fence_change(catalog, collection, version, "index").await
 }
 
 /// Returns once no shard accepts a map below `version`, in which `subject` has changed.
 pub(crate) async fn fence_change(
-    context: &Context,
+    catalog: &Catalog,
     collection: Arc<Collection>,
     version: MapVersion,
     subject: &str,
 ) -> Result<()> {
-    match fence_collection(context, collection, version).await.first() {
+    match fence_collection(&catalog.proposer, collection, version)
+        .await
+        .first()
+    {
         None => Ok(()),
         Some((_, error)) => Err(Error::UnknownOutcome(format!(
             "The {subject} changed, but some peers may not use it yet, so repeat the request. {error}"
@@ -105,8 +119,8 @@ pub(crate) async fn fence_change(
     }
 }
 
-pub(crate) async fn delete_collection(context: &Context, name: &str, force: bool) -> Result<bool> {
-    let Some(&collection_id) = context
+pub(crate) async fn delete_collection(catalog: &Catalog, name: &str, force: bool) -> Result<bool> {
+    let Some(&collection_id) = catalog
         .cluster
         .read_linearizable_map()
         .await?
@@ -119,12 +133,19 @@ pub(crate) async fn delete_collection(context: &Context, name: &str, force: bool
         collection_id,
         rebind_version,
     };
-    match rebind_names(context, vec![name.to_owned()], force, create_command).await {
+    match rebind_names(
+        &catalog.proposer,
+        vec![name.to_owned()],
+        force,
+        create_command,
+    )
+    .await
+    {
         Ok(()) => Ok(true),
         Err(error @ Error::UnknownOutcome(_)) => Err(error),
         // A concurrent request deleted it.
         Err(_)
-            if !context
+            if !catalog
                 .cluster
                 .load_map()
                 .collections
@@ -137,12 +158,12 @@ pub(crate) async fn delete_collection(context: &Context, name: &str, force: bool
 }
 
 pub(crate) async fn update_aliases(
-    context: &Context,
+    catalog: &Catalog,
     operations: Vec<AliasOperation>,
     force: bool,
 ) -> Result<()> {
     operations.iter().try_for_each(AliasOperation::validate)?;
-    let names = context
+    let names = catalog
         .cluster
         .read_linearizable_map()
         .await?
@@ -152,13 +173,13 @@ pub(crate) async fn update_aliases(
         rebind_version,
     };
     if names.is_empty() {
-        return context
+        return catalog
             .cluster
             .submit_command(create_command(None))
             .await
             .map(drop);
     }
-    rebind_names(context, names, force, |version| {
+    rebind_names(&catalog.proposer, names, force, |version| {
         create_command(Some(version))
     })
     .await

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use liveshard_cluster::{Cluster, ConflictEffect, Exit, InitSender, create_init_channel};
 use liveshard_model::{Error, Result};
+use liveshard_read::run_on_collection;
+use liveshard_routing::{CollectionResult, ResolvedCollection};
 use liveshard_runtime::{Runtime, request_scope::is_request_expensive};
 use liveshard_storage::StorageContext;
 use liveshard_transfer::Reconciler;
@@ -13,10 +15,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, oneshot};
 
 use crate::{
     admission::{AdmissionController, ReadAdmission},
-    context::Context,
+    components::Components,
     readiness,
     startup::{NodeOptions, start_components},
-    target::{Target, TargetResult},
 };
 
 /// The limit on client requests that one node coordinates at a time.
@@ -38,7 +39,7 @@ pub(crate) enum Phase {
 /// Implements `liveshard_model::Service`. It exists before it is started, so that the protocol
 /// servers can answer health checks during a long join or recovery.
 pub struct Node {
-    pub(crate) context: SetOnce<Arc<Context>>,
+    pub(crate) components: SetOnce<Arc<Components>>,
     init_sender: SetOnce<InitSender>,
     pub(crate) phase: Mutex<Phase>,
     request_permits: Arc<Semaphore>,
@@ -49,7 +50,7 @@ pub struct Node {
 impl Node {
     pub fn new() -> Arc<Self> {
         Arc::new(Self {
-            context: SetOnce::new(),
+            components: SetOnce::new(),
             init_sender: SetOnce::new(),
             phase: Mutex::new(Phase::Starting(JOINING_REASON)),
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS)),
@@ -63,24 +64,24 @@ impl Node {
     pub async fn run_until_exit(&self, runtime: Runtime, options: NodeOptions) -> Result<Exit> {
         let (init_sender, init_receiver) = create_init_channel();
         drop(self.init_sender.set(init_sender));
-        let Some(context) = start_components(runtime, options, init_receiver).await? else {
+        let Some(components) = start_components(runtime, options, init_receiver).await? else {
             return Ok(Exit::Rejoin);
         };
         assert!(
-            self.context.set(context.clone()).is_ok(),
+            self.components.set(components.clone()).is_ok(),
             "a node runs only once"
         );
         let announce_readiness = async {
             let report_reason = |reason| self.advance_phase(Phase::Starting(reason));
-            readiness::wait_until_started(&context, report_reason).await;
+            readiness::wait_until_started(&components.readiness, report_reason).await;
             self.advance_phase(Phase::Started);
-            tracing::info!(node_id = %context.cluster.get_node_id(), "ready");
+            tracing::info!(node_id = %components.cluster.get_node_id(), "ready");
             std::future::pending().await
         };
         tokio::select! {
             biased;
-            exit = context.cluster.wait_for_exit() => Ok(exit),
-            () = context.replication.wait_for_required_restart() => Ok(Exit::Rejoin),
+            exit = components.cluster.wait_for_exit() => Ok(exit),
+            () = components.replication.wait_for_required_restart() => Ok(Exit::Rejoin),
             never = announce_readiness => never,
         }
     }
@@ -92,7 +93,7 @@ impl Node {
 
     pub(crate) async fn found_cluster(&self) -> Result<()> {
         self.init_sender.wait().await.request_init().await?;
-        self.context.wait().await;
+        self.components.wait().await;
         Ok(())
     }
 
@@ -100,8 +101,8 @@ impl Node {
     /// Requests still succeed.
     pub async fn prepare_shutdown(&self) {
         self.advance_phase(Phase::Stopping);
-        if let Some(context) = self.context.get() {
-            let checkpoints = context.replication.shorten_log();
+        if let Some(components) = self.components.get() {
+            let checkpoints = components.replication.shorten_log();
             if tokio::time::timeout(SHUTDOWN_CHECKPOINT_TIMEOUT, checkpoints)
                 .await
                 .is_err()
@@ -110,17 +111,17 @@ impl Node {
                     "checkpoints are unfinished after {SHUTDOWN_CHECKPOINT_TIMEOUT:?}, so the next start replays the log"
                 );
             }
-            context.replication.hand_over_leaderships().await;
+            components.replication.hand_over_leaderships().await;
         }
     }
 
     /// The last call before the process ends. Writes may fail afterwards.
     pub async fn finish_shutdown(&self) {
         const STOP_RECORD_TIMEOUT: Duration = Duration::from_secs(2);
-        if let Some(context) = self.context.get() {
+        if let Some(components) = self.components.get() {
             let record_stop = async {
-                context.cluster.record_orderly_stop().await;
-                context.replication.write_wal_summary().await;
+                components.cluster.record_orderly_stop().await;
+                components.replication.write_wal_summary().await;
             };
             let _ = tokio::time::timeout(STOP_RECORD_TIMEOUT, record_stop).await;
         }
@@ -128,52 +129,54 @@ impl Node {
 
     /// `None` until the node has joined its cluster and recovered its WAL.
     pub fn get_cluster(&self) -> Option<&Cluster> {
-        Some(&self.context.get()?.cluster)
+        Some(&self.components.get()?.cluster)
     }
 
     /// `None` until the node has joined its cluster and recovered its WAL.
     pub fn get_reconciler(&self) -> Option<&Reconciler> {
-        Some(&self.context.get()?.reconciler)
+        Some(&self.components.get()?.reconciler)
     }
 
     /// `None` until the node has joined its cluster and recovered its WAL.
     pub fn get_storage(&self) -> Option<&StorageContext> {
-        Some(&self.context.get()?.storage)
+        Some(&self.components.get()?.storage)
     }
 
     /// Whether a transfer delays the writes of the collection `name`.
     pub(crate) fn has_write_limit(&self, name: &str) -> bool {
-        self.context.get().is_some_and(|context| {
-            let limits = context.reconciler.get_write_limits();
-            (context.cluster.load_map().resolve_name(name))
+        self.components.get().is_some_and(|components| {
+            let limits = components.reconciler.get_write_limits();
+            (components.cluster.load_map().resolve_name(name))
                 .is_some_and(|collection| limits.is_collection_limited(collection.id))
         })
     }
 
     /// Tells the other nodes which fraction of its cores this process has recently used.
     pub fn report_cpu_utilization(&self, utilization: f32) {
-        if let Some(context) = self.context.get() {
-            context
+        if let Some(components) = self.components.get() {
+            components
                 .transport
                 .set_cpu_permille((1000.0 * utilization) as u16);
         }
     }
 
     /// The request holds the permit until it ends.
-    pub(crate) fn admit_request(&self) -> Result<(&Arc<Context>, OwnedSemaphorePermit)> {
-        let (context, permit) = self.admit_operator_request()?;
-        readiness::check_cluster_version(context)
+    pub(crate) fn admit_request(&self) -> Result<(&Arc<Components>, OwnedSemaphorePermit)> {
+        let (components, permit) = self.admit_operator_request()?;
+        readiness::check_cluster_version(&components.cluster)
             .map_err(|reason| Error::Unavailable(format!("The peer is starting: {reason}")))?;
-        Ok((context, permit))
+        Ok((components, permit))
     }
 
     /// Like `admit_request`, for the requests that restore the metadata quorum, which an upgrade needs.
-    pub(crate) fn admit_operator_request(&self) -> Result<(&Arc<Context>, OwnedSemaphorePermit)> {
-        let context = self
-            .context
+    pub(crate) fn admit_operator_request(
+        &self,
+    ) -> Result<(&Arc<Components>, OwnedSemaphorePermit)> {
+        let components = self
+            .components
             .get()
             .ok_or_else(|| Error::Unavailable(format!("The peer is starting: {JOINING_REASON}")))?;
-        if let Some(message) = context
+        if let Some(message) = components
             .cluster
             .find_conflict(ConflictEffect::RefusesRequests)
         {
@@ -188,24 +191,30 @@ impl Node {
                     "The peer is at its limit of {MAX_CONCURRENT_REQUESTS} concurrent requests"
                 ))
             })?;
-        Ok((context, permit))
+        Ok((components, permit))
     }
 
     /// Admits a read of points, and runs it on the collection that `name` is bound to.
     pub(crate) async fn run_read<'a, T, F>(
         &'a self,
         name: &str,
-        read: impl Fn(&'a Arc<Context>, Target) -> F,
+        read: impl Fn(&'a Arc<Components>, ResolvedCollection) -> F,
     ) -> Result<T>
     where
-        F: Future<Output = TargetResult<T>>,
+        F: Future<Output = CollectionResult<T>>,
     {
-        let (context, _permit) = self.admit_request()?;
-        let request = std::pin::pin!(context.run_on_target(name, |target| read(context, target)));
+        let (components, _permit) = self.admit_request()?;
+        let request = std::pin::pin!(run_on_collection(
+            &components.reader,
+            name,
+            |resolved| read(components, resolved)
+        ));
         let start_time = tokio::time::Instant::now();
         let output = self.read_admission.run_read(request).await?;
         if !is_request_expensive() {
-            context.read_latencies.record_latency(start_time.elapsed());
+            components
+                .read_latencies
+                .record_latency(start_time.elapsed());
         }
         Ok(output)
     }
@@ -213,14 +222,14 @@ impl Node {
     /// Admits a request of several steps, which must not stop midway if its client disconnects.
     pub(crate) async fn run_to_completion<T: Send + 'static, F>(
         &self,
-        run_request: impl FnOnce(Arc<Context>) -> F,
+        run_request: impl FnOnce(Arc<Components>) -> F,
     ) -> Result<T>
     where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let (context, permit) = self.admit_request()?;
-        let (request, (sender, receiver)) = (run_request(context.clone()), oneshot::channel());
-        let task = context.runtime.spawn_subtask(async move {
+        let (components, permit) = self.admit_request()?;
+        let (request, (sender, receiver)) = (run_request(components.clone()), oneshot::channel());
+        let task = components.runtime.spawn_subtask(async move {
             let _ = sender.send(request.await);
             drop(permit);
         });

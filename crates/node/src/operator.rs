@@ -1,11 +1,9 @@
-//! Implements `OperatorService`, and applies the operators' settings in the map to this node.
-
-use std::{num::NonZeroU64, sync::Arc};
+//! Implements `OperatorService`.
 
 use async_trait::async_trait;
 use liveshard_model::{ClusterOperation, ClusterOverview, OperatorService, Result, TransferPlan};
 
-use crate::{Node, context::Context, status::collect_transfer_progress};
+use crate::{node::Node, status::collect_transfer_progress};
 
 #[async_trait]
 impl OperatorService for Node {
@@ -14,14 +12,14 @@ impl OperatorService for Node {
     }
 
     async fn get_overview(&self) -> Result<ClusterOverview> {
-        let (context, _permit) = self.admit_operator_request()?;
-        let mut overview = context.cluster.get_overview().await;
-        let conflicts = context.cluster.list_conflicts().into_iter();
+        let (components, _permit) = self.admit_operator_request()?;
+        let mut overview = components.cluster.get_overview().await;
+        let conflicts = components.cluster.list_conflicts().into_iter();
         overview.cluster_conflicts = conflicts.map(|conflict| conflict.message).collect();
         let target_ids = (overview.transfers.iter())
             .filter_map(|transfer| transfer.plan.added_peer_id)
             .collect();
-        let progress = collect_transfer_progress(context, target_ids).await;
+        let progress = collect_transfer_progress(&components.transport, target_ids).await;
         for transfer in &mut overview.transfers {
             if let Some(progress) = progress.get(&transfer.transfer_id)
                 && progress.total_byte_count > 0
@@ -38,30 +36,10 @@ impl OperatorService for Node {
         operation: ClusterOperation,
         is_dry_run: bool,
     ) -> Result<TransferPlan> {
-        let (context, _permit) = self.admit_operator_request()?;
-        context.cluster.run_operation(operation, is_dry_run).await
-    }
-}
-
-/// `configured_rate` limits transfers, in bytes per second, while the map has no throttle.
-pub(crate) async fn apply_settings(context: Arc<Context>, configured_rate: Option<NonZeroU64>) {
-    let (mut map, mut applied_rate) = (context.cluster.load_map(), None);
-    loop {
-        let rate = map.throttle_bytes_per_second.or(configured_rate);
-        if std::mem::replace(&mut applied_rate, rate) != rate {
-            context.runtime.get_bulk_io().set_transfer_limit(rate);
-        }
-        let nodes = map
-            .nodes
-            .values()
-            .filter(|node| node.max_maintenance_downtime.is_some());
-        context
-            .replication
-            .set_maintenance_nodes(nodes.map(|node| node.id).collect());
-        let version = map.version;
-        map = context
+        let (components, _permit) = self.admit_operator_request()?;
+        components
             .cluster
-            .wait_for_map(|next_map| next_map.version > version)
-            .await;
+            .run_operation(operation, is_dry_run)
+            .await
     }
 }

@@ -6,12 +6,15 @@ use std::{
     time::Duration,
 };
 
-use liveshard_cluster::ConflictEffect;
+use liveshard_cluster::{Cluster, ConflictEffect};
 use liveshard_model::{ClusterVersion, ReplicaId, ShardHealth, ShardKey, SpaceLevel, TransferId};
+use liveshard_replication::Replication;
+use liveshard_routing::{get_codebook, get_local_replica};
 use liveshard_shard_map::{Planner, Replica, Shard};
+use liveshard_storage::StorageContext;
+use liveshard_transfer::Reconciler;
+use liveshard_transport::Transport;
 use tokio::time::{Instant, sleep};
-
-use crate::context::Context;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Each check requests a report from every node.
@@ -23,27 +26,36 @@ const MAX_REBUILD_ATTEMPT_COUNT: usize = 3;
 /// Requests succeed without codebooks and peer statuses, but are slower and cost the peers more.
 const WARMUP_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The components whose state determines readiness.
+pub(crate) struct ReadinessChecker {
+    pub transport: Transport,
+    pub cluster: Cluster,
+    pub replication: Replication,
+    pub storage: Arc<StorageContext>,
+    pub reconciler: Reconciler,
+}
+
 /// Why a node is not ready. `/readyz` needs no key, so the text contains no name or address.
 pub(crate) type Reason = &'static str;
 
 /// Below `ClusterVersion::MINIMUM`, the shard map lacks the fields on which the guarantees rely.
-pub(crate) fn check_cluster_version(context: &Context) -> Result<(), Reason> {
-    if context.cluster.load_map().cluster_version < ClusterVersion::MINIMUM {
+pub(crate) fn check_cluster_version(cluster: &Cluster) -> Result<(), Reason> {
+    if cluster.load_map().cluster_version < ClusterVersion::MINIMUM {
         return Err("it waits for a metadata quorum to raise the cluster version");
     }
     Ok(())
 }
 
 /// The conditions that apply during the whole life of the process, for load balancers.
-pub(crate) fn check_serving(context: &Context) -> Result<(), Reason> {
-    let cluster = &context.cluster;
-    if !(context.transport.get_peer_status(cluster.get_node_id())).is_healthy() {
+pub(crate) fn check_serving(checker: &ReadinessChecker) -> Result<(), Reason> {
+    let cluster = &checker.cluster;
+    if !(checker.transport.get_peer_status(cluster.get_node_id())).is_healthy() {
         return Err("its disk does not respond");
     }
     if !cluster.has_node_majority() {
         return Err("it cannot reach a majority of the cluster's nodes");
     }
-    check_cluster_version(context)?;
+    check_cluster_version(&checker.cluster)?;
     match cluster.find_conflict(ConflictEffect::NotReady) {
         Some(_) => Err("another cluster lists its address"),
         None => Ok(()),
@@ -53,20 +65,20 @@ pub(crate) fn check_serving(context: &Context) -> Result<(), Reason> {
 /// Returns once a rolling restart may stop the next node: each local replica has caught up, is on
 /// a full disk, or belongs to a group that is unavailable although this node has done its part.
 /// Each replica of a predecessor is rebuilt, or cannot be.
-pub(crate) async fn wait_until_started(context: &Context, report_reason: impl Fn(Reason)) {
+pub(crate) async fn wait_until_started(checker: &ReadinessChecker, report_reason: impl Fn(Reason)) {
     let warmup_deadline = Instant::now() + WARMUP_TIMEOUT;
     let (mut outage, mut rebuild_outage) = (OutageDetector::default(), OutageDetector::default());
     let mut attempts = RebuildAttempts::default();
     loop {
         let check_startup = async {
-            check_serving(context)?;
-            if !is_warm(context) && Instant::now() < warmup_deadline {
+            check_serving(checker)?;
+            if !is_warm(checker) && Instant::now() < warmup_deadline {
                 return Err("it is connecting to its peers and loading codebooks");
             }
-            let has_quorum = context.cluster.read_linearizable_map().await.is_ok();
-            check_metadata(context, has_quorum)?;
-            check_rebuilds(context, has_quorum, &mut attempts, &mut rebuild_outage).await?;
-            check_replicas(context, &mut outage).await
+            let has_quorum = checker.cluster.read_linearizable_map().await.is_ok();
+            check_metadata(checker, has_quorum)?;
+            check_rebuilds(checker, has_quorum, &mut attempts, &mut rebuild_outage).await?;
+            check_replicas(checker, &mut outage).await
         };
         match check_startup.await {
             Ok(()) => return,
@@ -76,26 +88,26 @@ pub(crate) async fn wait_until_started(context: &Context, report_reason: impl Fn
     }
 }
 
-fn is_warm(context: &Context) -> bool {
-    let map = context.cluster.load_map();
+fn is_warm(checker: &ReadinessChecker) -> bool {
+    let map = checker.cluster.load_map();
     let mut statuses =
-        (map.nodes.keys()).map(|&node_id| context.transport.get_peer_status(node_id));
+        (map.nodes.keys()).map(|&node_id| checker.transport.get_peer_status(node_id));
     statuses.all(|status| status.is_reachable || status.is_down)
         && map.collections.values().all(|collection| {
             (collection.codebooks.keys())
-                .all(|name| context.get_codebook(collection, name).is_some())
+                .all(|name| get_codebook(&checker.storage, collection, name).is_some())
         })
 }
 
 const UNCONFIRMED_DISK: Reason = "its peers have not confirmed that its disk is current";
 
 /// A cached map may lack local replicas, so it suffices only while there is no metadata quorum.
-fn check_metadata(context: &Context, has_quorum: bool) -> Result<(), Reason> {
-    let cluster = &context.cluster;
+fn check_metadata(checker: &ReadinessChecker, has_quorum: bool) -> Result<(), Reason> {
+    let cluster = &checker.cluster;
     let map = cluster.load_map();
     let mut voters = map.metadata_group.voters.iter();
     let voter = voters.find(|voter| voter.node_id == cluster.get_node_id());
-    let group = voter.and_then(|voter| context.replication.find_group(voter.replica_id));
+    let group = voter.and_then(|voter| checker.replication.find_group(voter.replica_id));
     match group.map(|group| group.get_status()) {
         _ if cluster.may_have_rolled_back_map() => Err(UNCONFIRMED_DISK),
         Some(status) if status.is_recovering => Err(UNCONFIRMED_DISK),
@@ -107,14 +119,14 @@ fn check_metadata(context: &Context, has_quorum: bool) -> Result<(), Reason> {
 
 /// Until the replicas of a lost disk are rebuilt, the stop of another node takes their majority.
 async fn check_rebuilds(
-    context: &Context,
+    checker: &ReadinessChecker,
     has_quorum: bool,
     attempts: &mut RebuildAttempts,
     outage: &mut OutageDetector,
 ) -> Result<(), Reason> {
-    let map = context.cluster.load_map();
+    let map = checker.cluster.load_map();
     let has_predecessor = |replicas: &[Replica]| {
-        (replicas.iter()).any(|replica| context.cluster.is_predecessor(replica.node_id))
+        (replicas.iter()).any(|replica| checker.cluster.is_predecessor(replica.node_id))
     };
     let shards = map
         .iter_shards()
@@ -138,7 +150,7 @@ async fn check_rebuilds(
             .filter_map(|&key| planner.map.get_shard(key));
         !has_quorum || !(can_replace_voter || shards.any(can_rebuild))
     };
-    match outage.has_lasted(context, is_outage).await {
+    match outage.has_lasted(checker, is_outage).await {
         true => Ok(()),
         false => Err("the replicas of a removed node are being rebuilt"),
     }
@@ -161,16 +173,19 @@ impl RebuildAttempts {
     }
 }
 
-async fn check_replicas(context: &Context, outage: &mut OutageDetector) -> Result<(), Reason> {
-    let (map, node_id) = (context.cluster.load_map(), context.cluster.get_node_id());
+async fn check_replicas(
+    checker: &ReadinessChecker,
+    outage: &mut OutageDetector,
+) -> Result<(), Reason> {
+    let (map, node_id) = (checker.cluster.load_map(), checker.cluster.get_node_id());
     let (mut lagging_keys, mut is_recovering, mut has_serving_replica) = (Vec::new(), false, false);
     for shard in map.iter_shards() {
         let Some(member) = shard.find_replica(node_id) else {
             continue;
         };
-        let replica = context.get_local_replica(shard.key);
+        let replica = get_local_replica(&checker.reconciler, shard.key);
         match replica.map(|replica| replica.get_group().get_status()) {
-            None if !context.reconciler.has_failed_to_open(member.replica_id) => {
+            None if !checker.reconciler.has_failed_to_open(member.replica_id) => {
                 return Err("it is loading its replicas");
             }
             Some(status) if status.is_recovering => {
@@ -185,12 +200,12 @@ async fn check_replicas(context: &Context, outage: &mut OutageDetector) -> Resul
         return Ok(());
     }
     // The leaders send no upsert to a full disk, so its replicas cannot catch up.
-    let is_disk_full = !is_recovering && context.storage.get_space_level() == SpaceLevel::Exhausted;
+    let is_disk_full = !is_recovering && checker.storage.get_space_level() == SpaceLevel::Exhausted;
     let is_outage = move |planner: Planner| {
         (is_disk_full || are_shards_unavailable(planner, &lagging_keys))
             && (!is_recovering || (has_serving_replica && is_every_node_impaired(planner)))
     };
-    match outage.has_lasted(context, is_outage).await {
+    match outage.has_lasted(checker, is_outage).await {
         true => Ok(()),
         false if is_recovering => Err(UNCONFIRMED_DISK),
         false => Err("its replicas are catching up"),
@@ -224,11 +239,11 @@ struct OutageDetector {
 impl OutageDetector {
     async fn has_lasted(
         &mut self,
-        context: &Context,
+        checker: &ReadinessChecker,
         is_outage: impl FnOnce(Planner) -> bool + Send + 'static,
     ) -> bool {
         if self.check_time.get_or_insert_with(Instant::now).elapsed() >= OUTAGE_CHECK_INTERVAL {
-            let cluster = &context.cluster;
+            let cluster = &checker.cluster;
             match cluster
                 .observe_and_plan(cluster.load_map(), is_outage)
                 .await

@@ -4,9 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use async_trait::async_trait;
 use liveshard_model::*;
+use liveshard_read::{
+    count_facets, count_points, query_groups, query_points, resolve_confirmed_collection,
+    retrieve_points, scroll_points,
+};
+use liveshard_routing::{
+    find_in_recent_map, read_current_map, require_collection, resolve_current_collection,
+};
+use liveshard_write::write_points;
 
 use crate::{
-    Node, catalog, node::Phase, read, readiness, status, target::require_collection, write,
+    catalog,
+    node::{Node, Phase},
+    readiness, status,
 };
 
 impl Node {
@@ -18,8 +28,8 @@ impl Node {
     ) -> Result<u64> {
         let is_delayed = self.has_write_limit(name);
         let name = name.to_owned();
-        let write = self.run_to_completion(|context| async move {
-            write::write_points(&context, &name, request, token).await
+        let write = self.run_to_completion(|components| async move {
+            write_points(&components.writer, &name, request, token).await
         });
         if is_delayed {
             // The admission would take the intended latency for an overload, and refuse writes.
@@ -35,17 +45,20 @@ impl Service for Node {
         let phase = *self.phase.lock();
         match phase {
             Phase::Starting(reason) => Err(reason),
-            Phase::Started => {
-                readiness::check_serving(self.context.get().expect("the node has started"))
-            }
+            Phase::Started => readiness::check_serving(
+                &self
+                    .components
+                    .get()
+                    .expect("the node has started")
+                    .readiness,
+            ),
             Phase::Stopping => Err("it is stopping"),
         }
     }
 
     async fn list_collections(&self) -> Result<Vec<String>> {
-        let (context, _permit) = self.admit_request()?;
-        Ok(context
-            .read_current_map()
+        let (components, _permit) = self.admit_request()?;
+        Ok(read_current_map(&components.cluster)
             .await?
             .collection_names
             .keys()
@@ -54,29 +67,28 @@ impl Service for Node {
     }
 
     async fn create_collection(&self, name: &str, request: CreateCollection) -> Result<()> {
-        let (context, _permit) = self.admit_request()?;
+        let (components, _permit) = self.admit_request()?;
         validate_name(name)?;
         request.validate()?;
-        context.cluster.create_collection(name, request).await
+        components.cluster.create_collection(name, request).await
     }
 
     async fn update_collection(&self, name: &str, request: UpdateCollection) -> Result<()> {
-        let (context, _permit) = self.admit_request()?;
-        catalog::update_collection(context, name, request).await
+        let (components, _permit) = self.admit_request()?;
+        catalog::update_collection(&components.catalog, name, request).await
     }
 
     async fn delete_collection(&self, name: &str, force: bool) -> Result<bool> {
         let name = name.to_owned();
-        self.run_to_completion(|context| async move {
-            catalog::delete_collection(&context, &name, force).await
+        self.run_to_completion(|components| async move {
+            catalog::delete_collection(&components.catalog, &name, force).await
         })
         .await
     }
 
     async fn get_collection_config(&self, name: &str) -> Result<CollectionConfig> {
-        let (context, _permit) = self.admit_request()?;
-        Ok(context
-            .resolve_confirmed_target(name)
+        let (components, _permit) = self.admit_request()?;
+        Ok(resolve_confirmed_collection(&components.reader, name)
             .await?
             .collection
             .config
@@ -84,8 +96,8 @@ impl Service for Node {
     }
 
     async fn get_collection_info(&self, name: &str) -> Result<CollectionInfo> {
-        let (context, _permit) = self.admit_request()?;
-        status::get_collection_info(context, name).await
+        let (components, _permit) = self.admit_request()?;
+        status::get_collection_info(&components.status, name).await
     }
 
     async fn set_payload_index(
@@ -95,15 +107,15 @@ impl Service for Node {
         schema: Option<FieldSchema>,
     ) -> Result<()> {
         let name = name.to_owned();
-        self.run_to_completion(|context| async move {
-            catalog::set_payload_index(&context, &name, key, schema, None).await
+        self.run_to_completion(|components| async move {
+            catalog::set_payload_index(&components.catalog, &name, key, schema, None).await
         })
         .await
     }
 
     async fn list_aliases(&self) -> Result<Vec<Alias>> {
-        let (context, _permit) = self.admit_request()?;
-        Ok(context.read_current_map().await?.list_aliases())
+        let (components, _permit) = self.admit_request()?;
+        Ok(read_current_map(&components.cluster).await?.list_aliases())
     }
 
     fn get_name_bindings(&self, names: &BTreeSet<String>) -> BTreeMap<String, NameBinding> {
@@ -116,8 +128,8 @@ impl Service for Node {
     }
 
     async fn update_aliases(&self, operations: Vec<AliasOperation>, force: bool) -> Result<()> {
-        self.run_to_completion(|context| async move {
-            catalog::update_aliases(&context, operations, force).await
+        self.run_to_completion(|components| async move {
+            catalog::update_aliases(&components.catalog, operations, force).await
         })
         .await
     }
@@ -132,22 +144,22 @@ impl Service for Node {
         ids: Vec<PointId>,
         projection: Projection,
     ) -> Result<Vec<Record>> {
-        self.run_read(name, |context, target| {
-            read::retrieve_points(context, target, &ids, &projection)
+        self.run_read(name, |components, target| {
+            retrieve_points(&components.reader, target, &ids, &projection)
         })
         .await
     }
 
     async fn scroll_points(&self, name: &str, request: ScrollRequest) -> Result<ScrollPage> {
-        self.run_read(name, |context, target| {
-            read::scroll_points(context, target, request.clone())
+        self.run_read(name, |components, target| {
+            scroll_points(&components.reader, target, request.clone())
         })
         .await
     }
 
     async fn count_points(&self, name: &str, filter: Filter) -> Result<u64> {
-        self.run_read(name, |context, target| {
-            read::count_points(context, target, filter.clone())
+        self.run_read(name, |components, target| {
+            count_points(&components.reader, target, filter.clone())
         })
         .await
     }
@@ -157,34 +169,34 @@ impl Service for Node {
         name: &str,
         requests: Vec<QueryRequest>,
     ) -> Result<Vec<Vec<ScoredRecord>>> {
-        self.run_read(name, |context, target| {
-            read::query_points(context, target, requests.clone())
+        self.run_read(name, |components, target| {
+            query_points(&components.executor, target, requests.clone())
         })
         .await
     }
 
     async fn query_groups(&self, name: &str, request: GroupRequest) -> Result<Vec<PointGroup>> {
-        self.run_read(name, |context, target| {
-            read::query_groups(context, target, request.clone())
+        self.run_read(name, |components, target| {
+            query_groups(&components.executor, target, request.clone())
         })
         .await
     }
 
     async fn count_facets(&self, name: &str, request: FacetRequest) -> Result<Vec<FacetHit>> {
-        self.run_read(name, |context, target| {
-            read::count_facets(context, target, request.clone())
+        self.run_read(name, |components, target| {
+            count_facets(&components.reader, target, request.clone())
         })
         .await
     }
 
     async fn get_cluster_info(&self) -> Result<ClusterInfo> {
-        let (context, _permit) = self.admit_operator_request()?;
-        Ok(context.cluster.get_cluster_info().await)
+        let (components, _permit) = self.admit_operator_request()?;
+        Ok(components.cluster.get_cluster_info().await)
     }
 
     async fn get_collection_cluster_info(&self, name: &str) -> Result<CollectionClusterInfo> {
-        let (context, _permit) = self.admit_request()?;
-        status::get_collection_cluster_info(context, name).await
+        let (components, _permit) = self.admit_request()?;
+        status::get_collection_cluster_info(&components.status, name).await
     }
 
     async fn change_shard(
@@ -193,9 +205,12 @@ impl Service for Node {
         shard_id: ShardId,
         operation: ShardOperation,
     ) -> Result<()> {
-        let (context, _permit) = self.admit_request()?;
-        let collection_id = context.resolve_current_target(name).await?.collection.id;
-        context
+        let (components, _permit) = self.admit_request()?;
+        let collection_id = resolve_current_collection(&components.cluster, name)
+            .await?
+            .collection
+            .id;
+        components
             .cluster
             .change_shard(
                 ShardKey {
@@ -208,8 +223,8 @@ impl Service for Node {
     }
 
     async fn set_node_draining(&self, node_id: NodeId, is_draining: bool) -> Result<()> {
-        let (context, _permit) = self.admit_request()?;
-        context
+        let (components, _permit) = self.admit_request()?;
+        components
             .cluster
             .set_node_draining(node_id, is_draining)
             .await
@@ -223,15 +238,16 @@ impl Service for Node {
         accepts_data_loss: bool,
     ) -> Result<RecoveryOutcome> {
         let name = name.to_owned();
-        self.run_to_completion(|context| async move {
-            let collection_id = context
-                .find_in_recent_map(|map| Ok(require_collection(map, &name)?.id))
-                .await?;
+        self.run_to_completion(|components| async move {
+            let collection_id = find_in_recent_map(&components.cluster, |map| {
+                Ok(require_collection(map, &name)?.id)
+            })
+            .await?;
             let shard_key = ShardKey {
                 collection_id,
                 shard_id,
             };
-            context
+            components
                 .reconciler
                 .recover_shard(shard_key, source_node_id, accepts_data_loss)
                 .await
@@ -240,20 +256,20 @@ impl Service for Node {
     }
 
     async fn recover_without_node(&self, node_id: NodeId, accepts_data_loss: bool) -> Result<()> {
-        let (context, _permit) = self.admit_operator_request()?;
-        (context
+        let (components, _permit) = self.admit_operator_request()?;
+        (components
             .cluster
             .recover_without_node(node_id, accepts_data_loss))
         .await
     }
 
     async fn recover_metadata(&self, accepts_data_loss: bool) -> Result<RecoveryOutcome> {
-        let (context, _permit) = self.admit_operator_request()?;
-        context.cluster.recover_metadata(accepts_data_loss).await
+        let (components, _permit) = self.admit_operator_request()?;
+        components.cluster.recover_metadata(accepts_data_loss).await
     }
 
     async fn remove_node(&self, node_id: NodeId, force: bool) -> Result<()> {
-        let (context, _permit) = self.admit_operator_request()?;
-        context.cluster.remove_node(node_id, force).await
+        let (components, _permit) = self.admit_operator_request()?;
+        components.cluster.remove_node(node_id, force).await
     }
 }

@@ -5,10 +5,9 @@ use std::{io, path::Path, sync::Arc, time::Duration};
 
 use liveshard_model::{SpaceLevel, compute_reserve_bytes};
 use liveshard_runtime::{BulkClass, CachePolicy, Runtime};
+use liveshard_storage::StorageContext;
 use liveshard_wal::{Wal, WalOptions};
 use tokio::time::{sleep, timeout};
-
-use crate::context::Context;
 
 const RESERVE_PATH: &str = "reserve";
 /// The number of free inodes that has the role of the reserve.
@@ -40,11 +39,11 @@ impl SpaceMonitor {
         Ok(monitor)
     }
 
-    pub async fn monitor_space(mut self, context: Arc<Context>, wal: Wal) {
+    pub async fn monitor_space(mut self, storage: Arc<StorageContext>, wal: Wal) {
         let mut commits = wal.subscribe_durable_sequence();
         loop {
             let delay = self
-                .update_level(&context, &wal)
+                .update_level(&storage, &wal)
                 .await
                 .unwrap_or_else(|error| {
                     tracing::warn!(%error, "cannot maintain the disk space reserve");
@@ -60,19 +59,19 @@ impl SpaceMonitor {
     }
 
     /// Returns the delay until the next call.
-    async fn update_level(&mut self, context: &Context, wal: &Wal) -> io::Result<Duration> {
+    async fn update_level(&mut self, storage: &StorageContext, wal: &Wal) -> io::Result<Duration> {
         let space = self.runtime.measure_space().await?;
         let budget = self.runtime.get_space_budget();
-        let unflushed_bytes = context.storage.get_unflushed_bytes();
+        let unflushed_bytes = storage.get_unflushed_bytes();
         let available_bytes =
             (space.free_bytes).saturating_sub(unflushed_bytes + budget.get_reserved_file_bytes());
         let reserve_bytes = compute_reserve_bytes(space.total_bytes);
-        let previous_level = context.storage.get_space_level();
+        let previous_level = storage.get_space_level();
         let mut level = previous_level
             .compute_next_level(available_bytes, reserve_bytes)
             .max(previous_level.compute_next_level(space.free_inode_count, RESERVE_INODE_COUNT));
         // The disk looks free only because a replica lacks its data.
-        let has_claim = context.storage.has_space_claim();
+        let has_claim = storage.has_space_claim();
         if has_claim {
             level = level.max(SpaceLevel::Low);
         }
@@ -85,7 +84,7 @@ impl SpaceMonitor {
                 free_inode_count = space.free_inode_count,
                 "the disk space level changed"
             );
-            context.storage.set_space_level(level);
+            storage.set_space_level(level);
             wal.set_space_level(level);
         }
 

@@ -8,26 +8,32 @@ use liveshard_backup::{BackupOptions, Repository};
 use liveshard_cluster::{
     Cluster, ClusterOptions, InitReceiver, check_data_directory, join_cluster,
 };
+use liveshard_codebook::{CodebookManager, start_codebook_tasks};
 use liveshard_model::{Error, Result};
+use liveshard_read::{QueryExecutor, ShardReader};
 use liveshard_replication::{
     Replication, ReplicationOptions, remove_fences, write_truncation_marker,
 };
+use liveshard_routing::register_map_handlers;
 use liveshard_runtime::{Runtime, retry_on_full_disk};
+use liveshard_snapshot::{
+    RestoreCoordinator, SnapshotCoordinator, SnapshotServer, start_snapshot_tasks,
+};
 use liveshard_storage::{StorageContext, StorageOptions};
 use liveshard_transfer::Reconciler;
 use liveshard_transport::Transport;
 use liveshard_wal::{Wal, WalError, WalOptions};
-use parking_lot::Mutex;
+use liveshard_write::{ProposalServer, Proposer, WriteCoordinator, complete_fences};
 
 use crate::{
-    codebook,
-    context::Context,
+    catalog::Catalog,
+    components::Components,
     disk_watchdog::DiskWatchdog,
-    map_fences, operator, read, rebind, snapshot,
+    readiness::ReadinessChecker,
+    settings::apply_settings,
     space_monitor::SpaceMonitor,
-    status,
+    status::{StatusReporter, register_status_handlers},
     transfer_pacing::{ReadLatencies, pace_transfers},
-    write,
 };
 
 #[derive(Clone, Debug)]
@@ -94,7 +100,7 @@ pub(crate) async fn start_components(
     runtime: Runtime,
     options: NodeOptions,
     init_receiver: InitReceiver,
-) -> Result<Option<Arc<Context>>> {
+) -> Result<Option<Arc<Components>>> {
     check_data_directory(&runtime).await?;
     runtime.get_reclaimer().resume_removals();
     let address = &options.peer_listen_address;
@@ -149,42 +155,119 @@ pub(crate) async fn start_components(
     if !options.scrub_interval.is_zero() {
         reconciler.start_scrub(options.scrub_interval);
     }
-    let context = Arc::new(Context {
-        read_router: read::ReadRouter::new(transport.clone()),
-        read_queue: read::ReadQueue::new(&runtime),
-        remote_parts: read::RemoteParts::new(&runtime),
-        search_coalescer: read::SearchCoalescer::default(),
-        search_load: read::SearchLoad::default(),
-        delegate_permits: Default::default(),
-        measured_recalls: Default::default(),
-        leader_hints: write::LeaderHints::default(),
-        read_latencies: ReadLatencies::default(),
-        served_restores: snapshot::ServedRestores::from_map(&cluster.load_map()),
+
+    let reader = ShardReader::start(
+        runtime.clone(),
+        transport.clone(),
+        cluster.clone(),
+        replication.clone(),
+        reconciler.clone(),
+    );
+    let executor = QueryExecutor::start(reader.clone(), storage.clone());
+    let proposal_server = ProposalServer::new(
+        runtime.clone(),
+        cluster.clone(),
+        storage.clone(),
+        reconciler.clone(),
+    );
+    let proposer = Proposer::start(
+        runtime.clone(),
+        transport.clone(),
+        cluster.clone(),
+        replication.clone(),
+        reconciler.clone(),
+        proposal_server,
+    );
+    let writer = WriteCoordinator::start(
+        runtime.clone(),
+        cluster.clone(),
+        storage.clone(),
+        reader.clone(),
+        proposer.clone(),
+    );
+    let codebooks = CodebookManager::new(
+        runtime.clone(),
+        transport.clone(),
+        cluster.clone(),
+        storage.clone(),
+        reconciler.clone(),
+        reader.clone(),
+        executor.clone(),
+    );
+    let snapshot_server = SnapshotServer::new(
+        runtime.clone(),
+        cluster.clone(),
+        replication.clone(),
+        storage.clone(),
+        reconciler.clone(),
+        repository.clone(),
+        proposer.clone(),
+    );
+    let snapshots = SnapshotCoordinator::new(
+        runtime.clone(),
+        transport.clone(),
+        cluster.clone(),
+        repository,
+    );
+    let restores = RestoreCoordinator::new(
+        snapshots.clone(),
+        storage.clone(),
+        reconciler.clone(),
+        reader.clone(),
+        proposer.clone(),
+    );
+    let status = Arc::new(StatusReporter {
+        transport: transport.clone(),
+        cluster: cluster.clone(),
+        reconciler: reconciler.clone(),
+        reader: reader.clone(),
+        codebooks: codebooks.clone(),
+    });
+    let read_latencies = Arc::new(ReadLatencies::default());
+    register_map_handlers(&transport, &cluster);
+    register_status_handlers(&status);
+
+    start_codebook_tasks(&codebooks);
+    let monitoring = space_monitor.monitor_space(storage.clone(), wal);
+    runtime.spawn_task(monitoring).detach();
+    start_snapshot_tasks(&snapshot_server, &snapshots, &restores);
+    let fencing = complete_fences(runtime.clone(), cluster.clone(), reconciler.clone());
+    runtime.spawn_task(fencing).detach();
+    let settings = apply_settings(
+        runtime.clone(),
+        cluster.clone(),
+        replication.clone(),
+        options.max_transfer_rate,
+    );
+    runtime.spawn_task(settings).detach();
+    let pacing = pace_transfers(runtime.clone(), cluster.clone(), read_latencies.clone());
+    runtime.spawn_task(pacing).detach();
+
+    Ok(Some(Arc::new(Components {
+        catalog: Catalog {
+            transport: transport.clone(),
+            cluster: cluster.clone(),
+            proposer,
+        },
+        readiness: ReadinessChecker {
+            transport: transport.clone(),
+            cluster: cluster.clone(),
+            replication: replication.clone(),
+            storage: storage.clone(),
+            reconciler: reconciler.clone(),
+        },
         runtime,
         transport,
         replication,
         cluster,
         storage,
         reconciler,
-        repository,
-        leased_snapshot_names: Mutex::default(),
-    });
-    read::register_handlers(&context);
-    write::register_handlers(&context);
-    context.register_handler(rebind::confirm_stored_map);
-    context.register_handler(crate::descriptions::compare_map);
-    status::register_handlers(&context);
-    codebook::start_tasks(&context);
-    context
-        .runtime
-        .spawn_task(space_monitor.monitor_space(context.clone(), wal))
-        .detach();
-    snapshot::start_tasks(&context);
-    let fencing = map_fences::complete_fences(context.clone());
-    context.runtime.spawn_task(fencing).detach();
-    let settings = operator::apply_settings(context.clone(), options.max_transfer_rate);
-    context.runtime.spawn_task(settings).detach();
-    let pacing = pace_transfers(context.clone());
-    context.runtime.spawn_task(pacing).detach();
-    Ok(Some(context))
+        reader,
+        executor,
+        writer,
+        snapshots,
+        restores,
+        status,
+        read_latencies,
+    })))
 }

@@ -3,27 +3,31 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
-use futures::future::join_all;
+use liveshard_cluster::Cluster;
+use liveshard_codebook::{CodebookManager, collect_estimated_recalls, requires_resized_codebook};
 use liveshard_model::{
     CollectionClusterInfo, CollectionId, CollectionInfo, CollectionStatus, Error, MapVersion,
     NodeId, ReplicaState, Result, ShardKey, Statistics, TransferId, TransferProgress,
 };
-use liveshard_shard_map::Collection;
-use liveshard_transport::{Rpc, TrafficClass};
-use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
-
-use crate::{
-    codebook::{collect_estimated_recalls, is_codebook_outgrown},
-    context::Context,
-    read::{CollectStatistics, read_all_shards},
-    target::{Target, TargetError, TargetResult, require_collection},
+use liveshard_read::{ShardReader, read_statistics, resolve_confirmed_collection};
+use liveshard_routing::{
+    CollectionError, CollectionResult, ResolvedCollection, collect_reports, find_in_recent_map,
+    get_local_replica, register_handler, require_collection,
 };
+use liveshard_transfer::Reconciler;
+use liveshard_transport::{Rpc, TrafficClass, Transport};
+use serde::{Deserialize, Serialize};
 
-const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Collects the parts of a description that the map lacks.
+pub(crate) struct StatusReporter {
+    pub transport: Transport,
+    pub cluster: Cluster,
+    pub reconciler: Reconciler,
+    pub reader: Arc<ShardReader>,
+    pub codebooks: Arc<CodebookManager>,
+}
 
 /// Asks whether any replica of the collection on a node lacks an index of `map_version`.
 #[derive(Serialize, Deserialize)]
@@ -47,22 +51,24 @@ impl Rpc for GetTransferProgress {
     type Response = BTreeMap<TransferId, TransferProgress>;
 }
 
-pub(crate) fn register_handlers(context: &Arc<Context>) {
-    context.register_handler(report_indexing);
-    context.register_handler(|context, GetTransferProgress| async move {
-        context.reconciler.get_transfer_progress()
-    });
+pub(crate) fn register_status_handlers(reporter: &Arc<StatusReporter>) {
+    register_handler(&reporter.transport, reporter, report_indexing);
+    register_handler(
+        &reporter.transport,
+        reporter,
+        |reporter, GetTransferProgress| async move { reporter.reconciler.get_transfer_progress() },
+    );
 }
 
-async fn report_indexing(context: Arc<Context>, request: IsIndexing) -> bool {
-    let map = context.cluster.wait_for_version(request.map_version).await;
+async fn report_indexing(reporter: Arc<StatusReporter>, request: IsIndexing) -> bool {
+    let map = reporter.cluster.wait_for_version(request.map_version).await;
     map.collections
         .get(&request.collection_id)
         .is_some_and(|collection| {
             collection
                 .shards
                 .iter()
-                .filter_map(|shard| context.get_local_replica(shard.key))
+                .filter_map(|shard| get_local_replica(&reporter.reconciler, shard.key))
                 .any(|replica| {
                     // The reconciler may not have processed this map yet.
                     replica.update_index_targets(map.version, collection);
@@ -71,82 +77,64 @@ async fn report_indexing(context: Arc<Context>, request: IsIndexing) -> bool {
         })
 }
 
-/// Returns the responses of the nodes that answer in time.
-pub(crate) async fn collect_reports<R: Rpc>(
-    context: &Context,
-    node_ids: BTreeSet<NodeId>,
-    request: R,
-) -> Vec<R::Response> {
-    let calls = node_ids
-        .into_iter()
-        .map(|node_id| timeout(REPORT_TIMEOUT, context.transport.call(node_id, &request)));
-    join_all(calls)
-        .await
-        .into_iter()
-        .flatten()
-        .flatten()
-        .collect()
-}
-
 pub(crate) async fn collect_transfer_progress(
-    context: &Context,
+    transport: &Transport,
     target_ids: BTreeSet<NodeId>,
 ) -> BTreeMap<TransferId, TransferProgress> {
-    let reports = collect_reports(context, target_ids, GetTransferProgress).await;
+    let reports = collect_reports(transport, target_ids, GetTransferProgress).await;
     reports.into_iter().flatten().collect()
 }
 
-pub(crate) async fn read_statistics(
-    context: &Context,
-    collection: &Arc<Collection>,
-) -> TargetResult<Statistics> {
-    let target = Target::from_collection(collection.clone());
-    let keys = collection.config.payload_schema.keys().cloned().collect();
-    Ok(read_all_shards(context, &target, CollectStatistics(keys))
-        .await?
-        .into_iter()
-        .sum())
-}
-
-pub(crate) async fn get_collection_info(context: &Context, name: &str) -> Result<CollectionInfo> {
+pub(crate) async fn get_collection_info(
+    reporter: &StatusReporter,
+    name: &str,
+) -> Result<CollectionInfo> {
     loop {
-        match describe_target(context, context.resolve_confirmed_target(name).await?).await {
+        match describe_collection(
+            reporter,
+            resolve_confirmed_collection(&reporter.reader, name).await?,
+        )
+        .await
+        {
             Ok(info) => return Ok(info),
-            Err(TargetError::Failed(error)) => return Err(error),
+            Err(CollectionError::Failed(error)) => return Err(error),
             // The collection has been deleted meanwhile.
-            Err(TargetError::StaleMap { .. }) => {}
+            Err(CollectionError::StaleMap { .. }) => {}
         }
     }
 }
 
-async fn describe_target(context: &Context, target: Target) -> TargetResult<CollectionInfo> {
-    let collection = &target.collection;
+async fn describe_collection(
+    reporter: &StatusReporter,
+    resolved: ResolvedCollection,
+) -> CollectionResult<CollectionInfo> {
+    let collection = &resolved.collection;
     let node_ids = collection
         .shards
         .iter()
         .flat_map(|shard| shard.list_node_ids())
         .collect();
     let indexing_reports = collect_reports(
-        context,
+        &reporter.transport,
         node_ids,
         IsIndexing {
             collection_id: collection.id,
-            map_version: target.map_version,
+            map_version: resolved.map_version,
         },
     );
     let (indexing_reports, estimated_recalls) = futures::join!(
         indexing_reports,
-        collect_estimated_recalls(context, collection)
+        collect_estimated_recalls(&reporter.codebooks, collection)
     );
-    let statistics = match read_statistics(context, collection).await {
-        Err(TargetError::Failed(Error::Unavailable(_) | Error::Internal(_))) => None,
+    let statistics = match read_statistics(&reporter.reader, collection).await {
+        Err(CollectionError::Failed(Error::Unavailable(_) | Error::Internal(_))) => None,
         result => Some(result?),
     };
     let is_training_pending = |statistics: &Statistics| {
         statistics
             .vector_counts
             .iter()
-            .any(|(vector_name, &count)| is_codebook_outgrown(collection, vector_name, count))
+            .any(|(vector_name, &count)| requires_resized_codebook(collection, vector_name, count))
     };
     let status = match &statistics {
         None => CollectionStatus::Red,
@@ -168,22 +156,26 @@ async fn describe_target(context: &Context, target: Target) -> TargetResult<Coll
 }
 
 pub(crate) async fn get_collection_cluster_info(
-    context: &Context,
+    reporter: &StatusReporter,
     name: &str,
 ) -> Result<CollectionClusterInfo> {
-    let map = context
-        .find_in_recent_map(|map| require_collection(map, name).map(|_| map.clone()))
-        .await?;
+    let map = find_in_recent_map(&reporter.cluster, |map| {
+        require_collection(map, name).map(|_| map.clone())
+    })
+    .await?;
     let collection = require_collection(&map, name)?;
-    let mut info = context
+    let mut info = reporter
         .cluster
         .get_collection_cluster_info(&map, collection);
     for replica in &mut info.replicas {
         if replica.node_id == info.node_id && replica.state == ReplicaState::Active {
-            let local_replica = context.get_local_replica(ShardKey {
-                collection_id: collection.id,
-                shard_id: replica.shard_id,
-            });
+            let local_replica = get_local_replica(
+                &reporter.reconciler,
+                ShardKey {
+                    collection_id: collection.id,
+                    shard_id: replica.shard_id,
+                },
+            );
             replica.point_count = local_replica
                 .map(|replica| replica.get_store().load_view().get_live_rows().len() as u64);
         }
@@ -193,7 +185,7 @@ pub(crate) async fn get_collection_cluster_info(
         .iter()
         .map(|transfer| transfer.to_node_id)
         .collect();
-    let progress = collect_transfer_progress(context, target_ids).await;
+    let progress = collect_transfer_progress(&reporter.transport, target_ids).await;
     for transfer in &mut info.transfers {
         transfer.progress = progress
             .get(&transfer.transfer_id)

@@ -5,10 +5,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use liveshard_cluster::Cluster;
+use liveshard_runtime::Runtime;
 use parking_lot::Mutex;
 use tokio::time::sleep;
-
-use crate::context::Context;
 
 const WINDOW: Duration = Duration::from_millis(500);
 /// A window with fewer reads has no tail latency.
@@ -51,13 +51,17 @@ impl ReadLatencies {
     }
 }
 
-pub(crate) async fn pace_transfers(context: Arc<Context>) {
-    let (bulk_io, mut controller) = (context.runtime.get_bulk_io(), LimitController::default());
+pub(crate) async fn pace_transfers(
+    runtime: Runtime,
+    cluster: Cluster,
+    read_latencies: Arc<ReadLatencies>,
+) {
+    let (bulk_io, mut controller) = (runtime.get_bulk_io(), LimitController::default());
     loop {
         sleep(WINDOW).await;
-        let tail_seconds = context.read_latencies.take_tail_seconds();
+        let tail_seconds = read_latencies.take_tail_seconds();
         let throughput = bulk_io.take_transfer_byte_count() as f64 / WINDOW.as_secs_f64();
-        if throughput > 0.0 || context.cluster.load_map().iter_transfers().next().is_some() {
+        if throughput > 0.0 || cluster.load_map().iter_transfers().next().is_some() {
             controller.record_transfer_window(tail_seconds, throughput);
         } else {
             controller.record_baseline_window(tail_seconds);

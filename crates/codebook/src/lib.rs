@@ -1,0 +1,19 @@
+//! The lifecycle of shared codebooks. See `journal/decisions/codebook-lifecycle.md`.
+//!
+//! A codebook is derived data. Wherever it is missing, vectors are scanned exactly, so no step
+//! here affects the correctness of a result.
+
+mod distribution;
+mod encoding;
+mod manager;
+mod recall;
+mod sampling;
+mod schedule;
+mod tasks;
+mod training;
+
+pub use encoding::encode_points;
+pub use manager::CodebookManager;
+pub use recall::collect_estimated_recalls;
+pub use tasks::start_codebook_tasks;
+pub use training::requires_resized_codebook;

@@ -1,0 +1,51 @@
+//! The state that the codebook tasks of a node share.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use liveshard_cluster::Cluster;
+use liveshard_model::{CollectionId, ContentHash, VectorName};
+use liveshard_read::{QueryExecutor, ShardReader};
+use liveshard_runtime::Runtime;
+use liveshard_storage::StorageContext;
+use liveshard_transfer::Reconciler;
+use liveshard_transport::Transport;
+use parking_lot::Mutex;
+
+/// The latest recall of each vector name, with the codebook under which it was measured.
+pub(crate) type Measurements = BTreeMap<VectorName, (ContentHash, f32)>;
+
+/// Trains and fetches codebooks, and measures their recall.
+pub struct CodebookManager {
+    pub(crate) runtime: Runtime,
+    pub(crate) transport: Transport,
+    pub(crate) cluster: Cluster,
+    pub(crate) storage: Arc<StorageContext>,
+    pub(crate) reconciler: Reconciler,
+    pub(crate) reader: Arc<ShardReader>,
+    pub(crate) executor: Arc<QueryExecutor>,
+    /// Has an entry only while this node is the collection's trainer.
+    pub(crate) measured_recalls: Mutex<BTreeMap<CollectionId, Measurements>>,
+}
+
+impl CodebookManager {
+    pub fn new(
+        runtime: Runtime,
+        transport: Transport,
+        cluster: Cluster,
+        storage: Arc<StorageContext>,
+        reconciler: Reconciler,
+        reader: Arc<ShardReader>,
+        executor: Arc<QueryExecutor>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            measured_recalls: Mutex::default(),
+            runtime,
+            transport,
+            cluster,
+            storage,
+            reconciler,
+            reader,
+            executor,
+        })
+    }
+}

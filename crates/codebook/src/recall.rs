@@ -1,0 +1,170 @@
+//! Measures the recall of the current index with real searches, and reports it to other nodes.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use liveshard_index::compute_scan_effort;
+use liveshard_model::{
+    CollectionId, QueryRequest, QueryTarget, ScoredRecord, SearchEffort, VectorInput, VectorName,
+};
+use liveshard_read::query_points;
+use liveshard_routing::{
+    CollectionResult, ResolvedCollection, collect_reports, get_codebook, register_handler,
+};
+use liveshard_shard_map::Collection;
+use liveshard_transport::{Rpc, TrafficClass};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    manager::{CodebookManager, Measurements},
+    sampling::collect_sample,
+};
+
+const TARGET_RECALL: f32 = 0.95;
+
+/// A codebook no longer fits the data once it misses this many times the neighbors of its baseline.
+/// From `TARGET_RECALL`, that is a recall of 0.91.
+const MAX_MISS_GROWTH_FACTOR: f32 = 1.8;
+
+const QUERY_COUNT: usize = 64;
+const LIMIT: usize = 10;
+
+/// Up to this many vectors, results are compared with exact ones. Above, with a scan of all codes:
+/// probing more lists in the same order would miss the same neighbors.
+const MAX_EXACT_VECTOR_COUNT: u64 = 10_000;
+
+/// The recall that a new codebook is expected to reach. It is below `TARGET_RECALL` only after a
+/// training for low recall has not reached that, so that such a training is not repeated in vain.
+#[derive(Clone, Copy)]
+pub(crate) struct RecallBaseline(pub f32);
+
+impl Default for RecallBaseline {
+    fn default() -> Self {
+        Self(TARGET_RECALL)
+    }
+}
+
+impl RecallBaseline {
+    pub fn is_training_due(self, recall: f32) -> bool {
+        1.0 - recall > MAX_MISS_GROWTH_FACTOR * (1.0 - self.0)
+    }
+
+    pub fn record_recall(&mut self, recall: f32) {
+        self.0 = self.0.max(recall.min(TARGET_RECALL));
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct GetMeasuredRecalls(CollectionId);
+
+impl Rpc for GetMeasuredRecalls {
+    const NAME: &'static str = "node.get_measured_recalls";
+    const CLASS: TrafficClass = TrafficClass::Query;
+    type Response = Measurements;
+}
+
+pub(crate) fn register_recall_handler(manager: &Arc<CodebookManager>) {
+    register_handler(
+        &manager.transport,
+        manager,
+        |manager, GetMeasuredRecalls(collection_id)| async move {
+            let recalls = manager.measured_recalls.lock();
+            recalls.get(&collection_id).cloned().unwrap_or_default()
+        },
+    );
+}
+
+/// The trainer's latest measurements, or else the recalls that the training measured on its sample.
+pub async fn collect_estimated_recalls(
+    manager: &CodebookManager,
+    collection: &Collection,
+) -> BTreeMap<VectorName, f32> {
+    if collection.codebooks.is_empty() {
+        return BTreeMap::new();
+    }
+    let node_ids = collection.shards[0].list_node_ids().into_iter().collect();
+    let reports = collect_reports(
+        &manager.transport,
+        node_ids,
+        GetMeasuredRecalls(collection.id),
+    )
+    .await;
+    let get_recall = |vector_name: &VectorName| {
+        let stored = get_codebook(&manager.storage, collection, vector_name)?;
+        let measured_recall = (reports.iter().filter_map(|report| report.get(vector_name)))
+            .find_map(|&(hash, recall)| (hash == stored.get_hash()).then_some(recall));
+        let recall = measured_recall.unwrap_or(stored.get_codebook().get_estimated_recall());
+        Some((vector_name.clone(), recall))
+    };
+    collection.codebooks.keys().filter_map(get_recall).collect()
+}
+
+/// Measures the recall under the current codebook, stores it for other nodes, and returns it.
+pub(crate) async fn refresh_recall(
+    manager: &CodebookManager,
+    collection: &Arc<Collection>,
+    vector_name: &VectorName,
+    vector_count: u64,
+) -> CollectionResult<f32> {
+    let mut recall = measure_recall(manager, collection, vector_name, vector_count).await?;
+    // Retraining is expensive, so one unlucky sample must not cause it.
+    if RecallBaseline::default().is_training_due(recall) {
+        recall = recall.max(measure_recall(manager, collection, vector_name, vector_count).await?);
+    }
+    let measurement = (collection.codebooks[vector_name].hash, recall);
+    let mut recalls = manager.measured_recalls.lock();
+    recalls
+        .entry(collection.id)
+        .or_default()
+        .insert(vector_name.clone(), measurement);
+    Ok(recall)
+}
+
+/// Searches for the neighbors of stored vectors, one at a time so that client requests do not wait.
+async fn measure_recall(
+    manager: &CodebookManager,
+    collection: &Arc<Collection>,
+    vector_name: &VectorName,
+    vector_count: u64,
+) -> CollectionResult<f32> {
+    let params = collection.config.vectors[vector_name];
+    let reference_effort = if vector_count <= MAX_EXACT_VECTOR_COUNT {
+        SearchEffort::Exact
+    } else {
+        compute_scan_effort(vector_count, params.dimension)
+    };
+    let sign = if params.distance.is_similarity() {
+        1.0
+    } else {
+        -1.0
+    };
+    let vectors = collect_sample(manager, collection, vector_name, QUERY_COUNT).await?;
+    let failpoints = manager.runtime.get_failpoints();
+    let injected_miss_count = 20 * LIMIT * usize::from(failpoints.is_held("node.miss_neighbors"));
+    let (mut missed_count, mut expected_count) = (0, 0);
+    for vector in vectors.chunks(params.dimension).take(QUERY_COUNT) {
+        let search_neighbors = async |effort, offset| -> CollectionResult<Vec<ScoredRecord>> {
+            let query = QueryTarget::Nearest(VectorInput::Vector(vector.to_vec().into()));
+            let request = QueryRequest {
+                vector_name: vector_name.clone(),
+                effort,
+                offset,
+                // One hit is normally the stored vector itself.
+                ..QueryRequest::new(query, LIMIT + 1)
+            };
+            let resolved = ResolvedCollection::from_collection(collection.clone());
+            Ok(query_points(&manager.executor, resolved, vec![request])
+                .await?
+                .remove(0))
+        };
+        let expected_hits = search_neighbors(reference_effort, 0).await?;
+        let hits = search_neighbors(SearchEffort::Default, injected_miss_count).await?;
+        if let Some(last_hit) = expected_hits.get(LIMIT) {
+            let worse_hits = hits
+                .iter()
+                .filter(|hit| sign * hit.score < sign * last_hit.score);
+            missed_count += worse_hits.count().min(LIMIT);
+            expected_count += LIMIT;
+        }
+    }
+    Ok(1.0 - missed_count as f32 / expected_count.max(1) as f32)
+}

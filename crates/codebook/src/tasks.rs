@@ -1,0 +1,55 @@
+//! Starts the background tasks of the codebook lifecycle.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use crate::{
+    distribution::fetch_missing_codebooks, manager::CodebookManager,
+    recall::register_recall_handler, sampling::SampleVectors, training::run_trainer,
+};
+
+pub fn start_codebook_tasks(manager: &Arc<CodebookManager>) {
+    manager.reader.register_operation::<SampleVectors>();
+    register_recall_handler(manager);
+    manager
+        .runtime
+        .spawn_task(fetch_missing_codebooks(manager.clone()))
+        .detach();
+    manager
+        .runtime
+        .spawn_task(supervise_trainers(manager.clone()))
+        .detach();
+}
+
+/// Keeps one trainer task for each collection whose first shard has a replica on this node.
+async fn supervise_trainers(manager: Arc<CodebookManager>) {
+    let mut trainers = BTreeMap::new();
+    let mut maps = manager.cluster.subscribe_map();
+    maps.mark_changed();
+    while maps.changed().await.is_ok() {
+        let map = maps.borrow_and_update().clone();
+        let collections = map.collections.values().filter(|collection| {
+            collection.shards[0]
+                .find_replica(manager.cluster.get_node_id())
+                .is_some()
+        });
+        trainers = collections
+            .map(|collection| {
+                let start_trainer = || {
+                    manager
+                        .runtime
+                        .spawn_task(run_trainer(manager.clone(), collection.id))
+                };
+                (
+                    collection.id,
+                    trainers
+                        .remove(&collection.id)
+                        .unwrap_or_else(start_trainer),
+                )
+            })
+            .collect();
+        manager
+            .measured_recalls
+            .lock()
+            .retain(|collection_id, _| trainers.contains_key(collection_id));
+    }
+}

@@ -1,0 +1,320 @@
+//! Decides when a collection needs a new codebook, and trains it.
+//!
+//! The leader of a collection's first shard is its trainer. If two nodes train at once, the
+//! condition of `Command::SetCodebook` admits only one result.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::TryStreamExt;
+use liveshard_index::{
+    DRIFT_SAMPLE_SIZE, JobRunner, TrainingSample, is_training_due, train_codebook,
+};
+use liveshard_model::{CollectionId, Error, VectorName};
+use liveshard_read::read_statistics;
+use liveshard_replica::ShardReplica;
+use liveshard_routing::{CollectionResult, get_codebook, get_local_replica};
+use liveshard_runtime::{Pool, Runtime};
+use liveshard_shard_map::{CodebookInfo, Collection, Command};
+use liveshard_storage::StoredCodebook;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    manager::CodebookManager,
+    recall::{RecallBaseline, refresh_recall},
+    sampling::{collect_sample, sample_vectors},
+    schedule::{CheckSchedule, WriteCounters},
+};
+
+/// The interval doubles from the minimum while the collection's size is unchanged.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(4);
+/// A codebook that the trainer cannot fetch for this long is considered lost.
+const LOST_CODEBOOK_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// During a bulk load a new codebook would be outgrown at once, and encoding the earlier vectors
+/// again would slow the load. So retraining waits until the vector count has grown by less than
+/// `BULK_LOAD_GROWTH` in `BULK_LOAD_INTERVAL`, or by `MAX_DEFERRED_GROWTH` since the last training.
+const BULK_LOAD_GROWTH: f64 = 1.01;
+const BULK_LOAD_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_DEFERRED_GROWTH: u64 = 128;
+
+/// A shortage of memory reduces a sample to no fewer vectors, which still suffice for a projection.
+const MIN_REDUCED_SAMPLE_COUNT: usize = 16_384;
+
+/// Whether `vector_count` vectors need a first codebook, or one of another size.
+pub fn requires_resized_codebook(
+    collection: &Collection,
+    vector_name: &str,
+    vector_count: u64,
+) -> bool {
+    let codebook = collection.codebooks.get(vector_name);
+    is_training_due(
+        vector_count,
+        codebook.map(|codebook| codebook.trained_vector_count),
+    )
+}
+
+pub(crate) async fn run_trainer(manager: Arc<CodebookManager>, collection_id: CollectionId) {
+    let mut trainer = Trainer {
+        manager: &manager,
+        check_interval: MIN_CHECK_INTERVAL,
+        vector_counts: BTreeMap::new(),
+        missing_since: BTreeMap::new(),
+        last_growths: BTreeMap::new(),
+        schedules: BTreeMap::new(),
+    };
+    loop {
+        sleep(trainer.check_interval).await;
+        manager.runtime.pass_failpoint("node.check_codebooks").await;
+        trainer.check_interval = MAX_CHECK_INTERVAL.min(2 * trainer.check_interval);
+        let Some(collection) = manager
+            .cluster
+            .load_map()
+            .collections
+            .get(&collection_id)
+            .cloned()
+        else {
+            return;
+        };
+        let first_replica = get_local_replica(&manager.reconciler, collection.shards[0].key);
+        let Some(written_counts) = first_replica
+            .filter(|replica| replica.get_group().get_status().is_leader)
+            .map(|replica| get_written_counts(&replica))
+        else {
+            trainer.missing_since.clear();
+            trainer.schedules.clear();
+            manager.measured_recalls.lock().remove(&collection_id);
+            continue;
+        };
+        if let Err(error) = trainer.check_codebooks(&collection, &written_counts).await {
+            tracing::warn!(%collection_id, %error, "cannot update the codebooks");
+        }
+    }
+}
+
+fn get_written_counts(replica: &ShardReplica) -> BTreeMap<VectorName, u64> {
+    let view = replica.get_store().load_view();
+    let columns = view.iterate_vector_columns();
+    columns
+        .map(|column| (column.get_name().into(), column.get_written_count()))
+        .collect()
+}
+
+struct Trainer<'a> {
+    manager: &'a CodebookManager,
+    check_interval: Duration,
+    vector_counts: BTreeMap<VectorName, u64>,
+    missing_since: BTreeMap<VectorName, Instant>,
+    /// The vector count and the time after the last growth by `BULK_LOAD_GROWTH`.
+    last_growths: BTreeMap<VectorName, (u64, Instant)>,
+    schedules: BTreeMap<VectorName, Schedules>,
+}
+
+#[derive(Default)]
+struct Schedules {
+    drift: CheckSchedule,
+    recall: CheckSchedule,
+    recall_baseline: RecallBaseline,
+}
+
+impl Trainer<'_> {
+    /// Records `vector_count`, and returns whether a bulk load is in progress.
+    fn detect_bulk_load(&mut self, vector_name: &VectorName, vector_count: u64) -> bool {
+        let growth = (vector_count, Instant::now());
+        let last_growth = self
+            .last_growths
+            .entry(vector_name.clone())
+            .or_insert(growth);
+        last_growth.0 = last_growth.0.min(vector_count);
+        if vector_count as f64 > BULK_LOAD_GROWTH * last_growth.0 as f64 {
+            *last_growth = growth;
+        }
+        last_growth.1.elapsed() < BULK_LOAD_INTERVAL
+    }
+
+    async fn check_codebooks(
+        &mut self,
+        collection: &Arc<Collection>,
+        written_counts: &BTreeMap<VectorName, u64>,
+    ) -> CollectionResult<()> {
+        let statistics = read_statistics(&self.manager.reader, collection).await?;
+        if self.vector_counts != statistics.vector_counts {
+            self.vector_counts.clone_from(&statistics.vector_counts);
+            self.check_interval = MIN_CHECK_INTERVAL;
+        }
+        for (vector_name, &vector_count) in statistics
+            .vector_counts
+            .iter()
+            .filter(|(_, count)| **count > 0)
+        {
+            // Ids are hashed to shards, so the first shard receives its share of any writes.
+            let written_count = written_counts
+                .get(vector_name)
+                .map_or(0, |count| count * collection.shards.len() as u64);
+            let counters = WriteCounters {
+                vector_count,
+                written_count,
+            };
+            self.check_codebook(collection, vector_name, counters, statistics.is_indexing)
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn check_codebook(
+        &mut self,
+        collection: &Arc<Collection>,
+        vector_name: &VectorName,
+        counters: WriteCounters,
+        is_indexing: bool,
+    ) -> CollectionResult<()> {
+        let (manager, vector_count) = (self.manager, counters.vector_count);
+        let info = collection.codebooks.get(vector_name);
+        let codebook = get_codebook(&manager.storage, collection, vector_name);
+        if codebook.is_none() && info.is_some() {
+            let missing_since = self
+                .missing_since
+                .entry(vector_name.clone())
+                .or_insert_with(Instant::now);
+            if missing_since.elapsed() >= LOST_CODEBOOK_TIMEOUT {
+                replace_codebook(manager, collection, vector_name, vector_count).await?;
+                self.schedules.remove(vector_name);
+            }
+            return Ok(());
+        }
+        self.missing_since.remove(vector_name);
+        let is_deferred = self.detect_bulk_load(vector_name, vector_count)
+            && info
+                .is_some_and(|info| vector_count / MAX_DEFERRED_GROWTH < info.trained_vector_count);
+        // Waiting for the previous reindexing keeps the live versions at two.
+        if is_deferred || is_indexing {
+            return Ok(());
+        }
+        let schedules = self.schedules.entry(vector_name.clone()).or_default();
+        let start_time = Instant::now();
+        let mut is_due = requires_resized_codebook(collection, vector_name, vector_count)
+            || (codebook.iter()).any(|stored| stored.get_codebook().lacks_length_list());
+        // Searches scan all vectors under an inconsistent codebook, so their recall does not show it.
+        is_due |= schedules.drift.is_due(counters)
+            && (codebook.iter()).any(|stored| !stored.get_codebook().is_consistent());
+        let mut next_baseline = RecallBaseline::default();
+        if !is_due && let Some(codebook) = codebook {
+            // Fewer vectors than a first codebook requires are cheap to scan under any codebook.
+            if schedules.drift.is_due(counters) && is_training_due(vector_count, None) {
+                is_due = has_drifted(manager, collection, vector_name, codebook).await?;
+                if !is_due {
+                    schedules.drift.record_check(counters, start_time.elapsed());
+                }
+            }
+            if !is_due && schedules.recall.is_due(counters) {
+                let result = refresh_recall(manager, collection, vector_name, vector_count).await;
+                // A failure may be due to overload, which an immediate retry would add to.
+                schedules
+                    .recall
+                    .record_check(counters, start_time.elapsed());
+                let recall = result?;
+                is_due = schedules.recall_baseline.is_training_due(recall);
+                schedules.recall_baseline.record_recall(recall);
+                next_baseline = RecallBaseline(recall);
+            }
+        }
+        if is_due {
+            replace_codebook(manager, collection, vector_name, vector_count).await?;
+            schedules.drift.record_check(counters, Duration::ZERO);
+            schedules.recall = CheckSchedule::default();
+            schedules.recall_baseline = next_baseline;
+        }
+        Ok(())
+    }
+}
+
+async fn has_drifted(
+    manager: &CodebookManager,
+    collection: &Arc<Collection>,
+    vector_name: &str,
+    codebook: Arc<StoredCodebook>,
+) -> CollectionResult<bool> {
+    let vectors = collect_sample(manager, collection, vector_name, DRIFT_SAMPLE_SIZE).await?;
+    let job = move || codebook.get_codebook().has_drifted(&vectors);
+    Ok(manager.runtime.run_blocking(Pool::Background, job).await)
+}
+
+struct BackgroundRunner<'a>(&'a Runtime);
+
+impl JobRunner for BackgroundRunner<'_> {
+    async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.0.run_blocking(Pool::Background, job).await
+    }
+}
+
+/// Returns how many vectors a training can hold in `available_bytes` of memory. See
+/// `journal/bugs/memory/training-exhausted-memory.md`.
+fn compute_max_sample_count(available_bytes: u64, dimension: usize) -> usize {
+    // A vector takes one byte per dimension. Reallocations, jobs and the calibration take the rest.
+    let peak_vector_bytes = 3 * dimension + 512;
+    MIN_REDUCED_SAMPLE_COUNT.max(available_bytes as usize / peak_vector_bytes)
+}
+
+async fn replace_codebook(
+    manager: &CodebookManager,
+    collection: &Arc<Collection>,
+    vector_name: &str,
+    vector_count: u64,
+) -> CollectionResult<()> {
+    let (runner, start_time) = (BackgroundRunner(&manager.runtime), Instant::now());
+    let mut sample = TrainingSample::new(
+        collection.config.vectors[vector_name],
+        vector_count,
+        manager.runtime.generate_random_u64(),
+    );
+    let target_count = sample.get_target_count();
+    let sample_count = target_count.min(compute_max_sample_count(
+        manager.runtime.get_available_memory_bytes(),
+        collection.config.vectors[vector_name].dimension,
+    ));
+    if sample_count < target_count {
+        tracing::warn!(collection_id = %collection.id, vector_name, sample_count, target_count, "too little memory for a full training sample");
+    }
+    let mut batches = sample_vectors(manager, collection, vector_name, sample_count);
+    let mut is_empty = true;
+    while let Some(batch) = batches.try_next().await? {
+        is_empty &= batch.is_empty();
+        let push_batch = move || {
+            sample.push_vectors(&batch);
+            sample
+        };
+        sample = runner.run_job(push_batch).await;
+    }
+    if is_empty {
+        return Err(Error::NotFound("all vectors were deleted during the sampling".into()).into());
+    }
+    let codebook = train_codebook(sample, &runner).await;
+    let (list_count, estimated_recall) =
+        (codebook.get_list_count(), codebook.get_estimated_recall());
+    let content = runner.run_job(move || codebook.to_bytes()).await;
+    let byte_count = content.len() as u64;
+    // This reference protects the file from garbage collection until the map names it.
+    let stored_codebook = manager
+        .storage
+        .get_codebook_store()
+        .save_codebook(content)
+        .await?;
+    let command = Command::SetCodebook {
+        collection_id: collection.id,
+        vector_name: vector_name.to_owned(),
+        expected_hash: collection
+            .codebooks
+            .get(vector_name)
+            .map(|codebook| codebook.hash),
+        codebook: CodebookInfo {
+            hash: stored_codebook.get_hash(),
+            byte_count,
+            trained_vector_count: vector_count,
+            source_node_id: manager.cluster.get_node_id(),
+        },
+    };
+    runner.0.pass_failpoint("node.publish_codebook").await;
+    manager.cluster.submit_command(command).await?;
+    tracing::info!(collection_id = %collection.id, ?vector_name, vector_count, list_count, estimated_recall, duration = ?start_time.elapsed(), "published a codebook");
+    Ok(())
+}

@@ -1,0 +1,33 @@
+//! Linearizable reads that cover each shard exactly once (G2, G9).
+
+mod coalescing;
+mod delegation;
+mod fan_out;
+mod groups;
+mod joined_hits;
+mod memory_retry;
+mod mmr;
+mod name_confirmation;
+mod operations;
+mod prefetch;
+mod queries;
+mod query_executor;
+mod remote_part;
+mod repeated_search;
+mod request_memory;
+mod requests;
+mod search;
+mod search_dispatch;
+mod serving;
+mod shard_groups;
+mod shard_reader;
+
+pub use fan_out::read_shards;
+pub use groups::query_groups;
+pub use name_confirmation::{refresh_collection, resolve_confirmed_collection, run_on_collection};
+pub use operations::{CollectStatistics, FindIds, FindVersions, ReadOperation};
+pub use queries::query_points;
+pub use query_executor::QueryExecutor;
+pub use request_memory::release_memory_above;
+pub use requests::{count_facets, count_points, read_statistics, retrieve_points, scroll_points};
+pub use shard_reader::ShardReader;

@@ -1,0 +1,74 @@
+//! The part of an `mmr` query that runs on the merged candidates of all shards, so that its result
+//! does not depend on the sharding.
+
+use liveshard_model::{
+    Distance, QueryRequest, QueryTarget, Result, ScoredRecord, VectorName, VectorSelector,
+};
+use liveshard_query::select_diverse_hits;
+use liveshard_runtime::{Pool, Runtime, request_scope::announce_cost};
+
+/// The approximate cost of comparing two candidates.
+const COMPARISON_COST_NS: f64 = 200.0;
+
+pub(crate) struct MmrReranking {
+    diversity: f32,
+    offset: usize,
+    limit: usize,
+    vector_name: VectorName,
+    selected_vectors: VectorSelector,
+}
+
+impl MmrReranking {
+    /// If `request` is an `mmr` query, changes it to return the candidates with their vectors.
+    pub(crate) fn plan_candidates(request: &mut QueryRequest) -> Option<Self> {
+        let QueryTarget::Mmr {
+            diversity,
+            candidate_count,
+            ..
+        } = request.target
+        else {
+            return None;
+        };
+        let reranking = Self {
+            diversity,
+            offset: std::mem::take(&mut request.offset),
+            limit: request.limit,
+            vector_name: request.vector_name.clone(),
+            selected_vectors: request.projection.vectors.clone(),
+        };
+        request.limit = candidate_count.unwrap_or(request.limit);
+        let name = request.vector_name.clone();
+        match &mut request.projection.vectors {
+            VectorSelector::All => {}
+            VectorSelector::Include(names) => names.push(name),
+            selector @ VectorSelector::None => *selector = VectorSelector::Include(vec![name]),
+        }
+        Some(reranking)
+    }
+
+    pub(crate) async fn select_hits(
+        self,
+        runtime: &Runtime,
+        candidates: Vec<ScoredRecord>,
+        distance: Distance,
+    ) -> Result<Vec<ScoredRecord>> {
+        let hit_count = candidates.len().min(self.offset + self.limit);
+        announce_cost((hit_count * candidates.len()) as f64 * COMPARISON_COST_NS).await;
+        let job = move || {
+            select_diverse_hits(
+                candidates,
+                &self.vector_name,
+                distance,
+                self.diversity,
+                hit_count,
+            )
+        };
+        let mut hits = runtime.run_blocking(Pool::Query, job).await?;
+        hits.drain(..self.offset.min(hits.len()));
+        for hit in &mut hits {
+            self.selected_vectors
+                .remove_unselected_vectors(&mut hit.record);
+        }
+        Ok(hits)
+    }
+}

@@ -1,0 +1,50 @@
+//! Shards whose replicas are on the same nodes form a group. The router assigns all of a group to
+//! one node, whichever nodes it chooses. See `journal/decisions/stable-pages.md`.
+
+use std::sync::Arc;
+
+use liveshard_query::{GroupedViews, Views};
+use liveshard_replica::ShardReplica;
+use liveshard_shard_map::{Collection, Shard};
+
+fn is_same_group(left: &Shard, right: &Shard) -> bool {
+    left.replicas.len() == right.replicas.len()
+        && (left.replicas.iter()).all(|replica| right.find_replica(replica.node_id).is_some())
+}
+
+/// Whether the shards of `collection` form at least `group_count` groups.
+pub(crate) fn has_group_count(collection: &Collection, group_count: usize) -> bool {
+    let mut first_shards: Vec<&Shard> = Vec::new();
+    collection.shards.iter().any(|shard| {
+        if !first_shards.iter().any(|first| is_same_group(first, shard)) {
+            first_shards.push(shard);
+        }
+        first_shards.len() >= group_count
+    })
+}
+
+/// Loads a view of each of `replicas`. They form one group if the map has no `collection`.
+pub(crate) fn load_grouped_views(
+    collection: Option<&Arc<Collection>>,
+    replicas: Vec<Arc<ShardReplica>>,
+) -> GroupedViews {
+    let mut groups: Vec<(Option<&Arc<Shard>>, Vec<_>)> = Vec::new();
+    for replica in replicas {
+        let shard =
+            collection.and_then(|collection| collection.get_shard(replica.get_key().shard_id));
+        let view = replica.get_store().load_view();
+        let group = (groups.iter_mut()).rfind(|(first, _)| {
+            first
+                .zip(shard)
+                .is_none_or(|(first, shard)| is_same_group(first, shard))
+        });
+        match group {
+            Some((_, views)) => views.push(view),
+            None => groups.push((shard, vec![view])),
+        }
+    }
+    groups
+        .into_iter()
+        .map(|(_, views)| Views::from(views))
+        .collect()
+}

@@ -1,0 +1,66 @@
+//! The state that all reads of a node share.
+
+use std::sync::Arc;
+
+use liveshard_cluster::Cluster;
+use liveshard_replication::Replication;
+use liveshard_routing::ReadRouter;
+use liveshard_runtime::Runtime;
+use liveshard_transfer::Reconciler;
+use liveshard_transport::Transport;
+
+use crate::{
+    operations::{
+        CollectStatistics, Count, CountFacets, CountUuidFacets, FindIds, FindVersions, OrderPoints,
+        ReadOperation, Retrieve, Sample, Scroll, SearchByExamples,
+    },
+    remote_part::{RemoteParts, register_part_handler},
+    serving::ReadServer,
+};
+
+/// Runs a [`ReadOperation`] on one replica of each shard, and serves those of other nodes.
+pub struct ShardReader {
+    pub(crate) runtime: Runtime,
+    pub(crate) transport: Transport,
+    pub(crate) cluster: Cluster,
+    pub(crate) read_router: ReadRouter,
+    pub(crate) server: Arc<ReadServer>,
+    pub(crate) remote_parts: Arc<RemoteParts>,
+}
+
+impl ShardReader {
+    /// Registers the peer handlers.
+    pub fn start(
+        runtime: Runtime,
+        transport: Transport,
+        cluster: Cluster,
+        replication: Replication,
+        reconciler: Reconciler,
+    ) -> Arc<Self> {
+        let reader = Arc::new(Self {
+            read_router: ReadRouter::new(transport.clone()),
+            server: ReadServer::new(runtime.clone(), cluster.clone(), replication, reconciler),
+            remote_parts: RemoteParts::start(&runtime, &transport),
+            runtime,
+            transport,
+            cluster,
+        });
+        reader.register_operation::<Retrieve>();
+        reader.register_operation::<Scroll>();
+        reader.register_operation::<Count>();
+        reader.register_operation::<OrderPoints>();
+        reader.register_operation::<CountFacets>();
+        reader.register_operation::<CountUuidFacets>();
+        reader.register_operation::<Sample>();
+        reader.register_operation::<SearchByExamples>();
+        reader.register_operation::<FindIds>();
+        reader.register_operation::<FindVersions>();
+        reader.register_operation::<CollectStatistics>();
+        reader
+    }
+
+    /// Lets other nodes run `O` on this node's replicas.
+    pub fn register_operation<O: ReadOperation>(&self) {
+        register_part_handler::<O>(&self.transport, self.server.clone());
+    }
+}

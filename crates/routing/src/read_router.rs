@@ -1,0 +1,240 @@
+//! Chooses the replicas of a read, and when to hedge it. See `journal/decisions/read-routing.md`.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use liveshard_model::{CollectionConfig, NodeId, ShardId};
+use liveshard_shard_map::Collection;
+use liveshard_transport::{PeerStatus, Transport};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::replica_weights::{LoadSignals, choose_candidate};
+
+/// From this many nodes per read, messages and the slowest node matter more than scan time.
+pub const WIDE_READ_NODE_COUNT: usize = 8;
+/// A node that failed a read or lost to a hedge is the last choice for this many hedge delays.
+const PENALTY_FACTOR: u32 = 4;
+const MIN_PENALTY_DURATION: Duration = Duration::from_millis(20);
+const MAX_PENALTY_DURATION: Duration = Duration::from_millis(250);
+/// The number of reads over which the latency of one node is averaged.
+const NODE_WINDOW_READ_COUNT: f64 = 8.0;
+/// Bounds the effect of one stall on a node's mean, and leaves a slow node some reads to recover by.
+const MAX_LATENCY_RATIO: f64 = 4.0;
+/// A local read needs no round trip, so it is chosen unless it has this many more pending reads.
+const REMOTE_COST: u32 = 8;
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(3);
+/// The hedge delay as a multiple of the mean latency.
+const HEDGE_DELAY_FACTOR: u32 = 4;
+const LATENCY_WINDOW_READ_COUNT: u32 = 256;
+/// Each completed read earns one token, so hedges add at most 5% to the load.
+const HEDGE_COST_TOKENS: u32 = 20;
+/// The token bucket's size in hedges. An unreachable rack needs more in a larger cluster.
+const MIN_HEDGE_BURST: u32 = 64;
+const HEDGE_BURST_PER_PEER: u32 = 12;
+const MIN_STALL_DELAY: Duration = Duration::from_secs(1);
+/// The stall delay as a multiple of the hedge delay, and its growth per slow node.
+const STALL_DELAY_FACTOR: u32 = 8;
+
+/// The shards that one node serves for a read.
+pub struct Assignment {
+    pub node_id: NodeId,
+    pub shard_ids: Vec<ShardId>,
+}
+
+pub struct ReadRouter {
+    transport: Transport,
+    state: Mutex<RouterState>,
+}
+
+#[derive(Default)]
+struct RouterState {
+    /// A node without pending reads or a penalty has no entry.
+    loads: BTreeMap<NodeId, NodeLoad>,
+    /// The `LoadSignals::latency_ratio` of each node that has served a read.
+    latency_ratios: BTreeMap<NodeId, f64>,
+    /// A Weyl sequence: a plain counter would correlate with the number of choices per read.
+    rotation: u32,
+    mean_latency: Duration,
+    hedge_tokens: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct NodeLoad {
+    pending_read_count: u32,
+    penalty_end_time: Option<Instant>,
+}
+
+impl NodeLoad {
+    fn is_penalized(self) -> bool {
+        self.penalty_end_time
+            .is_some_and(|end_time| Instant::now() < end_time)
+    }
+}
+
+impl ReadRouter {
+    pub fn new(transport: Transport) -> Self {
+        Self {
+            transport,
+            state: Mutex::default(),
+        }
+    }
+
+    /// Returns about how many nodes a read of all shards contacts.
+    pub fn estimate_node_count(&self, config: &CollectionConfig) -> usize {
+        let node_count = 1 + self.transport.get_peer_count();
+        (node_count / config.replication_factor as usize).min(config.shard_count as usize)
+    }
+
+    /// Assigns each of `shard_ids` to exactly one node, or returns a shard with no usable replica.
+    ///
+    /// A read pays for each node that it contacts, so a shard goes to an already chosen node if it
+    /// can, and otherwise to its least loaded replica.
+    pub fn assign_shards(
+        &self,
+        collection: &Collection,
+        shard_ids: &[ShardId],
+        is_excluded: impl Fn(NodeId, ShardId) -> bool,
+    ) -> Result<Vec<Assignment>, ShardId> {
+        let is_wide = self.estimate_node_count(&collection.config) >= WIDE_READ_NODE_COUNT;
+        let mut assignments: Vec<Assignment> = Vec::new();
+        for &shard_id in shard_ids {
+            let replicas = collection.shards[shard_id.0 as usize].replicas.iter();
+            let node_ids = replicas
+                .map(|replica| replica.node_id)
+                .filter(|&node_id| !is_excluded(node_id, shard_id));
+            let chosen = assignments.iter_mut().find(|assignment| {
+                node_ids
+                    .clone()
+                    .any(|node_id| node_id == assignment.node_id)
+            });
+            match chosen {
+                Some(assignment) => assignment.shard_ids.push(shard_id),
+                None => {
+                    let node_id = self.choose_node(node_ids, is_wide).ok_or(shard_id)?;
+                    assignments.push(Assignment {
+                        node_id,
+                        shard_ids: vec![shard_id],
+                    });
+                }
+            }
+        }
+        Ok(assignments)
+    }
+
+    fn choose_node(&self, node_ids: impl Iterator<Item = NodeId>, is_wide: bool) -> Option<NodeId> {
+        let mut nodes: Vec<_> = node_ids
+            .map(|node_id| (node_id, self.transport.get_peer_status(node_id)))
+            .filter(|(_, status)| !status.is_down)
+            .collect();
+        let mut state = self.state.lock();
+        state.rotation = state.rotation.wrapping_add(0x9e37_79b9);
+        let get_load = |node_id| state.loads.get(&node_id).copied().unwrap_or_default();
+        // A node that has just started needs a second to find that an unreachable peer is down.
+        let is_preferred = |&(node_id, status): &(NodeId, PeerStatus)| {
+            status.is_responsive() && !get_load(node_id).is_penalized()
+        };
+        if nodes.iter().any(is_preferred) {
+            nodes.retain(is_preferred);
+        }
+        if is_wide {
+            let candidates = Vec::from_iter(nodes.iter().map(|&(node_id, status)| LoadSignals {
+                cpu_permille: status.gauges.cpu_permille,
+                pending_read_count: get_load(node_id).pending_read_count,
+                latency_ratio: state.latency_ratios.get(&node_id).copied().unwrap_or(1.0),
+            }));
+            let sample = f64::from(state.rotation) / 2_f64.powi(32);
+            return choose_candidate(&candidates, sample).map(|index| nodes[index].0);
+        }
+        let first_index = ((state.rotation >> 16) as usize).checked_rem(nodes.len())?;
+        nodes.rotate_left(first_index);
+        nodes.into_iter().map(|(id, _)| id).min_by_key(|&node_id| {
+            let is_remote = node_id != self.transport.get_node_id();
+            get_load(node_id).pending_read_count + u32::from(is_remote) * REMOTE_COST
+        })
+    }
+
+    /// Counts a read toward the load of `node_id` until the result is dropped.
+    pub fn track_read(&self, node_id: NodeId) -> PendingRead<'_> {
+        self.state
+            .lock()
+            .loads
+            .entry(node_id)
+            .or_default()
+            .pending_read_count += 1;
+        PendingRead {
+            router: self,
+            node_id,
+        }
+    }
+
+    pub fn penalize_node(&self, node_id: NodeId) {
+        let duration = (self.get_hedge_delay() * PENALTY_FACTOR)
+            .clamp(MIN_PENALTY_DURATION, MAX_PENALTY_DURATION);
+        let mut state = self.state.lock();
+        state.loads.entry(node_id).or_default().penalty_end_time = Some(Instant::now() + duration);
+        self.record_latency_ratio(&mut state, node_id, MAX_LATENCY_RATIO);
+    }
+
+    /// Records a successful attempt of a hedged operation.
+    pub fn record_latency(&self, node_id: NodeId, latency: Duration) {
+        let max_hedge_count =
+            MIN_HEDGE_BURST.max(HEDGE_BURST_PER_PEER * self.transport.get_peer_count() as u32);
+        let mut state = self.state.lock();
+        state.mean_latency = (state.mean_latency * (LATENCY_WINDOW_READ_COUNT - 1) + latency)
+            / LATENCY_WINDOW_READ_COUNT;
+        state.hedge_tokens = (max_hedge_count * HEDGE_COST_TOKENS).min(state.hedge_tokens + 1);
+        if !state.mean_latency.is_zero() {
+            let ratio = latency.div_duration_f64(state.mean_latency);
+            self.record_latency_ratio(&mut state, node_id, ratio.min(MAX_LATENCY_RATIO));
+        }
+    }
+
+    fn record_latency_ratio(&self, state: &mut RouterState, node_id: NodeId, ratio: f64) {
+        // Without this, the entries of removed nodes would accumulate.
+        if !state.latency_ratios.contains_key(&node_id) {
+            (state.latency_ratios).retain(|&id, _| !self.transport.get_peer_status(id).is_down);
+        }
+        let mean = state.latency_ratios.entry(node_id).or_insert(1.0);
+        *mean += (ratio - *mean) / NODE_WINDOW_READ_COUNT;
+    }
+
+    pub fn get_hedge_delay(&self) -> Duration {
+        MIN_HEDGE_DELAY.max(self.state.lock().mean_latency * HEDGE_DELAY_FACTOR)
+    }
+
+    /// After this delay any read is hedged, regardless of the budget. It grows with the mean
+    /// latency, so that overload adds no hedges, and with the `slow_node_count` of the read, so
+    /// that a long scan rarely runs on a third replica.
+    pub fn get_stall_delay(&self, slow_node_count: usize) -> Duration {
+        let delay = MIN_STALL_DELAY.max(self.get_hedge_delay() * STALL_DELAY_FACTOR);
+        delay * (1 + STALL_DELAY_FACTOR * slow_node_count as u32)
+    }
+
+    /// Returns whether the budget allows one more hedge.
+    pub fn try_spend_hedge_tokens(&self) -> bool {
+        let mut state = self.state.lock();
+        let remaining_tokens = state.hedge_tokens.checked_sub(HEDGE_COST_TOKENS);
+        remaining_tokens
+            .map(|tokens| state.hedge_tokens = tokens)
+            .is_some()
+    }
+}
+
+pub struct PendingRead<'a> {
+    router: &'a ReadRouter,
+    node_id: NodeId,
+}
+
+impl Drop for PendingRead<'_> {
+    fn drop(&mut self) {
+        let mut state = self.router.state.lock();
+        let load = state
+            .loads
+            .get_mut(&self.node_id)
+            .expect("a pending read has an entry");
+        load.pending_read_count -= 1;
+        if load.pending_read_count == 0 && !load.is_penalized() {
+            state.loads.remove(&self.node_id);
+        }
+    }
+}

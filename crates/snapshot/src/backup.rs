@@ -1,0 +1,258 @@
+//! Uploads a temporary snapshot to the backup store.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use liveshard_backup::{BackupPlan, BackupStore};
+use liveshard_model::{BackupInfo, Error, Result, ShardId, SnapshotId};
+use liveshard_routing::resolve_current_collection;
+use liveshard_runtime::{Backoff, Executor};
+use liveshard_shard_map::Collection;
+use liveshard_storage::{FileDescriptor, Manifest};
+
+use crate::{
+    capture::{Capture, capture_shards},
+    coordinator::SnapshotCoordinator,
+    failover::Failover,
+    lease::SnapshotLease,
+};
+
+/// Per uploading node.
+const PARALLEL_UPLOAD_COUNT: usize = 4;
+/// The outage that fails a backup also fails the first attempts to delete or complete it.
+const OUTAGE_BACKOFF: Backoff = Backoff::for_bulk_io().with_timeout(Duration::from_hours(24));
+
+/// A temporary snapshot, and a plan that lists no file until `begin_backup`.
+struct PreparedBackup {
+    lease: SnapshotLease,
+    plan: BackupPlan,
+    parent: Option<BackupPlan>,
+    files: Vec<(ShardId, FileDescriptor)>,
+}
+
+async fn prepare_backup(
+    snapshots: &Arc<SnapshotCoordinator>,
+    failover: &Failover,
+    collection: &Collection,
+    is_full: bool,
+) -> Result<PreparedBackup> {
+    let store = snapshots.repository.require_store()?;
+    let cluster_id = snapshots.cluster.load_map().cluster_id;
+    let parent = match is_full {
+        true => None,
+        false => store.find_latest_plan(cluster_id, &collection.name).await?,
+    };
+    // The index files of two replicas differ, so the parent's replicas share the most with it.
+    let preferred_ids = parent
+        .as_ref()
+        .map(|parent| parent.holder_ids.clone())
+        .unwrap_or_default();
+    let Capture {
+        lease,
+        holder_ids,
+        reader,
+        manifests,
+        ..
+    } = capture_shards(snapshots, failover, collection, None, &preferred_ids).await?;
+    let files = reader.list_all_files(&manifests);
+    let plan = BackupPlan {
+        name: lease.name.clone(),
+        index: reader.index,
+        point_count: manifests.values().map(Manifest::get_point_count).sum(),
+        holder_ids,
+        files: BTreeMap::new(),
+    };
+    Ok(PreparedBackup {
+        lease,
+        plan,
+        parent,
+        files,
+    })
+}
+
+pub async fn preview_backup(
+    snapshots: Arc<SnapshotCoordinator>,
+    collection_name: String,
+    is_full: bool,
+) -> Result<BackupInfo> {
+    let store = snapshots.repository.require_store()?;
+    let collection = resolve_current_collection(&snapshots.cluster, &collection_name)
+        .await?
+        .collection;
+    let mut backup =
+        prepare_backup(&snapshots, &Failover::new(&snapshots), &collection, is_full).await?;
+    let descriptors = backup.files.into_iter().map(|(_, file)| file).collect();
+    store
+        .assign_files(&mut backup.plan, descriptors, backup.parent.as_ref())
+        .await?;
+    Ok(backup.plan.to_info(false))
+}
+
+pub async fn create_backup(
+    snapshots: Arc<SnapshotCoordinator>,
+    collection_name: String,
+    is_full: bool,
+    is_asynchronous: bool,
+) -> Result<BackupInfo> {
+    snapshots.repository.require_store()?;
+    let collection = resolve_current_collection(&snapshots.cluster, &collection_name)
+        .await?
+        .collection;
+    let (runtime, mut failover) = (snapshots.runtime.clone(), Failover::new(&snapshots));
+    let mut backup = begin_backup(&snapshots, &mut failover, &collection, is_full).await?;
+    let initial_info = backup.plan.to_info(false);
+    let completion = async move {
+        loop {
+            let info = backup.plan.to_info(true);
+            match finish_backup(&snapshots, &failover, backup).await {
+                // An operator has deleted the backup.
+                Err(error @ Error::NotFound(_)) => return Err(error),
+                Err(error) if failover.prepare_retry(&snapshots, &error) => {}
+                result => return result.map(|()| info),
+            }
+            backup = (begin_backup(&snapshots, &mut failover, &collection, is_full).await)
+                .inspect_err(
+                    |error| tracing::warn!(name = info.name, %error, "cannot repeat the backup"),
+                )?;
+        }
+    };
+    if !is_asynchronous {
+        return completion.await;
+    }
+    runtime.spawn_task_on(Executor::Bulk, completion).detach();
+    Ok(initial_info)
+}
+
+/// Captures the shards, and stores the plan.
+async fn begin_backup(
+    snapshots: &Arc<SnapshotCoordinator>,
+    failover: &mut Failover,
+    collection: &Collection,
+    is_full: bool,
+) -> Result<PreparedBackup> {
+    let mut backup = loop {
+        match prepare_backup(snapshots, failover, collection, is_full).await {
+            Err(error) if failover.prepare_retry(snapshots, &error) => {}
+            result => break result?,
+        }
+    };
+    snapshots.runtime.pass_failpoint("backup.write_plan").await;
+    let descriptors = backup.files.iter().map(|(_, file)| file.clone()).collect();
+    let store = snapshots.repository.require_store()?;
+    match store
+        .begin_backup(&mut backup.plan, descriptors, backup.parent.as_ref())
+        .await
+    {
+        Ok(()) => Ok(backup),
+        Err(error) => Err(delete_failed_backup(snapshots, &backup.plan.name, error).await),
+    }
+}
+
+/// Returns `error`.
+async fn delete_failed_backup(snapshots: &SnapshotCoordinator, name: &str, error: Error) -> Error {
+    let deletion = store_outcome(snapshots, name, Outcome::Failed).await;
+    tracing::warn!(name, %error, ?deletion, "the backup failed");
+    error
+}
+
+/// Deletes the backup if it lacks a file. From the first attempt to complete it, other nodes may
+/// list it as complete, so only an operator deletes it.
+async fn finish_backup(
+    snapshots: &SnapshotCoordinator,
+    failover: &Failover,
+    backup: PreparedBackup,
+) -> Result<()> {
+    let PreparedBackup {
+        lease, plan, files, ..
+    } = backup;
+    let name = plan.name.as_str();
+    if let Err(error) = store_files(failover, lease.id, &plan, files).await {
+        return Err(delete_failed_backup(snapshots, name, error).await);
+    }
+    let completion = store_outcome(snapshots, name, Outcome::Complete).await;
+    completion.map_err(|error| {
+        tracing::warn!(name, %error, "cannot complete the backup");
+        match error {
+            Error::Unavailable(cause) => Error::UnknownOutcome(format!(
+                "{cause}. All files of backup `{name}` are stored, and its completion is retried. \
+                 GET /backups shows its status"
+            )),
+            error => error,
+        }
+    })
+}
+
+/// Uploads the new `files` of `plan`, and verifies the shared ones.
+async fn store_files(
+    failover: &Failover,
+    snapshot_id: SnapshotId,
+    plan: &BackupPlan,
+    files: Vec<(ShardId, FileDescriptor)>,
+) -> Result<()> {
+    let (repository, mut queues) = (&failover.repository, BTreeMap::<_, Vec<_>>::new());
+    for (shard_id, file) in files {
+        let holder_id = plan.holder_ids[&shard_id];
+        queues.entry(holder_id).or_default().push(file);
+    }
+    let queues = queues.into_iter().map(|(holder_id, files)| {
+        let requests = stream::iter(files).map(move |file| async move {
+            if plan.is_uploader(file.hash) {
+                repository
+                    .upload_file(holder_id, snapshot_id, file, &plan.name)
+                    .await
+            } else {
+                repository
+                    .repair_shared_file(holder_id, snapshot_id, file, plan)
+                    .await
+            }
+        });
+        requests
+            .buffer_unordered(PARALLEL_UPLOAD_COUNT)
+            .try_collect::<()>()
+    });
+    try_join_all(queues).await?;
+    repository.require_store()?.check_files(plan).await
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Outcome {
+    Complete,
+    Failed,
+}
+
+impl Outcome {
+    async fn write_to_store(self, store: &BackupStore, name: &str) -> Result<()> {
+        match self {
+            Self::Complete => store.complete_backup(name).await,
+            Self::Failed => store.delete_backup(name).await,
+        }
+    }
+}
+
+/// Returns the result of the first attempt, and retries in the background through an outage.
+async fn store_outcome(
+    snapshots: &SnapshotCoordinator,
+    name: &str,
+    outcome: Outcome,
+) -> Result<()> {
+    let (store, name) = (
+        snapshots.repository.require_store()?.clone(),
+        name.to_owned(),
+    );
+    let result = outcome.write_to_store(&store, &name).await;
+    let is_transient = |error: &Error| matches!(error, Error::Unavailable(_));
+    if result.as_ref().is_err_and(is_transient) {
+        let retries = async move {
+            let attempt = || outcome.write_to_store(&store, &name);
+            let result = OUTAGE_BACKOFF.retry_operation(attempt, is_transient).await;
+            tracing::info!(
+                name,
+                ?outcome,
+                ?result,
+                "retried storing the outcome of a backup"
+            );
+        };
+        snapshots.runtime.spawn_task(retries).detach();
+    }
+    result
+}

@@ -1,0 +1,72 @@
+//! Repeats the creation of a snapshot or a backup on other replicas after a holder has failed.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use liveshard_backup::Repository;
+use liveshard_model::{ContentHash, Error, NodeId};
+use liveshard_runtime::BulkClass;
+use liveshard_transport::{Rpc, TrafficClass};
+use serde::{Deserialize, Serialize};
+
+use crate::{coordinator::SnapshotCoordinator, server::SnapshotServer};
+
+const MAX_ATTEMPT_COUNT: u32 = 4;
+
+/// Makes the replicas of a node verify their copies of a file, which starts the repair of a corrupt
+/// one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct VerifyReplicaFile(ContentHash);
+
+impl Rpc for VerifyReplicaFile {
+    const NAME: &'static str = "snapshot.verify_replica_file";
+    const CLASS: TrafficClass = TrafficClass::Bulk;
+    type Response = ();
+}
+
+pub(crate) async fn verify_replica_file(
+    server: Arc<SnapshotServer>,
+    VerifyReplicaFile(hash): VerifyReplicaFile,
+) {
+    let files: Vec<_> = (server.reconciler.load_table().values())
+        .filter_map(|replica| replica.get_store().get_checkpoint().get_file(hash).cloned())
+        .collect();
+    for file in files {
+        // An error makes the file a suspect.
+        let _ = file.verify_content(BulkClass::Transfer).await;
+    }
+}
+
+/// The state that the attempts of one request share.
+pub(crate) struct Failover {
+    /// Each attempt must read the holders' files through this.
+    pub repository: Repository,
+    pub failed_node_ids: BTreeSet<NodeId>,
+    attempt_count: u32,
+}
+
+impl Failover {
+    pub fn new(snapshots: &SnapshotCoordinator) -> Self {
+        Self {
+            repository: snapshots.repository.with_failure_log(),
+            failed_node_ids: BTreeSet::new(),
+            attempt_count: 0,
+        }
+    }
+
+    /// Returns whether another attempt should follow the one that failed with `error`.
+    pub fn prepare_retry(&mut self, snapshots: &SnapshotCoordinator, error: &Error) -> bool {
+        let mut has_new_failure = false;
+        for (node_id, hash) in self.repository.take_failures() {
+            has_new_failure |= self.failed_node_ids.insert(node_id);
+            let (repository, request) = (snapshots.repository.clone(), VerifyReplicaFile(hash));
+            let call = async move { repository.call_holder(node_id, &request).await };
+            snapshots.runtime.spawn_task(call).detach();
+        }
+        self.attempt_count += 1;
+        let is_retried = has_new_failure && self.attempt_count < MAX_ATTEMPT_COUNT;
+        if is_retried {
+            tracing::warn!(%error, peer_ids = ?self.failed_node_ids, "capturing the shards on other peers");
+        }
+        is_retried
+    }
+}

@@ -1,0 +1,47 @@
+//! The lifetime of an unpublished snapshot.
+
+use std::{sync::Arc, time::UNIX_EPOCH};
+
+use liveshard_model::{Result, SnapshotId};
+use liveshard_shard_map::SnapshotCommand;
+
+use crate::coordinator::SnapshotCoordinator;
+
+/// After the lease is dropped, or its process has crashed, the snapshot is deleted unless it is
+/// published or a restore reads it.
+pub(crate) struct SnapshotLease {
+    snapshots: Arc<SnapshotCoordinator>,
+    pub id: SnapshotId,
+    /// Sorts by time, and is unique across clusters.
+    pub name: String,
+}
+
+impl SnapshotLease {
+    pub async fn begin_snapshot(snapshots: &Arc<SnapshotCoordinator>) -> Result<Self> {
+        let time =
+            humantime::format_rfc3339_seconds(UNIX_EPOCH + snapshots.runtime.get_unix_time());
+        let time = time.to_string().replace(['T', ':', 'Z'], "-");
+        let name = format!("{time}{:016x}", snapshots.runtime.generate_random_u64());
+        snapshots.leased_snapshot_names.lock().insert(name.clone());
+        let mut lease = Self {
+            snapshots: snapshots.clone(),
+            id: SnapshotId::default(),
+            name: name.clone(),
+        };
+        let command = SnapshotCommand::BeginSnapshot {
+            name,
+            owner_node_id: snapshots.cluster.get_node_id(),
+        };
+        lease.id = snapshots.cluster.submit_command(command.into()).await?;
+        Ok(lease)
+    }
+}
+
+impl Drop for SnapshotLease {
+    fn drop(&mut self) {
+        self.snapshots
+            .leased_snapshot_names
+            .lock()
+            .remove(&self.name);
+    }
+}

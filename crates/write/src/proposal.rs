@@ -1,0 +1,213 @@
+//! Delivers one command to the leader of one shard.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use liveshard_cluster::Cluster;
+use liveshard_model::{Error, NodeId, PointId, ShardId, ShardKey};
+use liveshard_replica::{ShardCommand, ShardResponse};
+use liveshard_replication::{ProposeError, Replication};
+use liveshard_routing::{
+    CollectionError, CollectionResult, ResolvedCollection, ShardBackoff, get_placement,
+    register_handler,
+};
+use liveshard_runtime::Runtime;
+use liveshard_shard_map::Shard;
+use liveshard_transfer::Reconciler;
+use liveshard_transport::Transport;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::serving::{
+    Proposal, ProposalFailure, ProposalResult, ProposalServer, propose_locally, serve_proposal,
+};
+
+/// A failed leader ends an attempt much sooner. This allows for a large write on a slow disk.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Extends the timeouts of a large command, which each attempt sends again.
+const TRANSMISSION_TIME_PER_MIB: Duration = Duration::from_secs(1);
+
+/// Sends commands to shard leaders, and retries them through failovers.
+pub struct Proposer {
+    runtime: Runtime,
+    pub(crate) transport: Transport,
+    pub(crate) cluster: Cluster,
+    replication: Replication,
+    reconciler: Reconciler,
+    server: Arc<ProposalServer>,
+    /// The node that last accepted a proposal for each shard.
+    leader_hints: Mutex<BTreeMap<ShardKey, NodeId>>,
+}
+
+impl Proposer {
+    /// Registers `server` as the handler of other nodes' proposals.
+    pub fn start(
+        runtime: Runtime,
+        transport: Transport,
+        cluster: Cluster,
+        replication: Replication,
+        reconciler: Reconciler,
+        server: Arc<ProposalServer>,
+    ) -> Arc<Self> {
+        register_handler(&transport, &server, serve_proposal);
+        Arc::new(Self {
+            leader_hints: Mutex::default(),
+            runtime,
+            transport,
+            cluster,
+            replication,
+            reconciler,
+            server,
+        })
+    }
+}
+
+/// Commits `command` at most once, and returns its log index and the points that it skipped.
+pub async fn propose_to_shard(
+    proposer: &Proposer,
+    resolved: &ResolvedCollection,
+    shard_id: ShardId,
+    command: ShardCommand,
+) -> CollectionResult<(u64, Vec<PointId>)> {
+    proposer.runtime.pass_failpoint("node.propose").await;
+    let request_lease = proposer.replication.allocate_request_id();
+    let shard_key = ShardKey {
+        collection_id: resolved.collection.id,
+        shard_id,
+    };
+    let proposal = Proposal {
+        shard_key,
+        request_id: request_lease.get_id(),
+        is_growth: command.is_growth(),
+        command: command.to_bytes(),
+    };
+    drop(command);
+    let cached_hint = proposer.leader_hints.lock().get(&shard_key).copied();
+    let extra_time = TRANSMISSION_TIME_PER_MIB * (proposal.command.len() >> 20) as u32
+        + (proposer.reconciler.get_write_limits()).get_max_delay(shard_key);
+    let (mut hint, mut backoff, mut may_take_effect) = (
+        cached_hint,
+        ShardBackoff::with_extra_time(extra_time),
+        false,
+    );
+    let mut attempt_count = 0;
+    let attempt_timeout = ATTEMPT_TIMEOUT + extra_time;
+    let (node_id, failure) = loop {
+        let shard = match get_placement(&proposer.cluster, resolved) {
+            Ok(collection) => collection.shards[shard_id.0 as usize].clone(),
+            // A retry would apply the write again, in the next collection of this name (G1).
+            Err(_) if may_take_effect => {
+                return Err(Error::UnknownOutcome(format!(
+                    "Collection `{}` was deleted before shard {shard_id} confirmed the write",
+                    resolved.collection.name
+                ))
+                .into());
+            }
+            Err(error) => return Err(error),
+        };
+        let node_id = choose_node(proposer, &shard, hint, attempt_count);
+        let failure = match send_proposal(proposer, node_id, &proposal, attempt_timeout).await {
+            Ok((index, response)) => {
+                if cached_hint != Some(node_id) {
+                    store_leader_hint(proposer, shard_key, node_id);
+                }
+                return match response {
+                    ShardResponse::Applied => Ok((index, Vec::new())),
+                    ShardResponse::Skipped(ids) => Ok((index, ids)),
+                    ShardResponse::PointNotFound(id) => Err(Error::from_unknown_point(id).into()),
+                    ShardResponse::Rejected(error) => Err(error.into()),
+                    ShardResponse::StaleMap { minimum_version } => {
+                        Err(CollectionError::StaleMap { minimum_version })
+                    }
+                };
+            }
+            Err(failure) => failure,
+        };
+        attempt_count += 1;
+        may_take_effect |= failure.may_take_effect();
+        if failure.is_disk_full() {
+            break (node_id, failure);
+        }
+        hint = match failure {
+            ProposalFailure::Propose(ProposeError::NotLeader { leader }) => leader,
+            ProposalFailure::Propose(ProposeError::ProcessIdTooLow { process_id }) => {
+                proposer.replication.exceed_process_id(process_id);
+                break (node_id, failure);
+            }
+            _ => failure.is_overload().then_some(node_id),
+        };
+        // The first failure is usually a redirect, which needs no delay.
+        if attempt_count > 1 && !backoff.wait_for_retry(&proposer.transport, &shard).await {
+            break (node_id, failure);
+        }
+    };
+    let cause = match &failure {
+        ProposalFailure::Timeout => {
+            format!("proposal to peer {node_id} timed out after {attempt_timeout:?}")
+        }
+        failure => failure.to_string(),
+    };
+    let subject = format!(
+        "Shard {shard_id} of collection `{}`",
+        resolved.collection.name
+    );
+    Err(CollectionError::Failed(if may_take_effect {
+        Error::UnknownOutcome(format!(
+            "{subject} did not confirm the write, which may still take effect: {cause}"
+        ))
+    } else if failure.is_disk_full() {
+        Error::DiskFull(format!(
+            "{subject} refused the write: {cause}. Delete points, collections or snapshots, or add disk space"
+        ))
+    } else if failure.is_overload() {
+        Error::Overloaded(format!("{subject} refused the write: {cause}"))
+    } else {
+        Error::Unavailable(format!(
+            "{subject} has no leader with a quorum, and refused the write: {cause}"
+        ))
+    }))
+}
+
+/// Without a usable hint, tries the live replicas round-robin, starting with the preferred leader.
+fn choose_node(
+    proposer: &Proposer,
+    shard: &Shard,
+    hint: Option<NodeId>,
+    attempt_count: usize,
+) -> NodeId {
+    let node_ids = shard.replicas.iter().map(|replica| replica.node_id);
+    let rotated_ids = node_ids
+        .cycle()
+        .skip(attempt_count % shard.replicas.len())
+        .take(shard.replicas.len());
+    let live_id = hint
+        .into_iter()
+        .chain(rotated_ids)
+        .find(|&node_id| !proposer.transport.get_peer_status(node_id).is_down);
+    live_id.unwrap_or(shard.replicas[0].node_id)
+}
+
+async fn send_proposal(
+    proposer: &Proposer,
+    node_id: NodeId,
+    proposal: &Proposal,
+    attempt_timeout: Duration,
+) -> ProposalResult {
+    let attempt = async {
+        if node_id == proposer.cluster.get_node_id() {
+            propose_locally(&proposer.server, proposal).await
+        } else {
+            proposer.transport.call(node_id, proposal).await?
+        }
+    };
+    timeout(attempt_timeout, attempt)
+        .await
+        .map_err(|_| ProposalFailure::Timeout)?
+}
+
+fn store_leader_hint(proposer: &Proposer, shard_key: ShardKey, node_id: NodeId) {
+    let mut hints = proposer.leader_hints.lock();
+    if hints.insert(shard_key, node_id).is_none() {
+        let map = proposer.cluster.load_map();
+        hints.retain(|key, _| map.collections.contains_key(&key.collection_id));
+    }
+}

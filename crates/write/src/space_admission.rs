@@ -1,0 +1,49 @@
+//! Admits writes by their size. See `journal/decisions/disk-space-admission.md`.
+
+use bytes::Bytes;
+use liveshard_model::{Result, SpaceLevel};
+use liveshard_replica::{ShardReplica, estimate_rewritten_bytes};
+use liveshard_replication::ProposeError;
+use liveshard_runtime::{Runtime, SpacePurpose, SpaceReservation, request_scope::RequestScope};
+use liveshard_storage::StorageContext;
+
+/// A leader without space refuses a write that rewrites more, whatever the levels of its voters.
+const MAX_UNRESERVED_REWRITE_BYTES: u64 = 1 << 20;
+
+/// On the leader of `replica`, reserves the space of the log entry and the records of `command`.
+pub(crate) async fn reserve_write_space(
+    runtime: &Runtime,
+    storage: &StorageContext,
+    replica: &ShardReplica,
+    command: &Bytes,
+) -> Result<Option<SpaceReservation>, ProposeError> {
+    let status = replica.get_group().get_status();
+    if !status.is_leader {
+        return Ok(None);
+    }
+    // The node also stores the parts of the same request that the leaders on other nodes admit.
+    let voter_count = status.effective_configuration.list_voters().count() as u64;
+    let view = replica.get_store().load_view();
+    let estimate = estimate_rewritten_bytes(runtime, &view, command);
+    // A peer's proposal has no scope.
+    let rewritten_bytes = match RequestScope::find_current() {
+        Some(_) => estimate.await,
+        None => RequestScope::new(runtime).run_inline(estimate).await,
+    };
+    let rewritten_bytes = rewritten_bytes.map_err(|_| ProposeError::Overloaded)?;
+    let byte_count = 2 * command.len() as u64 + voter_count * rewritten_bytes;
+    let budget = runtime.get_space_budget();
+    match budget.reserve_bytes(SpacePurpose::Write, byte_count) {
+        Ok(reservation) => Ok(Some(reservation)),
+        // The group decides by the levels of its other voters, to which this node is handing over.
+        Err(shortage)
+            if (storage.get_space_level() >= SpaceLevel::Low
+                || shortage.available_bytes == 0 && !shortage.is_transient)
+                && rewritten_bytes <= MAX_UNRESERVED_REWRITE_BYTES =>
+        {
+            Ok(None)
+        }
+        Err(shortage) if shortage.is_transient => Err(ProposeError::Overloaded),
+        Err(_) => Err(ProposeError::DiskFull),
+    }
+}
