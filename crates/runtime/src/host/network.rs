@@ -95,6 +95,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    #[ignore = "requires root"]
     async fn connection_fails_if_its_packets_are_dropped() {
         let check_connection = async |request: &[u8]| {
             let listener = bind_listener("127.0.0.1:0").await.unwrap();
