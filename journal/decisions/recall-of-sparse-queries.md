@@ -34,4 +34,20 @@ The lowest defaults belong to queries just above the ratio, which still probe. O
 of Rust documentation lines, queries of one to eight words rose from 0.96–0.99 to 1.00.
 
 **Cost.** The time of a sparse query now grows with the collection, also where probing sufficed. Under Manhattan it rescored
-every vector. An inverted index on the coordinates would avoid both. Small values in place of zeros defeat the rule.
+every vector. An inverted index on the coordinates would avoid both.
+
+**Small values in place of zeros** defeated the first form of the rule, which counted exact zeros. Now a vector's noise level is the magnitude that at most
+one in 16 of its coordinates exceeds. A query scans if one coordinate is above 100 times its noise level, and the collection's median there is within
+the noise level of the medians. Both levels are zero for exact term vectors, so every query that scanned still does. A dense query costs two passes.
+
+| Uniform noise on unit vectors | Recall of two terms, by exact zeros | By noise levels |
+| --- | --- | --- |
+| ±0.000001 | 0.88, 0.79 | 1.00, 1.00 |
+| ±0.001 | 0.87, 0.87 | 1.00, 1.00 |
+| ±0.003 | 0.84, 0.85 | 1.00, 1.00 |
+| ±0.01 | 0.84, 0.85 | The same |
+| ±0.03 | 0.85, 0.90 | The same |
+
+The pairs are for 20,000 Cosine vectors of 512 dimensions, and 30,000 Euclid vectors of 768. The ratio was fixed before these runs.
+**Noise of 1% of a term still defeats the rule.** A lower ratio, or a bound on the energy outside the largest coordinates, would also match dense vectors with a decaying
+spectrum and a mean of zero, and make all their searches scan; neither was measured. A deviation per coordinate would separate the two, but codebooks store none.

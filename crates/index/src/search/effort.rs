@@ -12,8 +12,12 @@ use crate::space::{Query, Space, subtract_vectors};
 /// The coordinates of a difference of two vectors are closer to Gaussian than those of one vector.
 const DIFFERENCE_DEVIATION_FACTOR: f32 = 0.6;
 
-/// A sparse query has at least this many coordinates per nonzero one.
+/// A sparse query has at least this many coordinates per term.
 const MIN_SPARSITY_RATIO: usize = 16;
+
+/// A term is a coordinate whose magnitude exceeds this multiple of `find_noise_level`, which is zero
+/// for exact term vectors.
+const MIN_TERM_TO_NOISE_RATIO: f32 = 100.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Effort {
@@ -95,14 +99,33 @@ impl Effort {
     }
 }
 
-/// Whether `vector` has few nonzero coordinates, and most points lack one of them. Its neighbors then
-/// lie in the lists of their other coordinates. See `journal/decisions/recall-of-sparse-queries.md`.
+/// Whether `vector` has few terms, and most points lack one of them. Its neighbors then lie in the
+/// lists of their other terms. See `journal/decisions/recall-of-sparse-queries.md`.
 pub fn is_sparse_query(space: &Space, vector: &[f32]) -> bool {
-    let nonzero_count = vector.iter().filter(|&&value| value != 0.0).count();
-    // The center is a median, so this excludes dense vectors that are padded with zeros.
-    let is_rare = |(&value, &median): (&f32, &f32)| value != 0.0 && median == 0.0;
-    nonzero_count * MIN_SPARSITY_RATIO <= vector.len()
-        && vector.iter().zip(&space.center).any(is_rare)
+    // These two passes reject a dense query without a selection.
+    let max_noise =
+        (vector.iter()).fold(0.0, |max, value| value.abs().max(max)) / MIN_TERM_TO_NOISE_RATIO;
+    let large_count = vector
+        .iter()
+        .filter(|value| value.abs() > max_noise)
+        .count();
+    if large_count * MIN_SPARSITY_RATIO > vector.len() {
+        return false;
+    }
+    let min_term = MIN_TERM_TO_NOISE_RATIO * find_noise_level(vector);
+    // The center is a median, so this excludes dense vectors that are padded with zeros or noise.
+    let max_median = find_noise_level(&space.center);
+    (vector.iter().zip(&space.center))
+        .any(|(value, median)| value.abs() > min_term && median.abs() <= max_median)
+}
+
+/// Returns the magnitude that at most one in `MIN_SPARSITY_RATIO` of `values` exceeds.
+fn find_noise_level(values: &[f32]) -> f32 {
+    let mut magnitudes = Vec::from_iter(values.iter().map(|value| value.abs()));
+    let index = values.len() / MIN_SPARSITY_RATIO;
+    *magnitudes
+        .select_nth_unstable_by(index, |left, right| right.total_cmp(left))
+        .1
 }
 
 /// `Effort::metric_deviation` for differences whose coordinates are drawn from `coordinates`. To

@@ -1,5 +1,7 @@
 //! Queries with few nonzero coordinates, on TF-IDF vectors.
 
+use std::ops::RangeInclusive;
+
 use liveshard_index::{get_row_as_id, try_find_candidates};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -45,15 +47,52 @@ fn queries_of_few_terms_keep_their_recall() {
     }
 }
 
+/// Adds a uniform value from `range` to each coordinate.
+fn add_noise(mut vectors: Vec<Vec<f32>>, range: RangeInclusive<f32>) -> Vec<Vec<f32>> {
+    let random = &mut ChaCha8Rng::seed_from_u64(vectors.len() as u64);
+    for value in vectors.iter_mut().flatten() {
+        *value += random.random_range(range.clone());
+    }
+    vectors
+}
+
+#[test]
+fn small_values_in_place_of_zeros_do_not_lower_the_recall() {
+    const VECTOR_COUNT: usize = 20_000;
+    const DIMENSION: usize = 512;
+    let noise_ranges = [0.0..=0.0, 1e-6..=1e-6, -1e-3..=1e-3];
+    for point_noise in noise_ranges.clone() {
+        let vectors = add_noise(
+            generate_term_vectors(VECTOR_COUNT, DIMENSION, 6, 1.0),
+            point_noise,
+        );
+        let mut fixture = Fixture::new(Dataset::new(Distance::Dot, vectors, 0), VECTOR_COUNT);
+        for query_noise in noise_ranges.clone() {
+            let queries = generate_term_vectors(QUERY_COUNT, DIMENSION, 2, 0.0);
+            fixture.dataset.queries = add_noise(queries, query_noise);
+            fixture.assert_default_recall(&fixture.all_ids, 10);
+        }
+    }
+}
+
 #[test]
 fn dense_queries_with_zero_padding_do_not_scan() {
+    check_padded_queries_probe(0.0..=0.0);
+}
+
+#[test]
+fn dense_queries_with_noisy_padding_do_not_scan() {
+    check_padded_queries_probe(-1e-3..=1e-3);
+}
+
+fn check_padded_queries_probe(noise: RangeInclusive<f32>) {
     const VECTOR_COUNT: usize = 60_000;
     let mut vectors = generate_vectors(Distribution::Uniform, VECTOR_COUNT + QUERY_COUNT, 8, 7);
     vectors
         .iter_mut()
         .for_each(|vector| vector.resize(128, 0.0));
     let fixture = Fixture::new(
-        Dataset::new(Distance::Euclid, vectors, QUERY_COUNT),
+        Dataset::new(Distance::Euclid, add_noise(vectors, noise), QUERY_COUNT),
         VECTOR_COUNT,
     );
     let row_sets = fixture.index.to_row_sets(&fixture.all_ids);
