@@ -224,11 +224,26 @@ async fn add_long_vectors(cluster: &TestCluster) {
     .await;
 }
 
-/// Compares a client's searches with exact ones.
 async fn measure_recall(cluster: &TestCluster) -> f32 {
+    measure_batch_recall(cluster, 0).await
+}
+
+/// Covers each cluster of vectors twice. One batch can deviate by 0.1 from the mean recall.
+async fn measure_mean_recall(cluster: &TestCluster) -> f32 {
+    const BATCH_COUNT: u64 = 8;
+    let mut sum = 0.0;
+    for batch_index in 0..BATCH_COUNT {
+        sum += measure_batch_recall(cluster, batch_index).await;
+    }
+    sum / BATCH_COUNT as f32
+}
+
+/// Compares 50 searches of a client with exact ones.
+async fn measure_batch_recall(cluster: &TestCluster, batch_index: u64) -> f32 {
+    let first_id = 50_000 + 50 * batch_index;
     let mut results = Vec::new();
     for effort in [SearchEffort::Default, SearchEffort::Exact] {
-        let requests = Vec::from_iter((50_000..50_050).map(|id| {
+        let requests = Vec::from_iter((first_id..first_id + 50).map(|id| {
             let query =
                 QueryTarget::Nearest(VectorInput::Vector(generate_clustered_vector(id, 1.0)));
             QueryRequest {
@@ -254,7 +269,7 @@ async fn check_fall_and_training(cluster: &TestCluster, old_hash: ContentHash, m
     );
     let delay = Duration::from_secs(70);
     sleep(delay).await;
-    let recall = measure_recall(cluster).await;
+    let recall = measure_mean_recall(cluster).await;
     assert!(
         recall < max_recall,
         "recall is {recall} under the old codebook"
@@ -265,7 +280,7 @@ async fn check_fall_and_training(cluster: &TestCluster, old_hash: ContentHash, m
     sleep(delay).await;
     assert_ne!(get_codebook_hash(cluster), old_hash);
     assert_estimates(cluster, 0.91..=1.0).await;
-    let recall = measure_recall(cluster).await;
+    let recall = measure_mean_recall(cluster).await;
     assert!(recall >= 0.95, "recall is {recall} under the new codebook");
 }
 
@@ -279,6 +294,17 @@ fn real_misses_just_after_a_training_are_reported_and_cause_another() {
     });
 }
 
+/// Points along the first axis, in the positive direction for an even `id`. Each clustered vector has
+/// 1 or -1 there, so its dot product with half of these exceeds that with any clustered vector.
+fn generate_axis_vector(id: u64) -> Vector {
+    let mut values = vec![0.0; DIMENSION];
+    values[0] =
+        (2 * DIMENSION + id as usize) as f32 * if id.is_multiple_of(2) { 1.0 } else { -1.0 };
+    values.into()
+}
+
+/// Half of every query's ten neighbors are overwritten points, in lists that are unrelated to the query.
+/// The recall is thus below 0.8 unless 60% of the queries find them anyway, as by a scan. About a third do.
 #[test]
 fn real_misses_after_overwrites_lower_a_high_estimate_and_cause_a_training() {
     run_simulation(1, async |simulation| {
@@ -287,7 +313,7 @@ fn real_misses_after_overwrites_lower_a_high_estimate_and_cause_a_training() {
         sleep(Duration::from_secs(70)).await;
         assert_estimates(&cluster, 0.95..=1.0).await;
         let old_hash = get_codebook_hash(&cluster);
-        upsert_vectors(&cluster, 0..18, |id| generate_clustered_vector(id, 12.0)).await;
+        upsert_vectors(&cluster, 0..10, generate_axis_vector).await;
         check_fall_and_training(&cluster, old_hash, 0.8).await;
     });
 }
