@@ -42,6 +42,11 @@ pub(crate) async fn commit_minimum_version(voter: &Voter) {
     while let map = voter.membership.store.load_received_map()
         && map.cluster_version < ClusterVersion::MINIMUM
     {
+        (voter
+            .membership
+            .runtime
+            .pass_failpoint("cluster.raise_to_minimum"))
+        .await;
         let command = Command::RaiseClusterVersion {
             version: ClusterVersion::MINIMUM,
             last_node_id: map.get_last_node_id(),

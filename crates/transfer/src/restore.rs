@@ -108,11 +108,9 @@ impl RestoreInstaller {
             .run_while_undecided(self.stage_files(is_source_unavailable))
             .await?;
         let manifest = (self.run_while_undecided(self.validate_content(manifest))).await?;
-        let continues_versions = self
-            .context
-            .cluster
-            .load_map()
-            .continues_point_versions(self.restore.id);
+        let continues_versions = (self.context.cluster.load_map()).continues_point_versions(self.restore.id)
+            // Tests need the groups that a restore below cluster version 3 has founded.
+            && !(self.context.runtime.get_failpoints()).is_held("restore.repeat_versions");
         let manifest = ShardReplica::to_founding_manifest(manifest, continues_versions);
         self.staging.commit_manifest(manifest.to_bytes()).await?;
         self.verify_install().await

@@ -89,6 +89,10 @@ async fn rest_names_unsupported_features() {
         POST C/points/query | {"query":{"indices":[1],"values":[1]}} | sparse vectors
         POST C/points/query/batch | {"searches":[],"on_error":"fail_query"} | an `on_error`
         POST C/cluster | {"start_resharding":{}} | resharding
+        POST C/cluster | {"finish_migrating_points":{}} | resharding
+        POST C/cluster | {"commit_read_hash_ring":{}} | resharding
+        POST C/cluster | {"commit_write_hash_ring":{}} | resharding
+        POST C/cluster | {"finish_resharding":{}} | resharding
         POST /snapshots | {} | whole-node snapshots
         GET C/shards/0/snapshot | {} | unnamed shard snapshots
     "#;

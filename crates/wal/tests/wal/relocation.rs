@@ -31,8 +31,11 @@ async fn open_relocating_wal(node: &SimulatedNode) -> Wal {
     wal
 }
 
-async fn run_crash_cycles(simulation: Simulation) {
+/// The first `old_format_cycle_count` cycles write the batches of release 0.2.0.
+async fn run_crash_cycles(simulation: Simulation, old_format_cycle_count: usize) {
     let node = simulation.add_node("a");
+    let mut old_format = (old_format_cycle_count > 0)
+        .then(|| node.get_failpoints().hold_failpoint("wal.omit_trailers"));
     node.get_disk()
         .set_latency_ms(0..=simulation.generate_in_range(0..2));
     let (mut wal, mut reference) = (open_relocating_wal(&node).await, Reference::new());
@@ -47,7 +50,8 @@ async fn run_crash_cycles(simulation: Simulation) {
             .entries
             .push(entry);
     }
-    for _ in 0..30 {
+    for cycle_index in 0..30 {
+        old_format.take_if(|_| cycle_index == old_format_cycle_count);
         let mut history = BTreeMap::from([(0, reference.clone())]);
         for _ in 0..simulation.generate_in_range(0..50) {
             history.insert(
@@ -83,6 +87,10 @@ async fn run_crash_cycles(simulation: Simulation) {
 #[test]
 fn relocation_bounds_the_log_and_changes_no_entry() {
     for seed in 0..60 {
-        run_simulation(seed, async |simulation| run_crash_cycles(simulation).await);
+        for old_format_cycle_count in [0, 15] {
+            run_simulation(seed, async |simulation| {
+                run_crash_cycles(simulation, old_format_cycle_count).await
+            });
+        }
     }
 }

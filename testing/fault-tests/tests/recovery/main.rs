@@ -18,6 +18,7 @@ mod lost_nodes;
 mod lost_records;
 mod majority_loss;
 mod map_forks;
+mod minimum_version;
 mod missing_identity;
 mod node_majority;
 mod old_disk;

@@ -453,3 +453,24 @@ fn training_replaces_a_forged_rotation_without_any_write() {
         assert!(recall >= 0.95, "recall is {recall}");
     });
 }
+
+/// This forgery causes no drift, and the scans under an inconsistent codebook keep the recall.
+#[test]
+fn training_replaces_a_codebook_whose_only_defect_is_its_inconsistency() {
+    run_simulation(0, async |simulation| {
+        let forge_origin = async |codebook| {
+            let mut json = serde_json::to_value(codebook).unwrap();
+            json["space"]["origin"][0] = 1000.0.into();
+            let forged: Codebook = serde_json::from_value(json).unwrap();
+            assert!(
+                !Codebook::from_bytes(&forged.to_bytes())
+                    .unwrap()
+                    .is_consistent()
+            );
+            forged
+        };
+        let fixture = restore_with_codebook(&simulation, forge_origin).await;
+        sleep(Duration::from_secs(10)).await;
+        assert!(read_codebook(&fixture, TARGET).is_consistent());
+    });
+}

@@ -387,9 +387,21 @@ fn replaced_group_with_a_stale_map_serves_no_read() {
 
 #[test]
 fn deletion_by_filter_keeps_a_point_that_changes_after_its_restore() {
+    check_deletion_during_changes(true);
+}
+
+/// A collection that was restored below cluster version 3 repeats versions after every upgrade.
+#[test]
+fn deletion_by_filter_keeps_a_point_that_changes_to_its_restored_version() {
+    check_deletion_during_changes(false);
+}
+
+fn check_deletion_during_changes(continues_versions: bool) {
     const KEY: u64 = 1;
     run_simulation(1, async |simulation| {
         let fixture = Fixture::start(&simulation, 3, 0).await;
+        let _old_restore =
+            (!continues_versions).then(|| fixture.hold_failpoints("restore.repeat_versions"));
         let (host, mut restored_version) = (fixture.cluster.get_host(0), 0);
         while restored_version < 10 {
             restored_version = upsert_points(&host, SOURCE, [KEY]).await.unwrap();
@@ -413,11 +425,11 @@ fn deletion_by_filter_keeps_a_point_that_changes_after_its_restore() {
         let reads = fixture.hold_failpoints("node.read_views");
         let change_point = async move {
             wait_for_hit(&reads).await;
-            // The deletion would remove a point that got its restored version again.
-            for _ in 0..restored_version {
-                let version = write_points(WriteRequest::Upsert(vec![create_point(KEY, 1)])).await;
-                assert!(version > restored_version);
+            let mut version = 0;
+            while version < restored_version {
+                version = write_points(WriteRequest::Upsert(vec![create_point(KEY, 1)])).await;
             }
+            assert_eq!(version > restored_version, continues_versions);
         };
         tokio::join!(deletion, change_point);
         assert_eq!(fixture.read_points(TARGET).await.len(), 1);

@@ -1,10 +1,12 @@
 use std::time::Duration;
 
 use liveshard_fault_tests::{
-    Host, TestCluster, Workload, assert_error_contains, create_collection_request,
+    GUARANTEE_TIMEOUT, Host, TestCluster, Workload, assert_error_contains,
+    create_collection_request,
 };
 use liveshard_model::*;
-use liveshard_simulator::{Simulation, run_simulation};
+use liveshard_node::Exit;
+use liveshard_simulator::{Simulation, run_simulation, wait_until};
 use tokio::time::{sleep, timeout};
 
 const ALIAS_NAME: &str = "current";
@@ -262,5 +264,32 @@ fn node_majority_is_not_removed_across_a_split() {
         assert_eq!(count_points(&operator).await, Ok(10));
         bind_alias(&operator, "new", true).await.unwrap();
         assert_eq!(count_points(&hosts[0]).await, Ok(0));
+    });
+}
+
+/// To the recovery, a partitioned node majority looks dead.
+#[test]
+fn node_majority_that_a_recovery_has_removed_exits_on_contact() {
+    run_simulation(7, async |simulation| {
+        let (operator, hosts) = split_voters_from_node_majority(&simulation).await;
+        let node_id = hosts[0].get_node_id();
+        let recovery =
+            operator.run_request(async move |node| node.recover_without_node(node_id, false).await);
+        assert_error_contains(recovery.await, "no node majority");
+        force_removals(&operator, &hosts).await;
+        bind_alias(&operator, "new", true).await.unwrap();
+        simulation.get_network().heal_partitions();
+        let has_exited = |host: &Host| matches!(host.get_exit(), Some(Ok(Exit::Removed(_))));
+        wait_until(GUARANTEE_TIMEOUT, || hosts.iter().all(has_exited)).await;
+        assert!(operator.is_ready());
+        assert_eq!(
+            operator
+                .load_map()
+                .unwrap()
+                .resolve_name(ALIAS_NAME)
+                .unwrap()
+                .name,
+            "new"
+        );
     });
 }
