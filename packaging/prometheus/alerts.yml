@@ -15,19 +15,21 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
+          runbook: docs/runbooks.md#shards-are-unavailable
           summary: "{{ $value }} shards have no working majority. Run `liveshard shards`."
-          description: See "A reboot beside a dead node" and "A lost majority" in recovery.md.
       - alert: LiveshardNoMetadataLeader
         expr: absent(liveshard_cluster_has_metadata_leader == 1)
         for: 2m
         labels: { severity: critical }
         annotations:
+          runbook: docs/runbooks.md#there-is-no-metadata-leader
           summary: No scraped node reports a metadata leader. Rebuilds cannot start without one.
       - alert: LiveshardNoNodeMajority
         expr: max(liveshard_cluster_has_node_majority) == 0
         for: 1m
         labels: { severity: critical }
         annotations:
+          runbook: docs/runbooks.md#there-is-no-node-majority
           summary: No scraped node reaches a majority of the nodes, so all refuse writes.
       - alert: LiveshardRequestsFailing
         expr: >-
@@ -36,6 +38,7 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
+          runbook: docs/runbooks.md#requests-are-failing
           summary: "{{ $value | humanizePercentage }} of {{ $labels.operation }} requests fail."
       - alert: LiveshardSearchLatencyHigh
         expr: >-
@@ -44,6 +47,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
+          runbook: docs/runbooks.md#searches-are-slow
           summary: The search p99 is {{ $value | humanizeDuration }}.
       - alert: LiveshardNodeUnreachable
         expr: >-
@@ -53,6 +57,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
+          runbook: docs/runbooks.md#a-node-is-unreachable
           summary: Peer {{ $labels.peer_id }} is unreachable and not in maintenance.
       - alert: LiveshardLinkFailed
         expr: >-
@@ -61,6 +66,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
+          runbook: docs/runbooks.md#a-link-has-failed
           summary: Peer {{ $labels.peer_id }} is reached through a relay. Run `liveshard nodes` on it.
       - alert: LiveshardDiskHung
         expr: >-
@@ -69,6 +75,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
+          runbook: docs/runbooks.md#a-disk-is-hung
           summary: The disk of peer {{ $labels.peer_id }} does not respond.
       - alert: LiveshardShardsDegraded
         expr: >-
@@ -77,6 +84,7 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations:
+          runbook: docs/runbooks.md#shards-stay-degraded
           summary: "{{ $value }} shards lack a replica. Run `liveshard transfers`."
       - alert: LiveshardPlacementImpossible
         expr: >-
@@ -85,6 +93,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
+          runbook: docs/runbooks.md#a-replica-cannot-be-placed
           summary: No node can take a replica of {{ $value }} shards. Run `liveshard status`.
       - alert: LiveshardDiskFilling
         expr: >-
@@ -93,4 +102,5 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations:
+          runbook: docs/runbooks.md#a-disk-is-filling
           summary: Peer {{ $labels.peer_id }} will have less than 5 GiB free within 4 hours.

@@ -16,18 +16,23 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: { severity: warning, peer_id: "1", rack: a }
-            exp_annotations: { summary: Peer 1 is unreachable and not in maintenance. }
+            exp_annotations:
+              runbook: docs/runbooks.md#a-node-is-unreachable
+              summary: Peer 1 is unreachable and not in maintenance.
       - alertname: LiveshardRequestsFailing
         eval_time: 10m
         exp_alerts:
           - exp_labels: { severity: critical, operation: write }
-            exp_annotations: { summary: 10% of write requests fail. }
+            exp_annotations:
+              runbook: docs/runbooks.md#requests-are-failing
+              summary: 10% of write requests fail.
       - { alertname: LiveshardNoMetadataLeader, eval_time: 5m, exp_alerts: [] }
       - alertname: LiveshardNoMetadataLeader
         eval_time: 10m
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
+              runbook: docs/runbooks.md#there-is-no-metadata-leader
               summary: No scraped node reports a metadata leader. Rebuilds cannot start without one.
   # Peer 2 is isolated. From minute 11, peer 1 has no node majority either.
   - interval: 1m
@@ -61,12 +66,14 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: { severity: warning, peer_id: "2", rack: a }
-            exp_annotations: { summary: Peer 2 is unreachable and not in maintenance. }
+            exp_annotations:
+              runbook: docs/runbooks.md#a-node-is-unreachable
+              summary: Peer 2 is unreachable and not in maintenance.
       - { alertname: LiveshardShardsUnavailable, eval_time: 10m, exp_alerts: [] }
       - alertname: LiveshardShardsUnavailable
         eval_time: 15m
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
+              runbook: docs/runbooks.md#shards-are-unavailable
               summary: 6 shards have no working majority. Run `liveshard shards`.
-              description: See "A reboot beside a dead node" and "A lost majority" in recovery.md.

@@ -106,9 +106,10 @@ def test_bug_is_absent(results: dict[str, ScriptResult], script_name: str) -> No
     assert result.exit_status == ExitStatus.BUG_ABSENT, result.last_line
 
 
-def test_readme_describes_each_bug() -> None:
-    readme = (DIRECTORY.parents[1] / "README.md").read_text()
-    assert [title for title in SCRIPT_NAMES_BY_TITLE if f"**{title}.**" not in readme] == []
+def test_manual_describes_each_bug() -> None:
+    paths = [DIRECTORY.parents[1] / name for name in ["README.md", "docs/known-issues.md"]]
+    text = "".join(path.read_text() for path in paths)
+    assert [title for title in SCRIPT_NAMES_BY_TITLE if f"**{title}.**" not in text] == []
 
 
 def test_each_script_exists() -> None:
