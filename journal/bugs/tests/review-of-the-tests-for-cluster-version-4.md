@@ -41,3 +41,6 @@ match. The other deleted tests exercised only deleted code, or a rolling upgrade
 
 The new tests of deletions by filter, the minimum version, the forged origin and resharding fail without their fixes too.
 Not tried: `stop_of_release_0_2_0_is_no_evidence_*`, whose fix is the absence of code, and the new tests of relocation and `recover without-peer`.
+
+[Two later changes of preconditions](preconditions-depended-on-the-schedule.md) hide no regression. Without its new setup, `return_or_removal_of_the_fenced_voter_*`
+finds no metadata leader in 5 of 48 seeds, and in 3 of 48 on release 0.3.0. It no longer reaches that state.
