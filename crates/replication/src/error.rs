@@ -1,9 +1,9 @@
 //! Errors of group operations. The caller adds the name of the shard.
 
-use std::io;
+use std::{io, time::Duration};
 
 use liveshard_model::{NodeId, ReplicaId};
-use liveshard_wal::WalError;
+use liveshard_wal::{WalError, WalOverload};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, thiserror::Error)]
@@ -32,9 +32,10 @@ pub enum ProposeError {
     /// Nothing was proposed. Retry on `leader`; without one, retry after a delay or elsewhere.
     #[error("the replica is not the leader; known leader: {leader:?}")]
     NotLeader { leader: Option<NodeId> },
-    /// Nothing was proposed. Retry after a delay.
-    #[error("the log has too many pending bytes, or the disk is full")]
-    Overloaded,
+    /// Nothing was proposed. Retry after a delay. The released encoding has no field, so a peer
+    /// receives [`OverloadCause::Unspecified`].
+    #[error("{0}")]
+    Overloaded(#[serde(skip)] OverloadCause),
     /// The entry was appended and may still take effect.
     #[error("the replica lost its leadership before the entry was applied")]
     UnknownOutcome,
@@ -49,6 +50,25 @@ pub enum ProposeError {
     /// Nothing was proposed. A retry fails until space is freed.
     #[error("the disks of too many replicas are full, or too full for a write of this size")]
     DiskFull,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, thiserror::Error)]
+pub enum OverloadCause {
+    #[default]
+    #[error("the leader has a backlog of writes, or too few replicas have free disk space")]
+    Unspecified,
+    #[error(transparent)]
+    Wal(WalOverload),
+    #[error("the leader's flushes freed no write buffer within {timeout:?}")]
+    FlushBacklog { timeout: Duration },
+    #[error(
+        "the write needs {required_bytes} bytes of disk space, but other operations leave only \
+         {available_bytes}"
+    )]
+    ReservedSpace {
+        required_bytes: u64,
+        available_bytes: u64,
+    },
 }
 
 /// The replica must not serve the read. Another replica may be able to.
@@ -68,3 +88,18 @@ pub enum BarrierError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("no eligible voter caught up and took over the leadership")]
 pub struct HandoverError;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overload_keeps_its_released_encoding() {
+        let error = ProposeError::Overloaded(OverloadCause::Wal(WalOverload::DiskFull));
+        assert_eq!(postcard::to_stdvec(&error).unwrap(), [1]);
+        assert_eq!(
+            postcard::from_bytes(&[1]),
+            Ok(ProposeError::Overloaded(OverloadCause::Unspecified))
+        );
+    }
+}

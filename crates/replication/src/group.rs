@@ -18,8 +18,8 @@ use tokio::{
 };
 
 use crate::{
-    Applied, BarrierError, GroupProgress, GroupStatus, HandoverError, ProposeError, RequestId,
-    context::Context, deduplication::encode_command, driver::Driver,
+    Applied, BarrierError, GroupProgress, GroupStatus, HandoverError, OverloadCause, ProposeError,
+    RequestId, context::Context, deduplication::encode_command, driver::Driver,
 };
 
 /// How often a waiting operation rechecks a condition that [`GroupStatus`] does not show.
@@ -227,11 +227,11 @@ impl Group {
     ) -> Result<T, ProposeError> {
         let mut statuses = self.subscribe_status();
         loop {
-            let is_log_full = self.0.context.wal.is_overloaded();
+            let wal_overload = self.0.context.wal.find_overload();
             let space_level = self.0.context.wal.get_space_level();
             let mut leader = None;
             let result = self.step_driver(|driver| {
-                driver.set_log_capacity(is_log_full, space_level);
+                driver.set_log_capacity(wal_overload.is_some(), space_level);
                 submit(driver).inspect_err(|_| {
                     leader = driver.raft.get_leader_hint().map(|leader| leader.node_id)
                 })
@@ -239,7 +239,10 @@ impl Group {
             match result.unwrap_or(Err(Rejection::NotLeader)) {
                 Ok(output) => return Ok(output),
                 Err(Rejection::NotLeader) => return Err(ProposeError::NotLeader { leader }),
-                Err(Rejection::Overloaded) => return Err(ProposeError::Overloaded),
+                Err(Rejection::Overloaded) => {
+                    let cause = wal_overload.map(OverloadCause::Wal).unwrap_or_default();
+                    return Err(ProposeError::Overloaded(cause));
+                }
                 Err(Rejection::DiskFull) => return Err(ProposeError::DiskFull),
                 Err(Rejection::Superseded) => return Err(ProposeError::Superseded),
                 Err(Rejection::NotReady) => {}

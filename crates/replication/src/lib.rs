@@ -38,7 +38,7 @@ pub use checkpoint::{InitialState, get_checkpoint_log_id, remove_fences};
 pub use context::ReplicationOptions;
 pub use deduplication::{Applied, RequestId, RequestLease};
 pub use disk_check::MapEvidence;
-pub use error::{BarrierError, HandoverError, ProposeError, StartError};
+pub use error::{BarrierError, HandoverError, OverloadCause, ProposeError, StartError};
 pub use group::Group;
 pub use late_rejection::is_log_forked;
 pub use liveshard_raft::{

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use commit_record::{COMMIT_RECORD_PATH, encode_commit_record, read_committed_sequence};
 pub use group::find_first_index;
-pub use log::Wal;
+pub use log::{Wal, WalOverload};
 
 /// Numbers the records of a log, from 1. The durable sequence never decreases across restarts.
 pub type WalSequence = u64;

@@ -23,6 +23,15 @@ use crate::{
 
 const MAX_PENDING_BYTES: usize = 64 << 20;
 
+/// Why the WAL accepts no entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WalOverload {
+    #[error("the WAL has {pending_bytes} pending bytes, and the limit is {MAX_PENDING_BYTES}")]
+    Backlog { pending_bytes: usize },
+    #[error("the disk of the WAL is full")]
+    DiskFull,
+}
+
 /// Clones share one log, and dropping the last one stops it. A group is created by its first mutation.
 #[derive(Clone)]
 pub struct Wal {
@@ -211,8 +220,17 @@ impl Wal {
     /// While true (too many pending bytes, or a full disk), callers must not append entries:
     /// reject proposals and drop append messages.
     pub fn is_overloaded(&self) -> bool {
+        self.find_overload().is_some()
+    }
+
+    pub fn find_overload(&self) -> Option<WalOverload> {
         let state = self.shared.state.lock();
-        state.pending_bytes >= MAX_PENDING_BYTES || state.is_disk_full()
+        let pending_bytes = state.pending_bytes;
+        if state.is_disk_full() {
+            Some(WalOverload::DiskFull)
+        } else {
+            (pending_bytes >= MAX_PENDING_BYTES).then_some(WalOverload::Backlog { pending_bytes })
+        }
     }
 
     /// Records the measured level of the log's disk, by which callers limit their appends.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use liveshard_model::SpaceLevel;
 use liveshard_replica::ShardReplica;
-use liveshard_replication::ProposeError;
+use liveshard_replication::{OverloadCause, ProposeError};
 use liveshard_storage::{StorageContext, WriteAdmission};
 use tokio::time::{Instant, sleep};
 
@@ -28,7 +28,9 @@ pub(crate) async fn wait_for_admission(
         {
             return Ok(admission);
         } else if start_time.elapsed() >= ADMISSION_TIMEOUT {
-            return Err(ProposeError::Overloaded);
+            return Err(ProposeError::Overloaded(OverloadCause::FlushBacklog {
+                timeout: ADMISSION_TIMEOUT,
+            }));
         } else if start_time.elapsed() >= HANDOVER_DELAY {
             group.report_stall();
         }

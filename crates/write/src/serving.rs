@@ -66,7 +66,7 @@ impl ProposalFailure {
     pub(crate) fn is_overload(&self) -> bool {
         matches!(
             self,
-            Self::Propose(ProposeError::Overloaded) | Self::Rpc(RpcError::Overloaded)
+            Self::Propose(ProposeError::Overloaded(_)) | Self::Rpc(RpcError::Overloaded)
         )
     }
 }

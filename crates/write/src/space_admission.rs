@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use liveshard_model::{Result, SpaceLevel};
 use liveshard_replica::{ShardReplica, estimate_rewritten_bytes};
-use liveshard_replication::ProposeError;
+use liveshard_replication::{OverloadCause, ProposeError};
 use liveshard_runtime::{Runtime, SpacePurpose, SpaceReservation, request_scope::RequestScope};
 use liveshard_storage::StorageContext;
 
@@ -30,7 +30,8 @@ pub(crate) async fn reserve_write_space(
         Some(_) => estimate.await,
         None => RequestScope::new(runtime).run_inline(estimate).await,
     };
-    let rewritten_bytes = rewritten_bytes.map_err(|_| ProposeError::Overloaded)?;
+    let rewritten_bytes =
+        rewritten_bytes.map_err(|_| ProposeError::Overloaded(OverloadCause::Unspecified))?;
     let byte_count = 2 * command.len() as u64 + voter_count * rewritten_bytes;
     let budget = runtime.get_space_budget();
     match budget.reserve_bytes(SpacePurpose::Write, byte_count) {
@@ -43,7 +44,12 @@ pub(crate) async fn reserve_write_space(
         {
             Ok(None)
         }
-        Err(shortage) if shortage.is_transient => Err(ProposeError::Overloaded),
+        Err(shortage) if shortage.is_transient => {
+            Err(ProposeError::Overloaded(OverloadCause::ReservedSpace {
+                required_bytes: shortage.required_bytes,
+                available_bytes: shortage.available_bytes,
+            }))
+        }
         Err(_) => Err(ProposeError::DiskFull),
     }
 }

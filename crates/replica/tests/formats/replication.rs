@@ -106,7 +106,7 @@ fn peer_errors_have_their_golden_bytes() {
         ProposeError::NotLeader {
             leader: Some(NodeId(2)),
         },
-        ProposeError::Overloaded,
+        ProposeError::Overloaded(Default::default()),
         ProposeError::UnknownOutcome,
         ProposeError::Superseded,
         ProposeError::ProcessIdTooLow { process_id: 3 },

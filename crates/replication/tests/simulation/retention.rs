@@ -1,7 +1,8 @@
 //! Checkpoints, log purging and catch-up.
 
-use liveshard_replication::{BarrierError, ChangeStep, ProposeError};
+use liveshard_replication::{BarrierError, ChangeStep, OverloadCause, ProposeError};
 use liveshard_simulator::{run_simulation, wait_until};
+use liveshard_wal::WalOverload;
 use tokio::time::sleep;
 
 use crate::cluster::{
@@ -138,7 +139,10 @@ fn full_disks_refuse_writes_serve_reads_and_recover() {
                 Err(error) => break error,
             }
         };
-        assert_eq!(error, ProposeError::Overloaded);
+        assert_eq!(
+            error,
+            ProposeError::Overloaded(OverloadCause::Wal(WalOverload::DiskFull))
+        );
         sleep(TIMEOUT).await;
         assert_catches_up(
             cluster,
